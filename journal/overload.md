@@ -67,6 +67,19 @@ outside the latency bound, although failures end within 300 ms.
 Throttling in the client would spare the servers the refusals too. It was not built: a client would refuse its cold
 partitions along with its hot ones.
 
+## Gaps in the sequence numbers
+
+The simulator's overload scenario failed on 2 of 60 seeds: at half the capacity, one server still refused requests more
+than a second after the overload. Its log entries were twice their usual size. A refused id never gets an outcome, so it
+leaves a gap in its block of 512 sequence numbers, and every later commit of the block logs the whole run-length record.
+Refusals thus made commits costlier, which caused refusals, until the block ended.
+
+| Option | |
+|---|---|
+| Reuse refused numbers | Not built. With 140 requests in flight, as many gaps exist at any time, so the record stays as large |
+| Shorter blocks | Not built. It changes the stored format, and costs memory without any overload |
+| **The client starts a new block after a refusal**, once it has used 32 numbers | Goodput rose from 48,000 to 62,000 commits a minute, and 48 of 48 seeds pass |
+
 ## Large results
 
 64 KiB of pipelined requests can ask for more than a gigabyte, before the first response could pause the socket, and the

@@ -130,8 +130,14 @@ pub struct TransactionId {
     pub client: ClientId,
     /// The partition that decides the transaction and records its outcome.
     pub home: PartitionId,
-    /// Dense from 0 for each `(generation, client, home)`.
+    /// Counts from 0 for each `(generation, client, home)`.
     pub sequence: u64,
+}
+
+impl TransactionId {
+    /// The number of consecutive sequence numbers whose outcomes share one record. Each commit logs
+    /// that record, which grows with each unused number between two used ones.
+    pub const BLOCK_LENGTH: u64 = 512;
 }
 
 /// Encodes a [`ClientId`] in 8 bytes, because a random number is longer and slower as a varint.

@@ -86,6 +86,8 @@ struct SocketState {
 pub(crate) struct Link {
     pub is_blocked: bool,
     pub extra_latency: Duration,
+    /// Added to [`NetworkOptions::jitter`].
+    pub extra_jitter: Duration,
     /// Replaces [`NetworkOptions::bytes_per_second`].
     pub bytes_per_second: Option<u64>,
     busy_until: Timestamp,
@@ -234,7 +236,7 @@ impl Network {
         let transfer_time = Duration::from_micros(byte_count * 1_000_000 / bytes_per_second);
         link.busy_until = link.busy_until.max(scheduler.now) + transfer_time;
         let mut delay = options.latency + link.extra_latency;
-        delay += scheduler.draw_duration(options.jitter);
+        delay += scheduler.draw_duration(options.jitter + link.extra_jitter);
         if scheduler.rng.random_bool(options.spike_probability) {
             delay += scheduler.draw_duration(options.spike_latency);
         }

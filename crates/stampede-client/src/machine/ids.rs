@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use stampede_protocol::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
 
+/// The ids that a block takes while its home refuses requests.
+const SHORT_BLOCK_LENGTH: u64 = 32;
+
 /// The sequence numbers of one home in one generation.
 #[derive(Clone, Default)]
 struct Window {
@@ -67,6 +70,21 @@ impl IdAllocator {
         }
     }
 
+    /// Records that `id`, which is not released yet, was refused and will never have an outcome.
+    ///
+    /// Such gaps enlarge the record that each later commit of the block logs, which would prolong
+    /// an overload. So the next id starts a new block, unless the current one is still short.
+    #[cold]
+    pub fn record_gap(&mut self, id: TransactionId) {
+        let Some(window) = self.find_window(id) else { return };
+        let Window { next_sequence, confirmed_sequence, released, .. } = window;
+        if *next_sequence % TransactionId::BLOCK_LENGTH >= SHORT_BLOCK_LENGTH {
+            released.resize((*next_sequence - *confirmed_sequence) as usize, false);
+            *next_sequence = next_sequence.next_multiple_of(TransactionId::BLOCK_LENGTH);
+            released.resize((*next_sequence - *confirmed_sequence) as usize, true);
+        }
+    }
+
     /// Returns the window in which `id` is unconfirmed.
     #[inline]
     fn find_window(&mut self, id: TransactionId) -> Option<&mut Window> {
@@ -92,6 +110,23 @@ mod tests {
         assert_eq!(allocator.get_confirmed_sequence(ids[3]), 0);
         allocator.release_id(ids[0]);
         assert_eq!(allocator.get_confirmed_sequence(ids[3]), 3);
+    }
+
+    #[test]
+    fn gap_ends_a_long_block_and_the_skipped_numbers_are_confirmed() {
+        let mut allocator = IdAllocator::new(ClientId(1));
+        let mut ids = Vec::new();
+        for _ in 0..=SHORT_BLOCK_LENGTH {
+            ids.push(allocator.issue_id(ClientGeneration(1), HOME));
+            allocator.record_gap(ids[0]);
+        }
+        let last_id = ids.pop().unwrap();
+        assert!(ids.iter().map(|id| id.sequence).eq(0..SHORT_BLOCK_LENGTH));
+        assert_eq!(last_id.sequence, TransactionId::BLOCK_LENGTH);
+        allocator.release_id(ids[0]);
+        assert_eq!(allocator.get_confirmed_sequence(last_id), 1);
+        ids[1..].iter().for_each(|&id| allocator.release_id(id));
+        assert_eq!(allocator.get_confirmed_sequence(last_id), last_id.sequence);
     }
 
     #[test]

@@ -20,8 +20,7 @@ use stampede_store::{Cursor, Key};
 use super::context::{Caller, Context, KeyBuffer, decode_record, to_key, write_record};
 use super::run_lengths::{Outcome, count_outcomes, get_outcome, write_outcome};
 
-/// The number of sequence numbers in one record.
-const BLOCK_LENGTH: u64 = 512;
+const BLOCK_LENGTH: u64 = TransactionId::BLOCK_LENGTH;
 /// How far the cached client generations of two servers may differ.
 const MAX_GENERATION_SKEW: u32 = 1;
 /// The number of confirmed replies that one request deletes.

@@ -236,6 +236,15 @@ impl Simulation {
         self.io.network.get_link(source, destination).extra_latency = latency;
     }
 
+    /// Delays each packet that `server` sends by a random time of up to `jitter`.
+    pub fn add_jitter(&mut self, server: ServerId, jitter: Duration) {
+        info!(time_us = self.get_time().0, ?jitter, "add jitter to server {server}");
+        let servers = self.list_servers().into_iter().map(Node::Server);
+        for destination in servers.chain((0..self.clients.len()).map(Node::Client)) {
+            self.io.network.get_link(server.into(), destination).extra_jitter = jitter;
+        }
+    }
+
     /// Limits the bandwidth from `source` to `destination`.
     pub fn throttle_link(
         &mut self,

@@ -67,7 +67,7 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
         tally.refused_count > 60 * CAPACITY && tally.other_count * 100 < tally.refused_count,
         "{tally:?}"
     );
-    assert!(tally.committed_count > 60 * CAPACITY / 2, "{tally:?}");
+    assert!(tally.committed_count > 60 * CAPACITY * 3 / 5, "{tally:?}");
     simulation.wait_for_planner(ticket).unwrap();
     assert_eq!(
         simulation.count_marks("primary elected"),

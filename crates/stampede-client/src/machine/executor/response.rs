@@ -178,7 +178,14 @@ impl<C> Executor<C> {
                 let id = self.withdraw_request(slot);
                 self.delayed.push(Reverse((time, id)));
             }
-            None => self.complete_request(slot, Answer::Failed(error)),
+            None => {
+                match (request.kind, request.id) {
+                    (Kind::Write, Some(id)) => self.ids.record_gap(id),
+                    (Kind::PreparedWrite, Some(id)) => self.prepared_ids.record_gap(id),
+                    _ => {}
+                }
+                self.complete_request(slot, Answer::Failed(error));
+            }
         }
     }
 }
