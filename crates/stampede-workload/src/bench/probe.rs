@@ -75,13 +75,21 @@ impl Probes {
     /// Returns the longest time within `span`, which has ended, in which one partition
     /// acknowledged no probe.
     pub fn find_max_gap(&self, span: Range<Timestamp>) -> Duration {
+        let gap = self.locate_max_gap(span);
+        gap.end - gap.start
+    }
+
+    /// Returns the start and the end of the gap that [`Self::find_max_gap`] measures.
+    pub fn locate_max_gap(&self, span: Range<Timestamp>) -> Range<Timestamp> {
         let commit_times = self.commit_times.lock().expect("a panic aborts the process");
-        let find_gap = |times: &Vec<Timestamp>| {
-            let inside = times.iter().copied().filter(|time| span.contains(time));
-            let gap_starts = [span.start].into_iter().chain(inside.clone());
-            gap_starts.zip(inside.chain([span.end])).map(|(start, end)| end - start).max()
-        };
-        commit_times.iter().filter_map(find_gap).max().unwrap_or_default()
+        // The probing thread waits for the lock, so the search must not visit the whole run.
+        let gaps = commit_times.iter().flat_map(|times| {
+            let count_before = |bound| times.partition_point(|&time| time < bound);
+            let inside = times[count_before(span.start)..count_before(span.end)].iter().copied();
+            [span.start].into_iter().chain(inside.clone()).zip(inside.chain([span.end]))
+        });
+        let longest = gaps.max_by_key(|&(start, end)| end - start);
+        longest.map_or(span.start..span.start, |(start, end)| start..end)
     }
 }
 
