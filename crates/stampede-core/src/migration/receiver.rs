@@ -1,14 +1,14 @@
 //! Builds a replica's state from the parts of an image.
 
+use arrayvec::ArrayVec;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::replication::ImageProgress;
 
 use crate::Environment;
+use crate::replication::apply::{GROUP_LENGTH, apply_group};
 use crate::replication::state::State;
-
-const PREFETCH_BATCH_LENGTH: usize = 16;
 
 /// An incomplete image. It stays apart from the replica's state until its end arrives (R15).
 pub struct IncomingImage {
@@ -36,21 +36,18 @@ impl IncomingImage {
     }
 
     /// Records arrive in the hash order of another store, so each misses the cache in this one. The
-    /// misses of one batch overlap.
+    /// misses of one group overlap.
     fn apply_records(&mut self, mutations: &[u8]) -> Result<(), FrameError> {
-        let mut records = VersionedMutation::iterate(mutations);
-        let mut batch = Vec::with_capacity(PREFETCH_BATCH_LENGTH);
-        loop {
-            for record in records.by_ref().take(PREFETCH_BATCH_LENGTH) {
-                let record = record?;
-                let store = self.state.get_store(record.mutation.space);
-                store.prefetch_bucket(store.hash_group(record.mutation.group));
-                batch.push(record);
+        let mut group = ArrayVec::<_, GROUP_LENGTH>::new();
+        for record in VersionedMutation::iterate(mutations) {
+            let VersionedMutation { version, mutation } = record?;
+            if group.is_full() {
+                apply_group(&mut self.state, &group);
+                group.clear();
             }
-            if batch.is_empty() {
-                return Ok(());
-            }
-            batch.drain(..).for_each(|record| self.state.apply(record.mutation, record.version));
+            group.push((mutation, version));
         }
+        apply_group(&mut self.state, &group);
+        Ok(())
     }
 }

@@ -24,7 +24,7 @@ const APPLY_BYTES_PER_TURN: usize = 256 << 10;
 /// with each keepalive.
 const MAX_APPLY_DELAY: Duration = Duration::from_millis(400);
 /// The number of mutations whose cache misses overlap.
-const GROUP_LENGTH: usize = 96;
+pub const GROUP_LENGTH: usize = 96;
 
 impl Replica {
     /// Applies committed entries if a batch is due. Returns whether more remain for the next turn.
@@ -78,7 +78,7 @@ impl Replica {
 
 /// Applies the last of the mutations of each key. Each is an after-image, so the earlier ones have
 /// no effect on the result (R1).
-fn apply_group(state: &mut State, group: &[(Mutation<'_>, LogIndex)]) {
+pub fn apply_group(state: &mut State, group: &[(Mutation<'_>, LogIndex)]) {
     let mut kept = ArrayVec::<u8, GROUP_LENGTH>::new();
     // The latest kept mutation for each byte of hash. A collision only keeps a needless mutation.
     let mut later_indexes = [u8::MAX; 256];

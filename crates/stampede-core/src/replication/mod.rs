@@ -20,7 +20,7 @@
 //!
 //! Nothing here interprets the mutations that the log carries.
 
-mod apply;
+pub(crate) mod apply;
 mod copy;
 mod election;
 pub(crate) mod entry;
