@@ -43,6 +43,19 @@ pub struct Route {
     pub replicas: SmallVec<[ServerId; 4]>,
 }
 
+impl Route {
+    /// Creates the route of a primary that has told `successor` to take over. It has no version and
+    /// no replicas, so no cache adopts it: the successor may still lose its election.
+    pub fn from_successor(successor: ServerId) -> Self {
+        Self { primary: Some(successor), ..Self::default() }
+    }
+
+    /// Returns the argument of [`Self::from_successor`], if that created the route.
+    pub fn get_successor(&self) -> Option<ServerId> {
+        self.primary.filter(|_| self.replicas.is_empty())
+    }
+}
+
 /// The routes of all partitions and the addresses of all servers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoutingTable {

@@ -348,7 +348,9 @@ impl Router {
         let Some(primary) = self.primaries.get_mut(partition.to_index()) else { return };
         let reported = route.primary.and_then(|server| self.server_links.get(&server).copied());
         let is_newer = self.table.update_route(partition, route);
-        let is_confirmed = self.table.get_route(partition) == Some(route) && primary.is_none();
+        let is_confirmed = (self.table.get_route(partition) == Some(route)
+            || route.get_successor().is_some())
+            && primary.is_none_or(|link| self.links.is_suspected(link));
         // A server that names itself is believed even against a newer cached route, which may stem
         // from an election that nobody won.
         if is_newer || is_confirmed || (source.is_some() && reported == source) {
@@ -360,8 +362,13 @@ impl Router {
     pub fn handle_redirect(&mut self, partition: PartitionId, route: &Route, link: LinkIndex) {
         let Some(&primary) = self.primaries.get(partition.to_index()) else { return };
         let link = self.links.get_direct(link);
-        // Only a newer route is followed without a probe, so stale servers cannot form a loop.
-        if self.table.update_route(partition, route) || primary == Some(link) {
+        // Only a successor or a newer route is followed without a probe, so stale servers cannot
+        // form a loop.
+        if let Some(successor) = route.get_successor() {
+            if primary.is_none_or(|primary| primary == link) {
+                self.primaries[partition.to_index()] = self.server_links.get(&successor).copied();
+            }
+        } else if self.table.update_route(partition, route) || primary == Some(link) {
             let cached = self.table.routes[partition.to_index()].primary;
             let is_newer = cached == route.primary;
             self.primaries[partition.to_index()] = cached

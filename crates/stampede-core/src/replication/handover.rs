@@ -45,6 +45,14 @@ impl Replica {
         Ok(())
     }
 
+    /// Returns the server that this primary has told to take over. It keeps the requests that reach
+    /// it during its election, so they need not wait here for the result.
+    pub(crate) fn get_successor(&self) -> Option<ServerId> {
+        let Role::Primary(primary) = &self.role else { return None };
+        let notified = primary.handover.as_ref().filter(|handover| handover.is_target_notified);
+        notified.map(|handover| handover.target.server)
+    }
+
     /// Starts a handover to the first member that can take the role, if there is one.
     pub(crate) fn hand_over_to_any_member(&mut self, environment: &mut Environment) {
         let mut members: Vec<_> = self.iterate_current_members(environment).collect();

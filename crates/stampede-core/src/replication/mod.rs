@@ -202,12 +202,13 @@ impl Replica {
         }
     }
 
-    /// Returns whether a handover, or an election that is recent or imminent, is about to name a new primary.
+    /// Returns whether a handover, or an election that is recent or imminent, is about to name the
+    /// server that takes the requests.
     pub(crate) fn is_primary_changing(&self, environment: &Environment) -> bool {
         let is_recent = environment.now - self.last_primary_contact
             < environment.settings.primary_timeout + environment.settings.park_timeout;
         match self.role {
-            Role::Primary(_) => !self.is_serving(),
+            Role::Primary(_) => !self.is_serving() && self.get_successor().is_none(),
             _ => {
                 let Environment { peers, now, settings, .. } = environment;
                 let is_failing =

@@ -6,6 +6,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest::Execute;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
@@ -310,7 +311,9 @@ impl Partition {
         let (id, own_server) = (self.replica.get_partition(), environment.member.server);
         let mut route = self.replica.get_route(environment);
         route.primary.take_if(|primary| *primary == own_server && !self.replica.is_serving());
-        let body = if route.primary.is_none() && self.replica.has_copy() {
+        let body = if let Some(successor) = self.replica.get_successor() {
+            ResponseBody::Redirect(Route::from_successor(successor))
+        } else if route.primary.is_none() && self.replica.has_copy() {
             let message = format!(
                 "partition {id} has no primary: server {own_server} is not in a quorum of the \
                  copies on servers {:?}",

@@ -39,7 +39,7 @@ impl Partition {
             !self.replica.has_copy() || hop_count > 0 && primary == sender.server
         });
         let next_hop = match followed {
-            _ if self.replica.is_primary() => None,
+            _ if self.replica.is_primary() => self.replica.get_successor(),
             Some(primary) if !environment.peers.is_avoided(primary) => Some(primary),
             _ => environment.find_next_hop(&route, &[creator, sender.server]).or(followed),
         };

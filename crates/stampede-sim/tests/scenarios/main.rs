@@ -3,6 +3,7 @@ mod backups;
 mod balancing;
 mod clocks;
 mod commit_recovery;
+mod cutover;
 mod deletions;
 mod elections;
 mod exhaustion;
