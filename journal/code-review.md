@@ -83,8 +83,8 @@ commit. `RWF_DSYNC` makes only its own write durable, which suffices because eve
 | Without TLS, a proxy connected a client to whatever listened at a peer's address | It copied bytes before the target had answered | It first checks the target's `HelloReply` | `proxy_refuses_when_another_service_has_the_address_of_the_peer` |
 | Leveling could index an empty list of workers | A server without a report has the worker count of a client's plan, which may be 0 | A checked lookup | None; found by reading |
 
-The first two tests failed before their fixes. The simulator does not run the ring, and no test makes the kernel fail
-a submission or shorten a write; `stampede-wal` tests those interleavings on its memory file system.
+The first two tests failed before their fixes. The simulator does not run the ring. Its unit tests make the kernel refuse
+submissions, by a disabled ring, and replace the results of real writes by errors and short counts.
 
 ### Changed tests
 
@@ -95,7 +95,7 @@ a submission or shorten a write; `stampede-wal` tests those interleavings on its
 | Random runs wait for memory notices to expire | As strict. The wait precedes the timed fault, whose limit is unchanged |
 | Random runs pause the workload if a shrunken log delays recovery | Was weaker: any cause was excused, and the wait grew from 30 s to 45 s. It now needs three overruns of the log, and has 30 s in all. Recovery under load is still not required of such a run |
 | Random runs fail several links; the audit requires readiness; the log's power-cut test interleaves ring and maintenance | Stricter |
-| Pipelined large reads get four attempts and a failure timeout of 10 s | Was weaker: it excused a closed connection and a lost primary. A server with one worker must now pass at once, and no primary may be lost. Two workers keep three attempts, because a stall of the connection's worker does close the connection |
+| Pipelined large reads get four attempts and a failure timeout of 10 s | Was weaker: it excused a closed connection and a lost primary. It must now pass at once, and no primary may be lost |
 | A write without a quorum is refused eventually, not at the second attempt | Weaker on time only. The simulator's `failover` asserts the refusal of the next write |
 | `migrate`, `drain --remove`, `recover` and `/readyz` are repeated on the answer that an election gives | Weaker on time only. Any other answer fails, and the simulator runs moves and drains without retries |
 | The pipelined client resends `overloaded`; filling a server allows 14 timeouts | As strict on the results: the exact count and the refusal are still asserted |

@@ -79,9 +79,19 @@ impl DiskRing {
         if needs_kernel {
             self.enter_kernel(0);
         }
-        let Some(result) = self.ring.completion().next().map(|entry| entry.result()) else {
-            return;
-        };
+        let result = self.ring.completion().next().map(|entry| entry.result());
+        if let Some(result) = result {
+            self.handle_completion(result, queue, report);
+        }
+    }
+
+    /// Ends the sync in progress. `result` is a byte count or a negated error number.
+    fn handle_completion(
+        &mut self,
+        result: i32,
+        queue: &DiskQueue,
+        report: impl FnMut(u16, SyncReport),
+    ) {
         let SubmittedWrite { mut lease, byte_count } =
             self.write.take().expect("only the write in flight completes");
         match usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result)) {
@@ -137,48 +147,139 @@ mod tests {
         vec![sequence as u8; 100 * sequence as usize]
     }
 
-    #[test]
-    fn ring_and_disk_thread_write_one_ordered_log_across_segments() {
+    struct TestDisk {
+        queue: DiskQueue,
+        durable_sequence: AtomicU64,
+    }
+
+    impl TestDisk {
+        fn record_report(&self, report: SyncReport) {
+            self.durable_sequence.fetch_max(report.sequence, Ordering::Relaxed);
+        }
+
+        fn wait_until_durable(&self, ring: &mut DiskRing, sequence: u64) {
+            while self.durable_sequence.load(Ordering::Relaxed) < sequence {
+                ring.wait_for_sync(&self.queue, |_, report| self.record_report(report));
+                ring.start_sync(&self.queue);
+                std::thread::yield_now();
+            }
+        }
+    }
+
+    /// Ends the disk thread, also when an assertion fails.
+    struct CloseGuard<'a>(&'a DiskQueue, DiskRing);
+
+    impl Drop for CloseGuard<'_> {
+        fn drop(&mut self) {
+            if let Some(write) = self.1.write.take() {
+                self.0.delegate_sync(write.lease);
+            }
+            self.0.close();
+        }
+    }
+
+    /// Submits [`BATCH_COUNT`] batches and calls `sync_batch` with the sequence of each. Checks that a
+    /// replay yields each batch once, and returns the number of segments. Returns `None` where
+    /// io_uring is forbidden.
+    fn write_log(
+        segment_bytes: u64,
+        mut sync_batch: impl FnMut(&mut DiskRing, &TestDisk, u64),
+    ) -> Option<usize> {
         let poll = mio::Poll::new().unwrap();
-        // Where io_uring is forbidden, no worker has a ring.
-        let Ok(mut ring) = DiskRing::new(poll.registry()) else { return };
+        let ring = DiskRing::new(poll.registry()).ok()?;
         let directory = tempfile::tempdir().unwrap();
         let open_directory = || {
-            let options = LogOptions { segment_bytes: 64 << 10, ..LogOptions::new(true, 1) };
+            let options = LogOptions { segment_bytes, ..LogOptions::new(true, 1) };
             Recovery::open(OsFileSystem::open(directory.path()).unwrap(), options).unwrap()
         };
         let mut recovery = open_directory();
         recovery.replay(drop).unwrap();
-        let (log, queue) = (recovery.finish().unwrap(), DiskQueue::new(0));
-        let durable_sequence = AtomicU64::new(0);
-        let report = |_, report: SyncReport| {
-            durable_sequence.fetch_max(report.sequence, Ordering::Relaxed);
-        };
+        let log = recovery.finish().unwrap();
+        let disk = TestDisk { queue: DiskQueue::new(0), durable_sequence: AtomicU64::new(0) };
         std::thread::scope(|scope| {
-            scope.spawn(|| queue.run_disk_thread(log, 1, report).unwrap());
+            let report = |_, report| disk.record_report(report);
+            let queue = &disk.queue;
+            scope.spawn(move || queue.run_disk_thread(log, 1, report).unwrap());
+            let CloseGuard(_, ring) = &mut CloseGuard(queue, ring);
             for sequence in 1..=BATCH_COUNT {
                 let records = create_records(sequence);
                 let cluster_record = (sequence == 1).then(Vec::new);
-                queue.submit(
-                    0,
-                    DiskBatch { sequence, records, cluster_record, ..DiskBatch::default() },
-                );
-                ring.start_sync(&queue);
-                // The other batches are queued while a sync is in progress.
-                while sequence % 3 == 0 && durable_sequence.load(Ordering::Relaxed) < sequence {
-                    ring.wait_for_sync(&queue, report);
-                    ring.start_sync(&queue);
-                    std::thread::yield_now();
-                }
+                let batch = DiskBatch { sequence, records, cluster_record, ..DiskBatch::default() };
+                queue.submit(0, batch);
+                sync_batch(ring, &disk, sequence);
             }
-            queue.close();
+            disk.wait_until_durable(ring, BATCH_COUNT);
         });
-        let mut batches = Vec::new();
+        let (mut batches, mut segment_count) = (Vec::new(), 0);
         let collect_batches = |segment: std::sync::Arc<stampede_wal::Segment>| {
             batches.extend(segment.iterate_records().map(<[u8]>::to_vec));
+            segment_count += 1;
         };
         open_directory().replay(collect_batches).unwrap();
         assert!(batches.into_iter().eq((1..=BATCH_COUNT).map(create_records)));
-        assert_eq!(queue.get_backlog_bytes(), 0);
+        assert_eq!(disk.queue.get_backlog_bytes(), 0);
+        Some(segment_count)
+    }
+
+    /// Starts a sync of the batch `sequence`. Returns false if the disk thread has synced it instead.
+    fn start_ring_sync(ring: &mut DiskRing, disk: &TestDisk, sequence: u64) -> bool {
+        while !ring.is_syncing() && disk.durable_sequence.load(Ordering::Relaxed) < sequence {
+            ring.start_sync(&disk.queue);
+            std::thread::yield_now();
+        }
+        ring.is_syncing()
+    }
+
+    #[test]
+    fn ring_and_disk_thread_write_one_ordered_log_across_segments() {
+        write_log(64 << 10, |ring, disk, sequence| {
+            ring.start_sync(&disk.queue);
+            // The other batches are queued while a sync is in progress.
+            if sequence % 3 == 0 {
+                disk.wait_until_durable(ring, sequence);
+            }
+        });
+    }
+
+    #[test]
+    fn refused_submission_is_repeated_by_a_later_poll() {
+        let mut refusal_count = 0;
+        let segment_count = write_log(1 << 20, |ring, disk, sequence| {
+            // The kernel refuses every submission to a disabled ring.
+            ring.ring = IoUring::builder().setup_r_disabled().build(1).unwrap();
+            let is_refused = start_ring_sync(ring, disk, sequence);
+            ring.poll_sync(&disk.queue, |_, report| disk.record_report(report));
+            assert_eq!(ring.is_syncing(), is_refused);
+            refusal_count += usize::from(is_refused);
+            ring.ring.submitter().register_enable_rings().unwrap();
+            ring.poll_sync(&disk.queue, |_, report| disk.record_report(report));
+            assert!(ring.ring.submission().is_empty());
+            disk.wait_until_durable(ring, sequence);
+        });
+        assert!(segment_count.is_none() || refusal_count > 0);
+    }
+
+    #[test]
+    fn failed_or_short_write_is_repeated_by_the_disk_thread() {
+        for result in [512, -libc::EAGAIN, -libc::EOPNOTSUPP, -libc::EIO] {
+            let mut failure_count = 0;
+            let segment_count = write_log(1 << 20, |ring, disk, sequence| {
+                if failure_count < 3 && start_ring_sync(ring, disk, sequence) {
+                    while ring.ring.completion().next().is_none() {
+                        ring.enter_kernel(1);
+                    }
+                    let mut is_reported = false;
+                    ring.handle_completion(result, &disk.queue, |_, _| is_reported = true);
+                    assert!(!is_reported, "result {result} counts as durable");
+                    assert_eq!(ring.is_supported(), result != -libc::EOPNOTSUPP);
+                    failure_count += 1;
+                }
+                disk.wait_until_durable(ring, sequence);
+            });
+            let Some(segment_count) = segment_count else { return };
+            assert_eq!(failure_count, 3);
+            // The content of a file is unknown after an error, so only that ends the segment.
+            assert_eq!(segment_count > failure_count, result == -libc::EIO, "result {result}");
+        }
     }
 }
