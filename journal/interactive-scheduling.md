@@ -55,3 +55,31 @@ one-worker servers with disk durability, on 8 virtual cores. Every audit passed.
 
 The ceiling is still inversely proportional to the latency of a synced round. 5,000 a second needs a plain write to
 take less than about 2 ms. With few conflicts, a retry pays one more round trip.
+
+## Slow rounds
+
+The lease of 200 ms and the grace periods ran from the grant, but its answer is held until the predecessor's write is
+replicated, the slowest partition answers up to three rounds after the first, and the home needs its reservation for one
+more. With syncs of 100 ms most reservations ended before they were used, and each loser made the queue longer.
+
+| Option | |
+|---|---|
+| Start the lease when the answer leaves | Covers one of the four rounds. Not built |
+| The client renews it | Needs a message, and does not help with the grace periods. Not built |
+| Scale by the mean vote latency, like the commit timeouts | It averages 64 votes, which is minutes at these rates, and one partition has none. Not built |
+| **Extend by the highest recent latency of a round** | The timer of the reservations observes it, so the path of other transactions is unchanged |
+
+The simulator, with syncs of 0 to 200 ms, four seeds of 20 s and the timeout of 5 s. Cells are failed of all checkouts, and
+the median latency of the others.
+
+| Rows, rows per checkout, checkouts/s | Before | After |
+|---|--:|--:|
+| 1, 1, 2 | 38 of 164, 0.54 s | 0, 0.52 s |
+| 2, 2, 1 | 32 of 84, 0.81 s | 3, 0.80 s |
+| 2, 2, 1.5 | 79 of 123, 0.90 s | 6, 2.08 s |
+| 10, 2, 4 | 64 of 322, 1.38 s | 0, 1.00 s |
+| 50, 2, 20 | 370 of 1,643, 1.29 s | 0, 1.04 s |
+| 50, 2, 30 | 1,398 of 2,459, 2.26 s | 22, 1.70 s |
+
+A worker that has had no reservation behind an uncommitted entry has no sample, so some still expire early: 60 instead
+of 3,894 in the fifth row. The cost is that a frozen client delays writers longer while rounds are slow.

@@ -16,6 +16,7 @@ use stampede_store::Key;
 use super::execution::Execution;
 use super::hot_rows::HotRowSampler;
 use super::rank::{ClientClock, PeriodEstimator};
+use super::reservations::LeaseExtension;
 use super::retry::TimeoutEstimator;
 use super::task::TaskPool;
 use crate::{ClientHandle, Destination, Environment, Replica};
@@ -42,6 +43,7 @@ pub struct Shared {
     pub(super) client_clock: ClientClock,
     pub(super) period: PeriodEstimator,
     pub(super) timeouts: TimeoutEstimator,
+    pub(super) lease_extension: LeaseExtension,
     pub(super) hot_rows: HotRowSampler,
     pub(super) task_pool: TaskPool,
     /// The partitions that left a `Prepare` unanswered and have sent nothing since.

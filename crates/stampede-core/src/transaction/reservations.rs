@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::id::LogIndex;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Reserve, TransactionResponse};
 
@@ -17,14 +18,49 @@ use super::rank::Rank;
 use super::requests::validate_request;
 use super::task::{Identity, Phase, Task};
 
-/// How long a reservation lasts, and so how long a dead client can delay other writers.
+/// How long a reservation lasts while replication is fast, and so how long a dead client can delay
+/// other writers.
 pub(super) const LEASE: Duration = Duration::from_millis(200);
 /// How long a reservation resists an older waiter.
 pub(super) const GRACE_PERIOD: Duration = Duration::from_millis(5);
+/// The replication rounds that the owner of a reservation may wait for: three until its slowest
+/// partition has answered, and one for the votes of its commit.
+const AWAITED_ROUND_COUNT: u32 = 4;
+/// [`LEASE`] and the grace periods suffice for rounds of this latency.
+const FAST_ROUND_LATENCY: Duration = Duration::from_millis(10);
+/// Bounds the extension during a stall of the disks.
+const MAX_ROUND_LATENCY: Duration = Duration::from_millis(500);
+/// A latency sample counts for this multiple of its value.
+const SAMPLE_LIFETIME_FACTOR: u32 = 20;
+
+/// Extends reservations by the time that their owners wait for slow replication rounds, which is no
+/// sign of a dead client or of a deadlock. See `journal/interactive-scheduling.md`.
+#[derive(Default)]
+pub(super) struct LeaseExtension {
+    /// The highest recent latency of a round, less [`FAST_ROUND_LATENCY`].
+    excess_latency: Duration,
+    expiry: Timestamp,
+}
+
+impl LeaseExtension {
+    /// Records that a round has been in progress for `latency`.
+    fn record_round_latency(&mut self, latency: Duration, now: Timestamp) {
+        let excess_latency = latency.min(MAX_ROUND_LATENCY).saturating_sub(FAST_ROUND_LATENCY);
+        if excess_latency >= self.excess_latency || now >= self.expiry {
+            *self = Self { excess_latency, expiry: now + SAMPLE_LIFETIME_FACTOR * excess_latency };
+        }
+    }
+
+    pub fn get_duration(&self, now: Timestamp) -> Duration {
+        if now < self.expiry { AWAITED_ROUND_COUNT * self.excess_latency } else { Duration::ZERO }
+    }
+}
 
 struct Reservation {
     rank: Rank,
     grant_time: Timestamp,
+    /// The entry whose commit releases the answer to the client (R2).
+    awaited_index: LogIndex,
     holding: Holding,
 }
 
@@ -57,8 +93,14 @@ impl Reservations {
 
     /// Releases the reservations that have expired or that delay an older transaction.
     pub fn release_overdue(&mut self, context: &mut Context, locks: &mut LockTable) {
-        self.0.retain(|_, Reservation { rank, grant_time, holding }| {
-            let age = context.environment.now - *grant_time;
+        let (now, extension) = (context.environment.now, &mut context.shared.lease_extension);
+        for reservation in self.0.values() {
+            if reservation.awaited_index > context.replica.get_commit_index() {
+                extension.record_round_latency(now - reservation.grant_time, now);
+            }
+        }
+        self.0.retain(|_, Reservation { rank, grant_time, holding, .. }| {
+            let age = (now - *grant_time).saturating_sub(extension.get_duration(now));
             if age >= LEASE {
                 context.environment.probes.mark("reservation expired");
             } else if age >= GRACE_PERIOD && locks.has_older_waiter(holding, *rank, age) {
@@ -114,7 +156,9 @@ impl Coordinator {
         if let Some(reservation) = task.identity.reservation {
             let holding = self.locks.acquire(execution.get_accesses(), Some(reservation));
             let grant_time = context.environment.now;
-            self.reservations.0.insert(reservation, Reservation { rank, grant_time, holding });
+            let awaited_index = context.replica.get_next_index() - 1;
+            let granted = Reservation { rank, grant_time, awaited_index, holding };
+            self.reservations.0.insert(reservation, granted);
         }
         for caller in &task.callers {
             let results = &execution.results;

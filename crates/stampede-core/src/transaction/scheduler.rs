@@ -187,10 +187,15 @@ impl Coordinator {
     pub(super) fn check_scheduler(&mut self, context: &mut Context) {
         let Some(scheduler) = &mut self.scheduler else { return };
         let now = context.environment.now;
-        let overdue = scheduler.requests.iter().filter(|(_, request)| request.deadline <= now);
+        let extension = context.shared.lease_extension.get_duration(now);
+        let is_overdue = |request: &Request| match request.caller {
+            Some(_) => request.deadline <= now,
+            None => request.deadline + extension <= now,
+        };
+        let overdue = scheduler.requests.iter().filter(|(_, request)| is_overdue(request));
         for reservation in overdue.map(|(&reservation, _)| reservation).collect::<Vec<_>>() {
             // An earlier removal may have granted the request.
-            if scheduler.requests[&reservation].deadline > now {
+            if !is_overdue(&scheduler.requests[&reservation]) {
                 continue;
             }
             if let Some(caller) = scheduler.remove(reservation, now) {

@@ -10,7 +10,7 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Scan, Transaction};
-use stampede_sim::{Body, Simulation, Ticket, Verdict};
+use stampede_sim::{Body, Options, Simulation, Ticket, Verdict};
 
 use crate::sale::*;
 
@@ -53,6 +53,20 @@ fn interactive_checkouts_keep_most_rows_busy() {
     assert!(report.failures.is_empty(), "{:?}", report.failures[0]);
     assert!(get_quantile(&report.attempt_counts, 1.0) <= 3);
     assert!(get_quantile(&report.checkout_latencies, 1.0) < 125 * MILLISECOND);
+}
+
+#[test]
+fn interactive_checkouts_do_not_starve_with_slow_syncs() {
+    // The mean sync takes 100 ms.
+    let max_sync_latency = 200 * MILLISECOND;
+    let mut simulation =
+        Simulation::new(Options { partition_count: 64, max_sync_latency, ..Options::new(1, 3) });
+    let options = SaleOptions { is_interactive: true, checkouts_per_s: 20.0, ..Default::default() };
+    let mut sale = Sale::new(&mut simulation, options);
+    sale.run_for(&mut simulation, Duration::from_secs(20));
+    let report = sale.finish(&mut simulation);
+    assert!(report.failures.is_empty(), "{:?}", report.failures[0]);
+    assert!(get_quantile(&report.attempt_counts, 0.99) <= 3);
 }
 
 #[test]
