@@ -90,6 +90,10 @@ socket's worker reports congestion to the others. A test pipelines 600 reads of 
 are answered. The cost is a limit of 1 GB/s for one connection and worker. A burst of multi-partition reads still
 starts before any of its results is counted.
 
+While the socket's worker was stalled it reported nothing, so the other worker went on at 1 GB/s, and a stall of 260 ms
+closed the connection. That worker now acknowledges each large result, and at most 4 MiB are unacknowledged. These credits
+travel apart from the responses, so they cannot leak.
+
 ## Trade-off
 
 A request may queue for 200 ms before it is shed, so latency at the start of an overload is about that. A shorter

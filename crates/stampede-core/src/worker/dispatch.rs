@@ -33,6 +33,13 @@ impl Worker {
             LocalEvent::Congestion(client, is_congested) => {
                 self.admission.throttle.set_congested(client, is_congested);
             }
+            LocalEvent::LargeResult(client, byte_count, worker_index) => {
+                let answer = LocalEvent::ResultAcknowledged(client, byte_count);
+                environment.outbox.send_event(worker_index, answer);
+            }
+            LocalEvent::ResultAcknowledged(client, byte_count) => {
+                self.admission.throttle.acknowledge_result(client, byte_count);
+            }
             LocalEvent::Silence(server) => environment.peers.bypass_peer(server, environment.now),
             LocalEvent::Agent(event) => {
                 let (agent, mut context) = self.split_agent();
@@ -141,7 +148,7 @@ impl Worker {
     ) -> Result<Option<ResponseBody<'static>>, Error> {
         let Self { environment, shared, partitions, admission, .. } = self;
         while let Some((client, byte_count)) = shared.large_results.pop() {
-            admission.throttle.record_result(client, byte_count, environment.now);
+            admission.throttle.record_result(client, byte_count, environment);
         }
         if !admission.throttle.is_empty()
             && matches!(body, RequestBody::Transaction(_))

@@ -68,6 +68,10 @@ pub(crate) enum LocalEvent {
     Owner(PartitionId, u16, u32),
     /// Whether the output to this client is congested.
     Congestion(ClientHandle, bool),
+    /// For the worker of this client's socket: a result of this size, from the worker with this index.
+    LargeResult(ClientHandle, usize, u16),
+    /// The answer to [`Self::LargeResult`].
+    ResultAcknowledged(ClientHandle, usize),
     /// The peer with this id has sent [`PeerMessage::Silence`](stampede_protocol::peer::PeerMessage).
     Silence(ServerId),
     /// The peer with this id is at this limit, or no longer at any.

@@ -2,7 +2,8 @@
 //!
 //! One read from a socket can ask for gigabytes, so not reading a slow client is not enough. A worker
 //! produces a bounded amount of large results for each connection in each interval, and none while
-//! that connection's output is congested. Its further requests wait here. See `journal/overload.md`.
+//! that connection's output is congested or its worker is behind. Its further requests wait here. See
+//! `journal/overload.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,13 +11,17 @@ use std::time::Duration;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::time::Timestamp;
 
-use crate::ClientHandle;
+use super::LocalEvent;
 use crate::byte_queue::ByteQueue;
+use crate::{ClientHandle, Environment};
 
 /// The large results that one connection gets from one worker in each interval. The interval is long
 /// enough for them to reach the socket, and for the report of a congestion to return.
 const INTERVAL_BYTES: usize = 4 << 20;
 const INTERVAL: Duration = Duration::from_millis(4);
+/// The large results for one connection that the worker of its socket has yet to acknowledge. While
+/// that worker is stalled, it reports no congestion.
+const MAX_UNACKNOWLEDGED_BYTES: usize = INTERVAL_BYTES;
 /// The total size of the deferred requests of all connections.
 const MAX_DEFERRED_BYTES: usize = 16 << 20;
 /// The requests of one connection that resume at once. Those beyond its budget are deferred again.
@@ -27,13 +32,15 @@ struct ClientState {
     is_congested: bool,
     result_bytes: usize,
     interval_end: Timestamp,
+    unacknowledged_bytes: usize,
     deferred_frames: VecDeque<Vec<u8>>,
 }
 
 impl ClientState {
     /// Returns the time from which the client's requests may run.
     fn get_resume_time(&self) -> Timestamp {
-        match (self.is_congested, self.result_bytes >= INTERVAL_BYTES) {
+        let is_blocked = self.is_congested || self.unacknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES;
+        match (is_blocked, self.result_bytes >= INTERVAL_BYTES) {
             (true, _) => Timestamp::NEVER,
             (false, true) => self.interval_end,
             (false, false) => Timestamp(0),
@@ -54,12 +61,28 @@ impl OutputThrottle {
         self.clients.is_empty()
     }
 
-    pub fn record_result(&mut self, client: ClientHandle, byte_count: usize, now: Timestamp) {
-        let state = self.clients.entry(client).or_default();
+    pub fn record_result(
+        &mut self,
+        client: ClientHandle,
+        byte_count: usize,
+        environment: &mut Environment,
+    ) {
+        let (state, now) = (self.clients.entry(client).or_default(), environment.now);
         if now >= state.interval_end {
             (state.result_bytes, state.interval_end) = (0, now + INTERVAL);
         }
         state.result_bytes += byte_count;
+        // The event is apart from the response, so that a response that is dropped leaks nothing.
+        if client.worker_index != environment.worker_index {
+            state.unacknowledged_bytes += byte_count;
+            let event = LocalEvent::LargeResult(client, byte_count, environment.worker_index);
+            environment.outbox.send_event(client.worker_index, event);
+        }
+    }
+
+    pub fn acknowledge_result(&mut self, client: ClientHandle, byte_count: usize) {
+        let state = self.clients.get_mut(&client).expect("unacknowledged results keep the state");
+        state.unacknowledged_bytes -= byte_count;
     }
 
     pub fn set_congested(&mut self, client: ClientHandle, is_congested: bool) {
@@ -100,7 +123,7 @@ impl OutputThrottle {
                 self.deferred_bytes -= frame.len();
                 resumed.push(client, |buffer| buffer.extend_from_slice(&frame));
             }
-            count > 0 || now < state.interval_end
+            count > 0 || now < state.interval_end || state.unacknowledged_bytes > 0
         });
     }
 

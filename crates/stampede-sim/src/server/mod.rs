@@ -227,6 +227,10 @@ impl Process {
         self.threads.iter_mut().for_each(|thread| thread.schedule_turn(io.scheduler.now, io));
     }
 
+    pub fn stall_worker(&mut self, worker_index: usize, duration: Duration, io: &mut Io) {
+        self.threads[worker_index].stall_turns(duration, io);
+    }
+
     pub fn set_network_delay(&mut self, delay: Duration) {
         self.threads.iter_mut().for_each(|thread| thread.network_delay = delay);
     }

@@ -217,6 +217,13 @@ impl WorkerThread {
         }
     }
 
+    /// Runs no turn for `duration`, while the other workers of the server do.
+    pub fn stall_turns(&mut self, duration: Duration, io: &mut Io) {
+        self.timer = Timer::new(Event::WorkerTurn(self.server, self.worker_index));
+        self.busy_until = io.scheduler.now + duration;
+        self.schedule_turn(self.busy_until, io);
+    }
+
     fn spend_time(&mut self, cost: Duration) {
         self.busy_time += cost;
         self.busy_until = self.busy_until + cost;

@@ -106,6 +106,12 @@ impl Simulation {
         self.update_process(server, |process| process.is_paused = false);
     }
 
+    /// Freezes one worker of the process for `duration`.
+    pub fn stall_worker(&mut self, server: ServerId, worker_index: usize, duration: Duration) {
+        let process = self.servers[get_index(server)].process.as_mut().expect("the server runs");
+        process.stall_worker(worker_index, duration, &mut self.io);
+    }
+
     /// Tells the workers of the process whether it is at its memory limit.
     pub fn set_out_of_memory(&mut self, server: ServerId, is_out_of_memory: bool) {
         info!(time_us = self.get_time().0, is_out_of_memory, "set the memory of server {server}");

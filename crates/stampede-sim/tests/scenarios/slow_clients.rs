@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use stampede_client::Target;
+use stampede_core::Worker;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::{Priority, Reserve, TransactionRequest};
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::Simulation;
 
 use crate::sale::*;
@@ -57,4 +59,40 @@ fn client_that_receives_nothing_blocks_nobody() {
     let report = sale.finish(&mut simulation);
     assert!(report.failures.is_empty());
     assert!(get_quantile(&report.checkout_latencies, 1.0) < Duration::from_millis(30));
+}
+
+/// A stalled worker reports no congestion, and closes a connection that has too much output.
+#[test]
+fn large_results_wait_for_the_stalled_worker_of_their_connection() {
+    const ROW_BYTES: usize = 500_000;
+    let mut simulation = create_cluster(18, 4);
+    let (partition, key) = (PartitionId(0), simulation.find_key(PartitionId(0)));
+    let (mut write, mut read) = (Transaction::new(), Transaction::new());
+    write.put(("rows", &key), &Row::new().with("payload", "x".repeat(ROW_BYTES)));
+    read.get(("rows", &key));
+    simulation.execute(0, &write).unwrap();
+    let server = simulation.find_primary(partition).unwrap();
+    let owns_partition = |worker: &Worker| worker.get_replica(partition).is_some();
+    let owner_index = simulation.iterate_workers(server).position(owns_partition).unwrap();
+    let count_reads = |simulation: &Simulation| {
+        let owner = simulation.iterate_workers(server).nth(owner_index).unwrap();
+        owner.get_metrics().transactions.read_only_count as usize
+    };
+    // Each client connects to a random worker. Those of the owner are not affected by the stall.
+    let stalled_read_counts = [0, 1, 2].map(|client_index| {
+        simulation.execute(client_index, &read).unwrap();
+        let start_count = count_reads(&simulation);
+        let tickets = [(); 40].map(|()| simulation.start_transaction(client_index, &read));
+        simulation.wait_until("a read has run", |simulation| count_reads(simulation) > start_count);
+        simulation.stall_worker(server, 1 - owner_index, Duration::from_millis(60));
+        simulation.run_for(Duration::from_millis(50));
+        let read_count = count_reads(&simulation) - start_count;
+        for ticket in tickets {
+            simulation.wait_for_transaction(ticket).expect("the reads resume after the stall");
+        }
+        read_count
+    });
+    let min_bytes = stalled_read_counts.into_iter().min().unwrap() * ROW_BYTES;
+    assert!(min_bytes < 12 << 20, "reads during the stalls: {stalled_read_counts:?}");
+    simulation.audit();
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_client::{Client, ErrorCode, Row, Transaction};
+use stampede_client::{ErrorCode, Row, Transaction};
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::PartitionId;
@@ -20,17 +20,15 @@ const PAYLOAD_BYTES: usize = 1_000_000;
 
 #[tokio::test]
 async fn pipelined_large_reads_wait_for_the_client_and_all_succeed() {
-    check_pipelined_reads(1, 1).await;
+    check_pipelined_reads(1).await;
 }
 
-/// While the connection's worker is stalled, it cannot tell the row's worker to wait. A long stall
-/// therefore closes the connection, which must remain the exception.
 #[tokio::test]
 async fn pipelined_large_reads_wait_for_a_client_of_another_worker() {
-    check_pipelined_reads(2, 3).await;
+    check_pipelined_reads(2).await;
 }
 
-async fn check_pipelined_reads(worker_count: u16, max_attempt_count: usize) {
+async fn check_pipelined_reads(worker_count: u16) {
     acquire_all_slots().await;
     // The first touch of hundreds of megabytes can stall a server beyond the default timeout.
     let flag = "--failure-timeout-ms=10000".to_owned();
@@ -46,23 +44,7 @@ async fn check_pipelined_reads(worker_count: u16, max_attempt_count: usize) {
     read.get(("rows", "large"));
     let home = client.execute(&write).await.unwrap().transaction_id.unwrap().home;
     let request = encode_read(home, &read);
-    for _ in 0..max_attempt_count {
-        if pipeline_reads(&cluster, &client, (&read, &request), worker_count).await {
-            return;
-        }
-    }
-    panic!("the server has closed a connection in each of {max_attempt_count} attempts");
-}
-
-/// Pipelines `request` on a connection to each worker of the primary. Returns false if the server
-/// has closed one.
-async fn pipeline_reads(
-    cluster: &TestCluster,
-    client: &Client,
-    (read, request): (&Transaction, &[u8]),
-    worker_count: u16,
-) -> bool {
-    let primary_index = cluster.find_primary(client, "large").await;
+    let primary_index = cluster.find_primary(&client, "large").await;
     // Connections that are open together belong to different workers.
     let address = &cluster.get_servers()[primary_index].address;
     let mut sockets = Vec::new();
@@ -75,21 +57,17 @@ async fn pipeline_reads(
         tokio::time::sleep(Duration::from_millis(400)).await;
         let sent_bytes = cluster.read_metric(primary_index, "sent_bytes_total").await;
         assert!(sent_bytes - previous_bytes < 256e6, "{sent_bytes} after {previous_bytes}");
-        client.execute(read).await.expect("other clients are served meanwhile");
-        if !receive_results(&mut socket, request).await {
-            return false;
-        }
+        client.execute(&read).await.expect("other clients are served meanwhile");
+        receive_results(&mut socket, &request).await;
     }
-    true
 }
 
-/// Receives [`READ_COUNT`] results. Returns false if the server has closed the connection.
-async fn receive_results(socket: &mut TcpStream, request: &[u8]) -> bool {
+/// Receives [`READ_COUNT`] results.
+async fn receive_results(socket: &mut TcpStream, request: &[u8]) {
     let (mut input, mut response_count) = (Vec::with_capacity(2 * PAYLOAD_BYTES), 0);
     while response_count < READ_COUNT {
-        if !matches!(socket.read_buf(&mut input).await, Ok(1..)) {
-            return false;
-        }
+        let read_bytes = socket.read_buf(&mut input).await.unwrap();
+        assert!(read_bytes > 0, "the connection closed after {response_count} responses");
         let mut remainder = &input[..];
         while let Some(frame) = Frame::split(&mut remainder, usize::MAX).unwrap() {
             match frame.decode::<Response>().unwrap().body {
@@ -106,7 +84,6 @@ async fn receive_results(socket: &mut TcpStream, request: &[u8]) -> bool {
         }
         input.drain(..input.len() - remainder.len());
     }
-    true
 }
 
 fn encode_read(home: PartitionId, read: &Transaction) -> Vec<u8> {
