@@ -1,7 +1,7 @@
 //! The records that a worker logs, and the messages that wait for them to be durable.
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::frame::write_frame;
+use stampede_protocol::frame::{FrameBody, write_frame};
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::membership::Member;
@@ -85,7 +85,7 @@ impl DiskWriter {
         outbox: &mut Outbox,
     ) {
         if sequence <= self.report.sequence {
-            outbox.send_to_server(server, partition, message);
+            outbox.send(Destination::Server(server), partition, message);
         } else {
             let tag = (sequence, server, partition);
             self.deferred.push(tag, |buffer| message.write_frame(buffer, partition));

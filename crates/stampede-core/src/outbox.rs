@@ -3,13 +3,11 @@
 use std::hash::Hash;
 
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 use stampede_protocol::client::{Response, ResponseBody};
-use stampede_protocol::frame::{Frame, write_frame};
+use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::PeerMessage;
 
 use crate::byte_queue::ByteQueue;
 use crate::worker::{LocalEvent, OwnerTable};
@@ -107,27 +105,19 @@ impl Outbox {
     }
 
     /// Sends `message` at the end of this turn. Delivery to another process is not guaranteed.
-    #[inline]
+    #[inline(always)]
     pub fn send(
         &mut self,
         destination: Destination,
         partition: PartitionId,
-        message: &impl Serialize,
+        message: &impl FrameBody,
     ) {
-        self.write(destination, partition, |buffer| write_frame(buffer, partition, message));
-    }
-
-    /// Like [`Self::send`], and faster for the messages of a replication round.
-    #[inline(always)]
-    pub(crate) fn send_to_server(
-        &mut self,
-        server: ServerId,
-        partition: PartitionId,
-        message: &PeerMessage<'_>,
-    ) {
-        self.write(Destination::Server(server), partition, |buffer| {
-            message.write_frame(buffer, partition)
-        });
+        self.write(
+            destination,
+            partition,
+            #[inline(always)]
+            |buffer| message.write_frame(buffer, partition),
+        );
     }
 
     /// Answers the request `request_id` of `client` at the end of this turn.

@@ -139,20 +139,33 @@ pub(crate) fn read_record<'a>(input: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
     Some((header as u8, input.split_off(..RECORD_HEADER_BYTES + (header >> 8) as usize)?))
 }
 
-/// Iterates over the items that `read_item` removes from `input`, until it fails.
-#[inline]
-pub(crate) fn read_sequence<'a, T>(
-    input: &'a [u8],
-    read_item: impl Fn(&mut &'a [u8]) -> Option<T> + Clone,
-) -> impl Iterator<Item = T> + Clone {
-    Sequence { input, read_item }
+/// Iterates over the items that the function `$read_item` removes from `$input`, until it fails.
+///
+/// The function is always inlined, so an item never passes through memory. One that is passed as
+/// an argument is called through a shim, which is not.
+macro_rules! read_sequence {
+    ($input:expr, $read_item:expr) => {
+        $crate::encoding::Sequence::new(
+            $input,
+            #[inline(always)]
+            |input| $read_item(input),
+        )
+    };
 }
+pub(crate) use read_sequence;
 
-/// Unlike `std::iter::from_fn`, it is always inlined, so an item never passes through memory.
+/// The iterator of [`read_sequence`].
 #[derive(Clone)]
-struct Sequence<'a, F> {
+pub(crate) struct Sequence<'a, F> {
     input: &'a [u8],
     read_item: F,
+}
+
+impl<'a, T, F: Fn(&mut &'a [u8]) -> Option<T>> Sequence<'a, F> {
+    #[inline(always)]
+    pub fn new(input: &'a [u8], read_item: F) -> Self {
+        Self { input, read_item }
+    }
 }
 
 impl<'a, T, F: Fn(&mut &'a [u8]) -> Option<T>> Iterator for Sequence<'a, F> {

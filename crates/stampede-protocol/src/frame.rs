@@ -61,25 +61,40 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Appends one frame that holds `message` to `output`.
-#[inline]
-pub fn write_frame(output: &mut Vec<u8>, partition: PartitionId, message: &impl Serialize) {
-    write_frame_with(output, partition, |output| encode(output, message));
+/// A message that servers send often enough for it to choose its own codec.
+pub trait FrameBody {
+    /// Appends the encoding to `output`.
+    fn write_body(&self, output: &mut Vec<u8>);
+
+    /// Appends one frame that holds the message to `output`.
+    #[inline(always)]
+    fn write_frame(&self, output: &mut Vec<u8>, partition: PartitionId) {
+        let start = begin_frame(output, partition);
+        self.write_body(output);
+        finish_frame(&mut output[start..]);
+    }
 }
 
-/// Appends one frame whose body `write_body` appends.
+/// Appends one frame that holds the postcard encoding of `message` to `output`.
+#[inline]
+pub fn write_frame(output: &mut Vec<u8>, partition: PartitionId, message: &impl Serialize) {
+    let start = begin_frame(output, partition);
+    encode(output, message);
+    finish_frame(&mut output[start..]);
+}
+
+/// Appends a header whose length [`finish_frame`] fills in, and returns its offset.
 #[inline(always)]
-pub fn write_frame_with(
-    output: &mut Vec<u8>,
-    partition: PartitionId,
-    write_body: impl FnOnce(&mut Vec<u8>),
-) {
-    let start = output.len();
+fn begin_frame(output: &mut Vec<u8>, partition: PartitionId) -> usize {
     let [p0, p1] = partition.0.to_le_bytes();
     output.extend_from_slice(&[0, 0, 0, 0, p0, p1]);
-    write_body(output);
-    let length = (output.len() - start - HEADER_BYTES) as u32;
-    output[start..start + 4].copy_from_slice(&length.to_le_bytes());
+    output.len() - HEADER_BYTES
+}
+
+#[inline(always)]
+fn finish_frame(frame: &mut [u8]) {
+    let length = (frame.len() - HEADER_BYTES) as u32;
+    frame[..4].copy_from_slice(&length.to_le_bytes());
 }
 
 /// Appends the postcard encoding of `value` to `output`.

@@ -8,6 +8,7 @@ pub mod admin;
 pub mod client;
 pub mod commit;
 pub mod control;
+pub mod direct;
 mod encoding;
 pub mod error;
 pub mod frame;

@@ -7,17 +7,16 @@
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::direct::write_commit_message;
 use crate::encoding::append_bytes;
-use crate::frame::{Frame, FrameError, encode, write_frame_with};
-use crate::id::{Epoch, LogPosition, PartitionId};
+use crate::frame::{Frame, FrameBody, FrameError, encode};
+use crate::id::{Epoch, LogPosition};
 use crate::peer::PeerMessage;
 use crate::replication::{Append, ReplicationMessage};
 
 /// No variant index of [`PeerMessage`] starts with these bytes.
 const APPEND_TAG: u8 = 0x7e;
 const ACKNOWLEDGE_TAG: u8 = 0x7f;
-/// The variant index of [`PeerMessage::Commit`].
-const COMMIT_TAG: u8 = 1;
 
 /// A whole acknowledgement, and the start of an append, whose `index` is that of the previous entry.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -60,17 +59,19 @@ impl AppendHeader {
     }
 }
 
-impl<'a> PeerMessage<'a> {
-    /// Appends a frame that holds the message to `output`. Only [`Self::read_frame`] decodes it.
+/// Only [`PeerMessage::read_frame`] decodes all of these encodings.
+impl FrameBody for PeerMessage<'_> {
     #[inline(always)]
-    pub fn write_frame(&self, output: &mut Vec<u8>, partition: PartitionId) {
-        write_frame_with(output, partition, |output| {
-            if write_round_message(self, output).is_none() {
-                encode(output, self);
-            }
-        });
+    fn write_body(&self, output: &mut Vec<u8>) {
+        if let Self::Commit(relay, message) = self {
+            write_commit_message(*relay, message, output);
+        } else if write_round_message(self, output).is_none() {
+            encode(output, self);
+        }
     }
+}
 
+impl<'a> PeerMessage<'a> {
     /// Decodes the body of `frame`.
     #[inline(always)]
     pub fn read_frame(frame: &Frame<'a>) -> Result<Self, FrameError> {
@@ -78,12 +79,6 @@ impl<'a> PeerMessage<'a> {
             Some(message) => Ok(Self::Replication(message)),
             None => frame.decode(),
         }
-    }
-
-    /// Returns whether `frame` holds a [`Self::Commit`], without decoding it.
-    #[inline]
-    pub fn is_commit_frame(frame: &Frame<'_>) -> bool {
-        frame.get_body().first() == Some(&COMMIT_TAG)
     }
 }
 
@@ -130,9 +125,7 @@ pub fn read_round_message(body: &[u8]) -> Option<ReplicationMessage<'_>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::commit::{AttemptId, CommitBody, CommitMessage};
-    use crate::id::ServerId;
-    use crate::peer::Relay;
+    use crate::id::PartitionId;
 
     /// Returns whether `message` had the fixed-width encoding.
     fn assert_round_trip(message: ReplicationMessage<'_>) -> bool {
@@ -168,23 +161,5 @@ mod tests {
             assert_eq!(assert_round_trip(ReplicationMessage::Append(append)), is_fixed);
         }
         assert!(assert_round_trip(ReplicationMessage::Acknowledge { epoch, round: 7, index }));
-    }
-
-    #[test]
-    fn recognizes_a_commit_frame() {
-        let relay = Relay { server: ServerId(1), partition: PartitionId(2), hop_count: 0 };
-        let attempt = AttemptId { epoch: Epoch(1), number: 1 };
-        let commit = PeerMessage::Commit(
-            relay,
-            CommitMessage { marker: 0, attempt, body: CommitBody::Abort },
-        );
-        for (message, expected) in [(commit, true), (PeerMessage::Ping(1), false)] {
-            let mut bytes = Vec::new();
-            message.write_frame(&mut bytes, PartitionId(3));
-            assert_eq!(
-                PeerMessage::is_commit_frame(&Frame { partition: PartitionId(3), bytes: &bytes }),
-                expected
-            );
-        }
     }
 }

@@ -92,7 +92,7 @@ impl<'a> RowRef<'a> {
 
     #[inline]
     pub(crate) fn iterate_encoded(self) -> impl Iterator<Item = EncodedField<'a>> + Clone {
-        read_sequence(self.0, EncodedField::read)
+        read_sequence!(self.0, EncodedField::read)
     }
 }
 

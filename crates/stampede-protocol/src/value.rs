@@ -71,7 +71,7 @@ pub struct ListRef<'a>(pub(crate) &'a [u8]);
 impl<'a> ListRef<'a> {
     /// Iterates over the items.
     pub fn iterate(self) -> impl Iterator<Item = ValueRef<'a>> + Clone {
-        read_sequence(self.0, ValueRef::read)
+        read_sequence!(self.0, ValueRef::read)
     }
 }
 

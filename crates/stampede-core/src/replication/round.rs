@@ -9,7 +9,7 @@ use stampede_protocol::time::Timestamp;
 use super::follower::TIMER_PERIOD;
 use super::log::EntryRun;
 use super::{Replica, Role};
-use crate::Environment;
+use crate::{Destination, Environment};
 
 /// How long writes and outputs that are not urgent wait for a round to share.
 const DEFERRED_ROUND_DELAY: Duration = Duration::from_millis(10);
@@ -81,7 +81,7 @@ impl Replica {
                     entry_epoch: run.epoch,
                     entries: run.bytes,
                 }));
-                outbox.send_to_server(follower.server, self.partition, &append);
+                outbox.send(Destination::Server(follower.server), self.partition, &append);
                 follower.sent_index = run.last_index;
                 is_round_sent = true;
             }

@@ -1,7 +1,6 @@
 //! What a primary offers to the service that runs on it: writes, and outputs held for R2.
 
-use serde::Serialize;
-use stampede_protocol::frame::write_frame;
+use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Mutation;
 
@@ -52,7 +51,7 @@ impl Replica {
         &mut self,
         destination: Destination,
         partition: PartitionId,
-        message: &impl Serialize,
+        message: &impl FrameBody,
     ) {
         self.hold_deferred(destination, partition, message);
         self.role.expect_primary().is_round_due = true;
@@ -65,12 +64,12 @@ impl Replica {
         &mut self,
         destination: Destination,
         partition: PartitionId,
-        message: &impl Serialize,
+        message: &impl FrameBody,
     ) {
         let index = self.log.get_last_index() + u64::from(self.log.is_entry_open());
         let primary = self.role.expect_primary();
         let output = HeldOutput { index, round: primary.round + 1, destination, partition };
-        primary.held.push(output, |buffer| write_frame(buffer, partition, message));
+        primary.held.push(output, |buffer| message.write_frame(buffer, partition));
         primary.deferred_output_count += 1;
     }
 

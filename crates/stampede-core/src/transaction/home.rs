@@ -178,7 +178,7 @@ impl Coordinator {
         context: &mut Context,
         sender: Relay,
         attempt: AttemptId,
-        body: CommitBody,
+        body: &CommitBody,
     ) {
         let task = self.tasks.get(&attempt.number).filter(|_| attempt.epoch == self.epoch);
         let Some(index) = task.and_then(|task| task.find_participant(sender.partition)) else {
@@ -191,15 +191,15 @@ impl Coordinator {
         let participant = &mut task.participants[index];
         let is_awaited = matches!(participant.vote, Vote::Awaited | Vote::Queued);
         let mut must_restart = false;
-        match body {
+        match *body {
             CommitBody::Prepared { intent_index, results } if is_awaited => {
                 participant.server = Some(sender.server);
                 let latency = context.environment.now - participant.last_contact;
                 context.shared.timeouts.record_vote_latency(latency);
                 return self.record_vote(context, task, index, intent_index, results);
             }
-            CommitBody::Rejected(error) if is_awaited => {
-                let error = task.translate_error(Some(index), error);
+            CommitBody::Rejected(ref error) if is_awaited => {
+                let error = task.translate_error(Some(index), error.clone());
                 return self.abort_task(context, task, error);
             }
             CommitBody::Queued { is_stalled } if is_awaited => {

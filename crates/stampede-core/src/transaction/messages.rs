@@ -41,8 +41,13 @@ impl From<Relay> for Address {
 
 impl Coordinator {
     /// Handles a message from the primary of another partition.
-    pub fn handle_message(&mut self, context: &mut Context, sender: Relay, message: CommitMessage) {
-        let CommitMessage { marker, attempt, body } = message;
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        sender: Relay,
+        message: &CommitMessage,
+    ) {
+        let CommitMessage { marker, attempt, ref body } = *message;
         self.log_marker(context, marker);
         if sender.hop_count > 0 {
             let Environment { peers, now, settings, .. } = context.environment;
@@ -52,7 +57,7 @@ impl Coordinator {
             context.shared.silent_partitions.remove(&sender.partition);
         }
         let id = IntentId { home: sender.partition, attempt };
-        match body {
+        match *body {
             CommitBody::Prepare(prepare) => {
                 self.handle_prepare(context, id, sender.server, prepare)
             }
@@ -73,7 +78,7 @@ impl Coordinator {
             CommitBody::Acknowledge => {
                 self.decisions.record_acknowledgement(attempt, sender.partition)
             }
-            body => self.handle_participant_message(context, sender, attempt, body),
+            _ => self.handle_participant_message(context, sender, attempt, body),
         }
     }
 

@@ -28,11 +28,13 @@ impl Coordinator {
         context: &mut Context,
         client: ClientHandle,
         request_id: u64,
-        request: TransactionRequest,
+        request: &TransactionRequest,
     ) {
         let caller = Caller { client, request_id };
-        let result = check_access(client.access, &request).and_then(|()| match request {
-            TransactionRequest::Execute(execute) => self.handle_execute(context, caller, execute),
+        let result = check_access(client.access, request).and_then(|()| match *request {
+            TransactionRequest::Execute(ref execute) => {
+                self.handle_execute(context, caller, execute)
+            }
             TransactionRequest::QueryStatus(id) => self.handle_status_query(context, caller, id),
             TransactionRequest::Reserve(reserve) => self.handle_reserve(context, caller, reserve),
             TransactionRequest::Schedule(schedule) => {
@@ -54,9 +56,9 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         caller: Caller,
-        execute: Execute,
+        execute: &Execute,
     ) -> Result<(), Error> {
-        let Execute { id, confirmed_sequence, reservation, operations, .. } = execute;
+        let Execute { id, confirmed_sequence, reservation, operations, .. } = *execute;
         if let Some(id) = id {
             check_id(context, id)?;
             // A first copy almost never has an outcome, so it is tested only when it concludes.

@@ -1,13 +1,15 @@
 //! Passes each message that this worker owns to its handler.
 
 use stampede_protocol::client::{NOTIFICATION_ID, Request, RequestBody, ResponseBody};
+use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::recovery::ReplicaRequest;
+use stampede_protocol::transaction::TransactionRequest;
 
 use super::{LocalEvent, Worker};
 use crate::{ClientHandle, Destination, Origin};
@@ -52,6 +54,19 @@ impl Worker {
     }
 
     #[inline]
+    pub(super) fn handle_commit_message(
+        &mut self,
+        source: (Member, Frame<'_>),
+        relay: Relay,
+        message: &CommitMessage<'_>,
+    ) {
+        let Self { environment, shared, partitions, .. } = self;
+        if let Some(partition) = partitions.get_mut(source.1.partition) {
+            partition.handle_commit_message(source, (relay, message), environment, shared);
+        }
+    }
+
+    /// Handles any message but a [`PeerMessage::Commit`].
     pub(super) fn handle_peer_message(
         &mut self,
         sender: Member,
@@ -66,9 +81,13 @@ impl Worker {
             PeerMessage::Replication(message) => {
                 partition.replica.handle_message(sender, &message, environment)
             }
-            PeerMessage::Commit(..) | PeerMessage::Planner(..) => {
-                let source = (Origin::Peer(sender), frame);
-                partition.handle_relayed_message(source, message, environment, shared);
+            PeerMessage::Planner(relay, message) => {
+                partition.handle_planner_message(
+                    (sender, frame),
+                    (relay, message),
+                    environment,
+                    shared,
+                );
             }
             PeerMessage::ImageRequest(request) => {
                 let receiver = (Destination::Server(sender.server), NOTIFICATION_ID);
@@ -124,6 +143,47 @@ impl Worker {
     }
 
     #[inline]
+    pub(super) fn handle_transaction_request(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        request_id: u64,
+        request: &TransactionRequest<'_>,
+    ) {
+        let Self { environment, shared, partitions, admission, .. } = self;
+        while let Some((client, byte_count)) = shared.large_results.pop() {
+            admission.throttle.record_result(client, byte_count, environment);
+        }
+        let is_deferred = match admission.throttle.is_empty() {
+            true => Ok(false),
+            false => admission.throttle.try_defer(client, frame.bytes, environment.now),
+        };
+        let partition =
+            partitions.get_mut(frame.partition).filter(|_| frame.partition != PartitionId::SYSTEM);
+        let error = match (is_deferred, partition) {
+            (Ok(false), Some(partition)) => {
+                let request = (request_id, request);
+                return partition.handle_transaction_request(
+                    (client, frame),
+                    request,
+                    environment,
+                    shared,
+                );
+            }
+            (Ok(false), None) => {
+                create_address_error(frame.partition, environment.cluster.is_some())
+            }
+            (Ok(true), _) => return environment.probes.mark("request deferred for a slow client"),
+            (Err(error), _) => error,
+        };
+        environment.outbox.respond(
+            client,
+            frame.partition,
+            request_id,
+            ResponseBody::Refused(error),
+        );
+    }
+
+    /// Handles any request but a [`RequestBody::Transaction`].
     pub(super) fn handle_client_request(
         &mut self,
         client: ClientHandle,
@@ -139,24 +199,13 @@ impl Worker {
     }
 
     /// Returns the response to a request, or `None` if its handler responds.
-    #[inline]
     fn handle_request(
         &mut self,
         (client, frame): (ClientHandle, Frame<'_>),
         request_id: u64,
         body: RequestBody<'_>,
     ) -> Result<Option<ResponseBody<'static>>, Error> {
-        let Self { environment, shared, partitions, admission, .. } = self;
-        while let Some((client, byte_count)) = shared.large_results.pop() {
-            admission.throttle.record_result(client, byte_count, environment);
-        }
-        if !admission.throttle.is_empty()
-            && matches!(body, RequestBody::Transaction(_))
-            && admission.throttle.try_defer(client, frame.bytes, environment.now)?
-        {
-            environment.probes.mark("request deferred for a slow client");
-            return Ok(None);
-        }
+        let Self { environment, shared, partitions, .. } = self;
         let generation = environment.client_generation;
         let body = match body {
             RequestBody::Ping => return Ok(Some(ResponseBody::Pong(generation))),
@@ -181,7 +230,7 @@ impl Worker {
         };
         let is_system = frame.partition == PartitionId::SYSTEM;
         let is_addressable = match body {
-            RequestBody::Transaction(_) | RequestBody::Restore(_) => !is_system,
+            RequestBody::Restore(_) => !is_system,
             RequestBody::Planner(_) => is_system,
             _ => true,
         };

@@ -163,6 +163,9 @@ impl Worker {
     /// Passes `frame` on if another worker owns its partition. Returns whether it did.
     #[inline]
     pub(super) fn forward_if_foreign(&mut self, origin: Origin, frame: Frame<'_>) -> bool {
+        if self.partitions.get(frame.partition).is_some() {
+            return false;
+        }
         let Environment { outbox, worker_index, .. } = &mut self.environment;
         let owner = outbox.owners.get_owner(frame.partition).filter(|owner| owner != worker_index);
         owner.map(|owner| outbox.forward_frame(owner, origin, frame)).is_some()

@@ -2,13 +2,16 @@
 //! that wait for a primary.
 
 use stampede_protocol::client::{Request, RequestBody, ResponseBody};
+use stampede_protocol::commit::CommitMessage;
+use stampede_protocol::control::PlannerMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{Epoch, PartitionId};
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::membership::Member;
+use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::TransactionRequest::Execute;
+use stampede_protocol::transaction::TransactionRequest;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
 use crate::byte_queue::ByteQueue;
@@ -92,8 +95,30 @@ impl Partition {
         }
     }
 
-    /// Serves a client's request for the primary, or else parks, redirects or refuses it.
+    /// Serves a client's request for the coordinator, or else parks, redirects or refuses it.
     #[inline]
+    pub(super) fn handle_transaction_request(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        (request_id, request): (u64, &TransactionRequest<'_>),
+        environment: &mut Environment,
+        shared: &mut Shared,
+    ) {
+        if let (Some(Service::Coordinator(coordinator)), context) =
+            &mut self.select_service(environment, shared)
+        {
+            return coordinator.handle_request(context, client, request_id, request);
+        }
+        // A write that is parked beyond its timeout would end as `outcome_unknown`.
+        let park_ms = environment.settings.park_timeout.as_millis();
+        let is_urgent = matches!(request, TransactionRequest::Execute(execute)
+            if u128::from(execute.timeout_ms) < park_ms);
+        if is_urgent || !self.park_frame(Origin::Client(client), frame, environment) {
+            self.redirect_or_refuse(client, request_id, environment);
+        }
+    }
+
+    /// Serves a client's request for the planner. Parks, redirects or refuses any other.
     pub(super) fn handle_request(
         &mut self,
         (client, frame): (ClientHandle, Frame<'_>),
@@ -102,44 +127,53 @@ impl Partition {
         shared: &mut Shared,
     ) {
         let (service, context) = &mut self.select_service(environment, shared);
-        match (service, body) {
-            (Some(Service::Coordinator(coordinator)), RequestBody::Transaction(request)) => {
-                coordinator.handle_request(context, client, request_id, request);
+        if let (Some(Service::Planner(planner)), RequestBody::Planner(request)) = (service, body) {
+            planner.handle_request(context, client, request_id, request);
+        } else if !self.park_frame(Origin::Client(client), frame, environment) {
+            self.redirect_or_refuse(client, request_id, environment);
+        }
+    }
+
+    /// Delivers a peer's message for the coordinator, or else parks or relays it.
+    #[inline]
+    pub(super) fn handle_commit_message(
+        &mut self,
+        source: (Member, Frame<'_>),
+        (relay, message): (Relay, &CommitMessage<'_>),
+        environment: &mut Environment,
+        shared: &mut Shared,
+    ) {
+        match &mut self.select_service(environment, shared) {
+            (Some(Service::Coordinator(coordinator)), context) => {
+                coordinator.handle_message(context, relay, message);
             }
-            (Some(Service::Planner(planner)), RequestBody::Planner(request)) => {
-                planner.handle_request(context, client, request_id, request);
-            }
-            (_, body) => {
-                // A write that is parked beyond its timeout would end as `outcome_unknown`.
-                let park_ms = environment.settings.park_timeout.as_millis();
-                let is_urgent = matches!(body, RequestBody::Transaction(Execute(execute))
-                    if u128::from(execute.timeout_ms) < park_ms);
-                if is_urgent || !self.park_frame(Origin::Client(client), frame, environment) {
-                    self.redirect_or_refuse(client, request_id, environment);
-                }
+            (Some(_), _) => {}
+            (None, _) => {
+                self.park_or_relay(
+                    source,
+                    PeerMessage::Commit(relay, message.clone()),
+                    environment,
+                );
             }
         }
     }
 
-    /// Delivers a peer's message for the primary, or else parks or relays it.
-    #[inline]
-    pub(super) fn handle_relayed_message(
+    /// Delivers a peer's message for the planner, or else parks or relays it.
+    pub(super) fn handle_planner_message(
         &mut self,
-        (origin, frame): (Origin, Frame<'_>),
-        message: PeerMessage<'_>,
+        source: (Member, Frame<'_>),
+        (relay, message): (Relay, PlannerMessage),
         environment: &mut Environment,
         shared: &mut Shared,
     ) {
-        let (service, context) = &mut self.select_service(environment, shared);
-        match (service, message) {
-            (Some(Service::Coordinator(coordinator)), PeerMessage::Commit(relay, message)) => {
-                coordinator.handle_message(context, relay, message);
-            }
-            (Some(Service::Planner(planner)), PeerMessage::Planner(relay, message)) => {
-                planner.handle_message(context, relay, message);
+        match &mut self.select_service(environment, shared) {
+            (Some(Service::Planner(planner)), context) => {
+                planner.handle_message(context, relay, message)
             }
             (Some(_), _) => {}
-            (None, message) => self.park_or_relay((origin, frame), message, environment),
+            (None, _) => {
+                self.park_or_relay(source, PeerMessage::Planner(relay, message), environment)
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a server does with a peer's message for a primary that it is not.
 
 use stampede_protocol::frame::Frame;
+use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{PeerMessage, Relay};
 
 use super::Partition;
@@ -17,19 +18,19 @@ impl Partition {
     #[cold]
     pub(super) fn park_or_relay(
         &mut self,
-        (origin, frame): (Origin, Frame<'_>),
+        (sender, frame): (Member, Frame<'_>),
         mut message: PeerMessage<'_>,
         environment: &mut Environment,
     ) {
-        let (Origin::Peer(sender), PeerMessage::Commit(relay, _) | PeerMessage::Planner(relay, _)) =
-            (origin, &mut message)
-        else {
+        let (PeerMessage::Commit(relay, _) | PeerMessage::Planner(relay, _)) = &mut message else {
             return;
         };
         let Relay { server: creator, partition, hop_count } = *relay;
         relay.hop_count = hop_count.saturating_add(1);
         let may_wait = !self.replica.is_campaign_failing() || hop_count >= PARKING_HOP_COUNT;
-        if may_wait && self.park_frame(origin, frame, environment) || hop_count >= MAX_HOP_COUNT {
+        if may_wait && self.park_frame(Origin::Peer(sender), frame, environment)
+            || hop_count >= MAX_HOP_COUNT
+        {
             return;
         }
         let route = self.replica.get_route(environment);

@@ -2,9 +2,12 @@
 
 use arrayvec::ArrayVec;
 use stampede_protocol::client::{Request, RequestBody};
+use stampede_protocol::commit::CommitMessage;
+use stampede_protocol::direct::{read_commit_message, read_execute};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::peer::{PeerMessage, Relay};
+use stampede_protocol::transaction::TransactionRequest;
 
 use super::{Partition, Worker};
 use crate::prefetch::{Depth, Lookups};
@@ -15,10 +18,11 @@ const WINDOW_LENGTH: usize = 32;
 /// After this many partitions the worker flushes them, while they are still in the cache.
 const MAX_DIRTY_COUNT: usize = 24;
 
-/// A decoded frame and its sender.
+/// A decoded frame for a coordinator, and its sender.
 enum Message<'a> {
-    Peer(Member, PeerMessage<'a>),
-    Client(ClientHandle, Request<'a>),
+    Commit(Member, Relay, CommitMessage<'a>),
+    /// A request with its id.
+    Transaction(ClientHandle, u64, TransactionRequest<'a>),
 }
 
 type Window<'a> = ArrayVec<(Frame<'a>, Message<'a>), WINDOW_LENGTH>;
@@ -32,17 +36,19 @@ impl Worker {
         let mut window = Window::new();
         for (origin, frame) in frames {
             self.partitions.get(frame.partition).map(Partition::prefetch_header);
-            let message = match origin {
-                Origin::Peer(sender) => {
-                    PeerMessage::read_frame(&frame).map(|message| Message::Peer(sender, message))
+            match origin {
+                Origin::Peer(sender)
+                    if let Some((relay, message)) = read_commit_message(frame.get_body()) =>
+                {
+                    window.push((frame, Message::Commit(sender, relay, message)));
                 }
-                Origin::Client(client) => {
-                    frame.decode().map(|request| Message::Client(client, request))
+                Origin::Client(client)
+                    if let Some((request_id, execute)) = read_execute(frame.get_body()) =>
+                {
+                    let request = TransactionRequest::Execute(execute);
+                    window.push((frame, Message::Transaction(client, request_id, request)));
                 }
-            };
-            match message {
-                Ok(message) => window.push((frame, message)),
-                Err(error) => self.report_bad_frame(origin, Some(frame), &error),
+                _ => self.decode_uncommon_frame(origin, frame, &mut window),
             }
             if window.is_full() {
                 self.handle_window(&mut window);
@@ -51,24 +57,57 @@ impl Worker {
         self.handle_window(&mut window);
     }
 
-    fn handle_window(&mut self, window: &mut Window<'_>) {
-        self.prefetch_window(window);
-        for (frame, message) in window.drain(..) {
-            // The partition may have moved to another worker since the frame was received.
-            match message {
-                Message::Peer(sender, message)
-                    if !self.forward_if_foreign(Origin::Peer(sender), frame) =>
-                {
+    /// Adds a message for a coordinator to `window`. Handles any other at once, after the window.
+    #[inline(never)]
+    fn decode_uncommon_frame<'a>(
+        &mut self,
+        origin: Origin,
+        frame: Frame<'a>,
+        window: &mut Window<'a>,
+    ) {
+        let result = match origin {
+            Origin::Peer(sender) => PeerMessage::read_frame(&frame).map(|message| {
+                if let PeerMessage::Commit(relay, message) = message {
+                    return window.push((frame, Message::Commit(sender, relay, message)));
+                }
+                self.handle_window(window);
+                if !self.forward_if_foreign(origin, frame) {
                     self.handle_peer_message(sender, frame, message);
                 }
-                Message::Client(client, request)
-                    if !self.forward_if_foreign(Origin::Client(client), frame) =>
-                {
-                    self.handle_client_request(client, frame, request);
+            }),
+            Origin::Client(client) => frame.decode().map(|Request { request_id, body }| {
+                if let RequestBody::Transaction(request) = body {
+                    return window.push((frame, Message::Transaction(client, request_id, request)));
                 }
-                _ => {}
+                self.handle_window(window);
+                if !self.forward_if_foreign(origin, frame) {
+                    self.handle_client_request(client, frame, Request { request_id, body });
+                }
+            }),
+        };
+        if let Err(error) = result {
+            self.report_bad_frame(origin, Some(frame), &error);
+        }
+    }
+
+    fn handle_window(&mut self, window: &mut Window<'_>) {
+        self.prefetch_window(window);
+        for &(frame, ref message) in window.iter() {
+            // The partition may have moved to another worker since the frame was received.
+            match *message {
+                Message::Commit(sender, relay, ref message) => {
+                    if !self.forward_if_foreign(Origin::Peer(sender), frame) {
+                        self.handle_commit_message((sender, frame), relay, message);
+                    }
+                }
+                Message::Transaction(client, request_id, ref request) => {
+                    if !self.forward_if_foreign(Origin::Client(client), frame) {
+                        self.handle_transaction_request((client, frame), request_id, request);
+                    }
+                }
             }
         }
+        window.clear();
         if self.partitions.get_dirty_count() >= MAX_DIRTY_COUNT {
             self.partitions.flush_cold(&mut self.environment, &mut self.shared);
         }
@@ -101,18 +140,16 @@ impl Worker {
         depth: Depth,
         lookups: &mut Lookups<'a>,
     ) -> bool {
-        let replica = &partition.replica;
-        match (message, partition.get_coordinator()) {
-            (Message::Peer(_, PeerMessage::Commit(sender, message)), Some(coordinator)) => {
-                coordinator.prefetch_message(replica, (*sender, message), depth, lookups)
+        let (replica, Some(coordinator)) = (&partition.replica, partition.get_coordinator()) else {
+            return false;
+        };
+        match message {
+            Message::Commit(_, relay, message) => {
+                coordinator.prefetch_message(replica, (*relay, message), depth, lookups)
             }
-            (
-                Message::Client(_, Request { body: RequestBody::Transaction(request), .. }),
-                Some(coordinator),
-            ) => {
+            Message::Transaction(_, _, request) => {
                 coordinator.prefetch_request((replica, &self.environment), request, depth, lookups)
             }
-            _ => false,
         }
     }
 }

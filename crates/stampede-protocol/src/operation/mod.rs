@@ -103,7 +103,7 @@ pub struct Operation<'a> {
 /// Iterates over validated operations. Ends at the first malformed one.
 #[inline]
 pub fn iterate_operations(operations: &[u8]) -> impl Iterator<Item = Operation<'_>> + Clone {
-    read_sequence(operations, Operation::read)
+    read_sequence!(operations, Operation::read)
 }
 
 /// The address of an operation, for routing and prefetching.
@@ -118,7 +118,7 @@ pub struct OperationKey<'a> {
 /// Like [`iterate_operations`], but decodes only the keys.
 #[inline]
 pub fn iterate_keys(operations: &[u8]) -> impl Iterator<Item = OperationKey<'_>> + Clone {
-    read_sequence(operations, OperationKey::read)
+    read_sequence!(operations, OperationKey::read)
 }
 
 impl<'a> OperationKey<'a> {
@@ -166,7 +166,7 @@ impl<'a> Operation<'a> {
     /// Iterates over the conditions.
     #[inline]
     pub fn iterate_conditions(&self) -> impl Iterator<Item = Condition<'a>> + Clone + use<'a> {
-        read_sequence(self.conditions, Condition::read)
+        read_sequence!(self.conditions, Condition::read)
     }
 
     /// Iterates over the changes of an `update` as `(field name, change)`. Names strictly ascend.
@@ -174,9 +174,9 @@ impl<'a> Operation<'a> {
     pub fn iterate_changes(
         &self,
     ) -> impl Iterator<Item = (&'a [u8], Change<'a>)> + Clone + use<'a> {
-        read_sequence(
+        read_sequence!(
             if self.kind == OperationKind::Update { self.body } else { &[] },
-            Change::read,
+            Change::read
         )
     }
 

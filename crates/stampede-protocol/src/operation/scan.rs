@@ -150,7 +150,7 @@ impl<'a> ScanRef<'a> {
         &self,
         mut rows: impl Iterator<Item = (&'r [u8], LogIndex)>,
     ) -> Result<(), Error> {
-        let mut expected_rows = read_sequence(self.expected_rows, read_row_version);
+        let mut expected_rows = read_sequence!(self.expected_rows, read_row_version);
         if expected_rows.all(|expected| rows.next() == Some(expected)) && rows.next().is_none() {
             return Ok(());
         }
