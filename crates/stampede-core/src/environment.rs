@@ -16,7 +16,11 @@ use crate::disk::DiskWriter;
 use crate::failure_detector::FailureDetector;
 use crate::growth::LimitNotices;
 use crate::outbox::Outbox;
+use crate::replication::RoundLatency;
 use crate::{Probes, Settings, WorkerOptions};
+
+/// The network delay from which a worker saves packets.
+const SLOW_NETWORK_DELAY: Duration = Duration::from_millis(1);
 
 /// How loaded the worker and its server are, as the driver measures it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -36,6 +40,12 @@ pub struct Pressure {
 }
 
 impl Pressure {
+    /// Returns whether packets queue in the network, so that fewer of them shorten every round trip.
+    #[inline]
+    pub fn is_network_slow(&self) -> bool {
+        self.network_delay >= SLOW_NETWORK_DELAY
+    }
+
     /// Returns the limit at which the server refuses growth, if it has reached one.
     #[inline]
     pub fn get_reached_limit(&self) -> Option<GrowthLimit> {
@@ -89,6 +99,7 @@ pub struct Environment {
     /// Stores to free, a few records in each turn.
     pub(crate) discarded_stores: Vec<Store>,
     pub(crate) limit_notices: LimitNotices,
+    pub(crate) round_latency: RoundLatency,
 }
 
 impl Environment {
@@ -118,6 +129,7 @@ impl Environment {
             ready_image_sources: VecDeque::new(),
             discarded_stores: Vec::new(),
             limit_notices: LimitNotices::default(),
+            round_latency: RoundLatency::default(),
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Options {
     pub max_sync_latency: Duration,
     /// The properties of every link.
     pub network: NetworkOptions,
+    /// The network delay that every worker measures from its start. It delays no packet.
+    pub network_delay: Duration,
     /// The speed of every worker.
     pub cpu: CpuOptions,
 }
@@ -70,6 +72,7 @@ impl Options {
             },
             max_sync_latency: Duration::from_micros(500),
             network: NetworkOptions::default(),
+            network_delay: Duration::ZERO,
             cpu: CpuOptions {
                 turn_cost: Duration::from_micros(20),
                 kilobyte_cost: Duration::from_micros(10),
@@ -118,6 +121,7 @@ impl Options {
         options.settings.repair_delay =
             Duration::from_millis(choose_value(rng, [100, 1000, 10_000]));
         options.settings.client_generation_period = Duration::from_secs(choose_value(rng, [2, 60]));
+        options.network_delay = Duration::from_millis(choose_value(rng, [0, 0, 2, 10]));
         shrink_budgets(&mut options.settings, rng);
         options
     }

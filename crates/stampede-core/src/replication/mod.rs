@@ -7,6 +7,7 @@
 //! | `service` | the writes and held outputs of the coordinator or planner |
 //! | `primary` | the role, commit and the release of outputs |
 //! | `round` | when the primary sends, and what |
+//! | `standby` | sending to one backup only, on a slow network |
 //! | `progress` | what the primary knows of each follower |
 //! | `follower` | accepting entries |
 //! | `apply` | applying them in batches |
@@ -36,6 +37,7 @@ mod report;
 mod restore;
 mod round;
 mod service;
+mod standby;
 pub(crate) mod state;
 
 use smallvec::SmallVec;
@@ -54,6 +56,7 @@ pub use self::membership::MembershipError;
 pub(crate) use self::persistence::{CheckpointStep, ReplayedImages};
 use self::primary::Primary;
 pub use self::report::{PrimaryReport, ReplacementReport, ReplacementStage};
+pub(crate) use self::standby::RoundLatency;
 use self::state::State;
 use crate::{Destination, Environment};
 
@@ -93,6 +96,8 @@ pub struct Replica {
     deadline: Timestamp,
     /// On a primary, when to send a round for the writes and outputs that are not urgent.
     deferred_round_deadline: Timestamp,
+    /// On a primary, when the standby gets the rounds that were withheld from it.
+    standby_deadline: Timestamp,
     /// On a follower, when to apply a batch of entries that is not full.
     apply_deadline: Timestamp,
     /// The disk batch that holds the replica's newest record.
@@ -122,6 +127,7 @@ impl Replica {
             campaign_count: 0,
             deadline: membership::get_first_query_time(partition, environment),
             deferred_round_deadline: Timestamp::NEVER,
+            standby_deadline: Timestamp::NEVER,
             apply_deadline: Timestamp::default(),
             last_disk_batch: 0,
             accounted_log_bytes: 0,
@@ -231,7 +237,7 @@ impl Replica {
 
     #[inline]
     pub(crate) fn get_deadline(&self) -> Timestamp {
-        self.deadline.min(self.deferred_round_deadline)
+        self.deadline.min(self.deferred_round_deadline).min(self.standby_deadline)
     }
 
     #[inline]

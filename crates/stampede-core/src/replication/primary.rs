@@ -15,6 +15,7 @@ use super::handover::Handover;
 use super::membership::Replacement;
 use super::progress::Progress;
 use super::service::HeldOutput;
+use super::standby::Standby;
 use super::{Replica, Role};
 use crate::byte_queue::ByteQueue;
 use crate::{Destination, Environment};
@@ -37,11 +38,12 @@ pub struct Primary {
     /// The last entry that was handed to the disk and the followers. Later ones await a round.
     pub persisted_index: LogIndex,
     /// The last entry that counts as held by this server.
-    durable_index: LogIndex,
+    pub durable_index: LogIndex,
     pub held: ByteQueue<HeldOutput>,
     /// For each uncommitted write, its log index and the mutation that reverts it.
     pub undo: ByteQueue<LogIndex>,
     pub followers: SmallVec<[Progress; 2]>,
+    pub standby: Standby,
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
     /// Why the last replacement was given up.
@@ -131,6 +133,7 @@ impl Replica {
         };
         tracing::debug!(partition = %self.partition, epoch = %self.epoch, "stepped down");
         self.deferred_round_deadline = Timestamp::NEVER;
+        self.standby_deadline = Timestamp::NEVER;
         self.last_primary_contact = environment.now;
         self.publish_resignation(environment);
         for (_, mut bytes) in primary.undo.iterate().rev().filter(|(i, _)| *i > self.commit_index) {
@@ -287,6 +290,7 @@ impl Replica {
         if index < primary.barrier_index {
             return;
         }
+        primary.standby.completed_round = round;
         primary.undo.drain_while(|&undo_index| undo_index <= index, |_, _| {});
         primary.held.drain_while(
             |output| output.index <= index && output.round <= round,

@@ -8,6 +8,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::follower::TIMER_PERIOD;
 use super::log::EntryRun;
+use super::standby::StandbyAction;
 use super::{Replica, Role};
 use crate::{Destination, Environment};
 
@@ -42,9 +43,9 @@ impl Replica {
     /// Sends each follower the entries that its window allows, or an empty round if one is due.
     #[inline]
     pub(super) fn send_round(&mut self, is_due: bool, environment: &mut Environment) {
-        let Environment { now, settings, peers, outbox, .. } = environment;
-        let primary = self.role.expect_primary();
         if is_due {
+            let Environment { now, settings, .. } = environment;
+            let primary = self.role.expect_primary();
             primary.round += 1;
             primary.last_round_time = *now;
             let retransmit_time = *now + settings.retransmit_interval;
@@ -52,9 +53,14 @@ impl Replica {
                 self.deadline = retransmit_time.round_up(TIMER_PERIOD);
             }
         }
+        let standby_action = self.poll_standby(is_due, environment);
+        let Environment { settings, peers, outbox, .. } = environment;
+        let primary = self.role.expect_primary();
         let (log, last_index) = (&self.log, primary.persisted_index);
-        for follower in &mut primary.followers {
-            let is_idle = !is_due && follower.sent_index >= last_index;
+        for (index, follower) in primary.followers.iter_mut().enumerate() {
+            let is_due = is_due || standby_action == StandbyAction::Release(index);
+            let is_idle = !is_due && follower.sent_index >= last_index
+                || standby_action == StandbyAction::Withhold(index);
             if is_idle || follower.image.is_some() || peers.is_suspected(follower.server) {
                 continue;
             }

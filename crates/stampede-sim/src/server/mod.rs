@@ -124,7 +124,11 @@ impl Server {
             result => result.expect("the disk is readable"),
         }
         let log = recovery.finish().expect("the disk is writable");
-        let create_thread = |(worker, index)| WorkerThread::new(worker, id, index, now);
+        let create_thread = |(worker, index)| {
+            let mut thread = WorkerThread::new(worker, id, index, now);
+            thread.network_delay = options.network_delay;
+            thread
+        };
         let process = self.process.insert(Process {
             restarts_after_exit: false,
             is_paused: false,

@@ -21,6 +21,7 @@ mod restarts;
 mod sale;
 mod slow_clients;
 mod slow_network;
+mod standby;
 mod support;
 mod versions;
 

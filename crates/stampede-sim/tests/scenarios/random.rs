@@ -5,7 +5,7 @@ use stampede_sim::{run_seed, run_seeds};
 const SEED_COUNT: u64 = 2000;
 
 /// The rare branches that the seeds must reach, so that a weaker simulator cannot pass unnoticed.
-const REQUIRED_MARKS: [&str; 16] = [
+const REQUIRED_MARKS: [&str; 17] = [
     "attempt wounded",
     "decision recovered",
     "duplicate commit ignored",
@@ -20,6 +20,7 @@ const REQUIRED_MARKS: [&str; 16] = [
     "resend joined an attempt",
     "reservation expired",
     "restart election won",
+    "standby activated",
     "status query aborted an attempt",
     "uncommitted write undone",
 ];
