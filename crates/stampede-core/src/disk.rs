@@ -93,8 +93,7 @@ impl DiskWriter {
     }
 
     pub fn handle_synced(&mut self, report: SyncReport, outbox: &mut Outbox) {
-        self.report.sequence = self.report.sequence.max(report.sequence);
-        self.report.checkpoint_cycle = self.report.checkpoint_cycle.max(report.checkpoint_cycle);
+        self.report.merge(report);
         self.deferred.drain_while(
             |&(sequence, ..)| sequence <= report.sequence,
             |(_, server, partition), bytes| {

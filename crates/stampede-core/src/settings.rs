@@ -51,7 +51,7 @@ pub struct Settings {
     pub image_timeout: Duration,
     /// The number of images that a worker fetches at once, and of checkpoints that it writes.
     pub max_concurrent_images: usize,
-    /// The speed of a worker's checkpoints while it logs nothing. Logging raises it.
+    /// The lowest speed of a worker's checkpoints. Logging can raise it.
     pub checkpoint_bytes_per_s: u64,
     /// The server's memory limit, within which the planner places copies on it.
     pub memory_limit_bytes: u64,

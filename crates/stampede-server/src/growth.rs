@@ -31,8 +31,8 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
 }
 
 /// Refuses growth while the log could not reach its usual peak size, and speeds checkpoints up while
-/// another cycle would barely fit. Only a complete cycle frees space, so a log that fills its disk
-/// would stop deletions too.
+/// another cycle would barely fit. Only checkpoints free space, so a log that fills its disk would
+/// stop deletions too.
 pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
     let (options, disk) = (LogOptions::new(true, 0), &state.disk);
     loop {

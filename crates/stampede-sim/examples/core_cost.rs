@@ -181,7 +181,7 @@ impl Cluster {
         worker.finish_turn();
         if let Some(batch) = worker.take_disk_batch() {
             self.cost.disk_bytes += batch.records.len();
-            worker.handle_synced(SyncReport { sequence: batch.sequence, checkpoint_cycle: 0 });
+            worker.handle_synced(SyncReport { sequence: batch.sequence, ..SyncReport::default() });
         }
         self.cost.time += start.elapsed();
         self.cost.frame_count += worker.get_frame_count() - initial_frame_count;

@@ -12,7 +12,7 @@ use crate::file_system::{FileSystem, FileWriter};
 
 /// The version of all files in a data directory, and of the records in them. Every earlier version
 /// is read too.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 const MAGIC: &[u8; 8] = b"STAMPEDE";
 
 /// Replaces the file `name` by one with `payload`, atomically and durably.
@@ -76,7 +76,7 @@ mod tests {
     fn a_later_version_is_not_mistaken_for_damage() {
         let file_system = MemoryFileSystem::new(0);
         write_atomic_file(&file_system, "file", b"payload").unwrap();
-        file_system.edit_file("file", |content| content[16] = 3).unwrap();
+        file_system.edit_file("file", |content| content[16] += 1).unwrap();
         assert!(matches!(read_atomic_file(&file_system, "file"), Err(WalError::Damaged { .. })));
 
         let update_checksum = |content: &mut Vec<u8>| {
@@ -85,6 +85,8 @@ mod tests {
         };
         file_system.edit_file("file", update_checksum).unwrap();
         let result = read_atomic_file(&file_system, "file");
-        assert!(matches!(result, Err(WalError::UnsupportedVersion { found: 3, .. })));
+        assert!(
+            matches!(result, Err(WalError::UnsupportedVersion { found, .. }) if found == FORMAT_VERSION + 1)
+        );
     }
 }

@@ -11,10 +11,12 @@ pub struct DiskBatch {
     pub sequence: u64,
     /// Frames, each addressed to its partition. The log does not interpret them.
     pub records: Vec<u8>,
-    /// How many bytes of `records` belong to checkpoints.
+    /// How many bytes [`Self::compress`] has removed from `records`.
+    pub saved_bytes: usize,
+    /// How many of the uncompressed bytes of `records` belong to checkpoints.
     pub checkpoint_bytes: usize,
-    /// The partitions whose checkpoint ends in this batch, each with the cycle in which it began.
-    /// Once every partition has one in a cycle, the records before that cycle are obsolete.
+    /// The partitions whose checkpoint ends in this batch, each with a
+    /// [`SyncReport::segment_number`] from before it began. The partition needs no earlier segment.
     pub checkpoints: Vec<(PartitionId, u64)>,
     /// The number of partitions, the system partition included.
     pub partition_total: usize,
@@ -23,13 +25,38 @@ pub struct DiskBatch {
     pub cluster_record: Option<Vec<u8>>,
 }
 
+impl DiskBatch {
+    /// Compresses `records`, unless that saves nothing. Call it at most once.
+    ///
+    /// The batch still counts with its full size toward a segment, so compression saves bandwidth,
+    /// and changes neither the timing of checkpoints nor the memory of a replay.
+    pub fn compress(&mut self) {
+        let compressed = lz4_flex::block::compress_prepend_size(&self.records);
+        self.saved_bytes = self.records.len().saturating_sub(compressed.len());
+        if self.saved_bytes > 0 {
+            self.records = compressed;
+        }
+    }
+}
+
 /// Tells a worker which of its batches are durable. Reports may arrive in any order: each field
 /// is a lower bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SyncReport {
     /// Every batch of the worker up to this sequence number is durable.
     pub sequence: u64,
-    /// The current checkpoint cycle, 0 at each start. An increase asks for a checkpoint of every
-    /// partition.
-    pub checkpoint_cycle: u64,
+    /// Later batches go to this segment or a later one. The numbers begin anew at each start.
+    pub segment_number: u64,
+    /// The first segment of the newest checkpoint cycle, 0 before any. Every partition owes a
+    /// checkpoint that begins there or later.
+    pub cycle_start_segment: u64,
+}
+
+impl SyncReport {
+    /// Raises each field to that of `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.sequence = self.sequence.max(other.sequence);
+        self.segment_number = self.segment_number.max(other.segment_number);
+        self.cycle_start_segment = self.cycle_start_segment.max(other.cycle_start_segment);
+    }
 }

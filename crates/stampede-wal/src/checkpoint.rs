@@ -1,46 +1,38 @@
-//! Tracks which partitions have a checkpoint in the current cycle.
+//! Tracks where the newest checkpoint of each partition began, and so which segments are obsolete.
 
 use crate::batch::DiskBatch;
 
-/// A checkpoint cycle in progress.
-#[derive(Debug)]
-pub(crate) struct CheckpointCycle {
-    number: u64,
-    /// The number of sealed segments that precede the cycle, and are obsolete when it completes.
-    pub(crate) obsolete_segment_count: usize,
-    /// The size of the checkpoints so far.
-    pub(crate) byte_count: u64,
-    /// Indexed by [`PartitionId::to_index`](stampede_protocol::id::PartitionId::to_index).
-    is_reported: Vec<bool>,
-    missing_count: usize,
+/// The checkpoints that became durable since the start.
+#[derive(Debug, Default)]
+pub(crate) struct Checkpoints {
+    /// For each [`PartitionId::to_index`](stampede_protocol::id::PartitionId::to_index), the segment
+    /// from which the log must be replayed. It is `None` before the partition's first checkpoint.
+    start_segments: Vec<Option<u64>>,
+    /// The size of the checkpoints of the current cycle.
+    pub(crate) cycle_bytes: u64,
 }
 
-impl CheckpointCycle {
-    pub(crate) fn new(number: u64, obsolete_segment_count: usize) -> Self {
-        let is_reported = Vec::new();
-        Self { number, obsolete_segment_count, byte_count: 0, is_reported, missing_count: 0 }
-    }
-
+impl Checkpoints {
     /// Counts the checkpoints that end in `batch`, which is durable.
     pub(crate) fn record_batch(&mut self, batch: &DiskBatch) {
-        self.byte_count += batch.checkpoint_bytes as u64;
-        if batch.partition_total > self.is_reported.len() {
-            self.missing_count += batch.partition_total - self.is_reported.len();
-            self.is_reported.resize(batch.partition_total, false);
+        self.cycle_bytes += batch.checkpoint_bytes as u64;
+        if batch.partition_total > self.start_segments.len() {
+            self.start_segments.resize(batch.partition_total, None);
         }
-        for (partition, _) in batch.checkpoints.iter().filter(|(_, cycle)| *cycle >= self.number) {
-            if let Some(is_reported @ false) = self.is_reported.get_mut(partition.to_index()) {
-                *is_reported = true;
-                self.missing_count -= 1;
+        for &(partition, segment_number) in &batch.checkpoints {
+            if let Some(start_segment) = self.start_segments.get_mut(partition.to_index()) {
+                *start_segment = (*start_segment).max(Some(segment_number));
             }
         }
     }
 
-    pub(crate) fn get_missing_count(&self) -> usize {
-        self.missing_count
+    /// Returns the number of partitions without a checkpoint.
+    pub(crate) fn count_missing(&self) -> usize {
+        self.start_segments.iter().filter(|segment| segment.is_none()).count()
     }
 
-    pub(crate) fn is_complete(&self) -> bool {
-        self.missing_count == 0 && !self.is_reported.is_empty()
+    /// Returns the oldest segment that any partition needs, once all have a checkpoint.
+    pub(crate) fn find_oldest_segment(&self) -> Option<u64> {
+        self.start_segments.iter().copied().min().flatten()
     }
 }

@@ -43,8 +43,8 @@ impl<F: FileSystem> Recovery<F> {
         self.cluster_record.as_deref()
     }
 
-    /// Passes each segment to `consume`, in order. The batches in them are those from the start of
-    /// the last complete checkpoint cycle to at least the last one that was reported durable.
+    /// Passes each segment to `consume`, in order. The batches in them reach from before the
+    /// newest checkpoint of every partition to at least the last one that was reported durable.
     ///
     /// `consume` may hand the segment to other threads, through bounded queues; its buffer is
     /// reused when they have dropped it. After [`WalError::Damaged`], what was consumed is invalid.

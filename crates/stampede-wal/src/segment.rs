@@ -5,18 +5,27 @@
 //! damaged frame, which a later frame declares durable, from a frame that a power loss has torn.
 //! The first frame has the length of the previous segment there instead, or 0 if the manifest has it.
 //!
-//! A padding frame has the complement of the marker, and zeros in place of records.
+//! A padding frame has the complement of the marker, and zeros in place of records. The highest bit
+//! of the length marks records that are compressed: their size (`u32`), then an LZ4 block.
 
 use std::io;
 use std::ops::Range;
 
+use lz4_flex::block::{DecompressError, decompress_into, uncompressed_size};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::batch::DiskBatch;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BLOCK_BYTES, FileSystem, FileWriter};
 use crate::manifest::{SegmentEntry, format_segment_name};
 
-pub(crate) const FRAME_HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 32;
+const COMPRESSED_BIT: u64 = 1 << 63;
+
+/// Returns how much of a segment `batch` uses up.
+pub(crate) fn compute_frame_bytes(batch: &DiskBatch) -> u64 {
+    (FRAME_HEADER_BYTES + batch.records.len() + batch.saved_bytes) as u64
+}
 
 fn compute_checksum(marker: u64, offset: u64, synced_length: u64, records: &[u8]) -> u64 {
     let context = [marker, offset, synced_length].map(u64::to_le_bytes);
@@ -28,6 +37,8 @@ pub(crate) struct SegmentWriter<W> {
     pub(crate) writer: W,
     pub(crate) entry: SegmentEntry,
     written_length: u64,
+    /// What compression has removed from the written frames.
+    saved_bytes: u64,
     pub(crate) synced_length: u64,
     /// The length of the previous segment, unless the manifest file has it.
     pub(crate) previous_length: u64,
@@ -41,6 +52,7 @@ impl<W: FileWriter> SegmentWriter<W> {
             writer,
             entry,
             written_length: 0,
+            saved_bytes: 0,
             synced_length: 0,
             previous_length: 0,
             unsynced_count: 0,
@@ -48,7 +60,7 @@ impl<W: FileWriter> SegmentWriter<W> {
     }
 
     pub(crate) fn get_free_bytes(&self) -> u64 {
-        self.entry.length - self.written_length
+        self.entry.length.saturating_sub(self.written_length + self.saved_bytes)
     }
 
     /// Returns whether frames of `byte_count` bytes and their padding can be written without blocking.
@@ -65,14 +77,16 @@ impl<W: FileWriter> SegmentWriter<W> {
     /// durable, and those that an earlier call has written are skipped.
     pub(crate) fn write_frames<'a>(
         &mut self,
-        batches: impl Iterator<Item = &'a [u8]>,
+        batches: impl Iterator<Item = &'a DiskBatch>,
     ) -> io::Result<()> {
-        for records in batches.skip(self.unsynced_count) {
-            if !records.is_empty() {
-                if (FRAME_HEADER_BYTES + records.len()) as u64 > self.get_free_bytes() {
+        for batch in batches.skip(self.unsynced_count) {
+            if !batch.records.is_empty() {
+                if compute_frame_bytes(batch) > self.get_free_bytes() {
                     break;
                 }
-                self.write_frame(self.entry.marker, records)?;
+                self.saved_bytes += batch.saved_bytes as u64;
+                let flags = if batch.saved_bytes > 0 { COMPRESSED_BIT } else { 0 };
+                self.write_frame(self.entry.marker, flags, &batch.records)?;
             }
             self.unsynced_count += 1;
         }
@@ -88,7 +102,7 @@ impl<W: FileWriter> SegmentWriter<W> {
             return Ok(());
         }
         let zeros = &[0; BLOCK_BYTES][..(end_offset - records_offset) as usize];
-        self.write_frame(!self.entry.marker, zeros)
+        self.write_frame(!self.entry.marker, 0, zeros)
     }
 
     /// Makes the written batches durable, and returns their number.
@@ -105,11 +119,11 @@ impl<W: FileWriter> SegmentWriter<W> {
         std::mem::take(&mut self.unsynced_count)
     }
 
-    fn write_frame(&mut self, marker: u64, records: &[u8]) -> io::Result<()> {
+    fn write_frame(&mut self, marker: u64, flags: u64, records: &[u8]) -> io::Result<()> {
         let offset = self.written_length;
         let synced_length = if offset == 0 { self.previous_length } else { self.synced_length };
-        let checksum = compute_checksum(marker, offset, synced_length, records);
-        let header = [marker, records.len() as u64, synced_length, checksum];
+        let checksum = compute_checksum(marker ^ flags, offset, synced_length, records);
+        let header = [marker, records.len() as u64 | flags, synced_length, checksum];
         self.written_length += (FRAME_HEADER_BYTES + records.len()) as u64;
         self.writer.write(header.map(u64::to_le_bytes).as_flattened())?;
         self.writer.write(records)
@@ -120,7 +134,10 @@ impl<W: FileWriter> SegmentWriter<W> {
 #[derive(Default)]
 pub struct Segment {
     content: Vec<u8>,
-    record_ranges: Vec<Range<usize>>,
+    /// The records of the compressed frames.
+    decompressed: Vec<u8>,
+    /// For each batch, whether it is in `decompressed` instead of `content`, and its position.
+    record_ranges: Vec<(bool, Range<usize>)>,
     /// The length of the previous segment, according to the first frame.
     pub(crate) previous_length: u64,
 }
@@ -129,12 +146,16 @@ struct Frame {
     record_range: Range<usize>,
     synced_length: u64,
     is_padding: bool,
+    is_compressed: bool,
 }
 
 impl Segment {
     /// Iterates over the [`records`](crate::DiskBatch::records) of the batches, in log order.
     pub fn iterate_records(&self) -> impl Iterator<Item = &[u8]> {
-        self.record_ranges.iter().map(|range| &self.content[range.clone()])
+        self.record_ranges.iter().map(|(is_decompressed, range)| match is_decompressed {
+            true => &self.decompressed[range.clone()],
+            false => &self.content[range.clone()],
+        })
     }
 
     /// Reads and verifies the segment of `entry`, and returns the length of its valid frames.
@@ -158,14 +179,21 @@ impl Segment {
         }
 
         self.record_ranges.clear();
-        let mut valid_length = 0;
+        let (mut valid_length, mut decompressed_length) = (0, 0);
         while let Some(frame) = self.decode_frame(entry.marker, valid_length) {
             if valid_length == 0 {
                 self.previous_length = frame.synced_length;
             }
             valid_length = frame.record_range.end;
-            if !frame.is_padding {
-                self.record_ranges.push(frame.record_range);
+            if frame.is_compressed {
+                let start = decompressed_length;
+                match self.decompress_records(frame.record_range, start) {
+                    Ok(length) => decompressed_length += length,
+                    Err(error) => return report_damage(format!("a frame is invalid: {error}")),
+                }
+                self.record_ranges.push((true, start..decompressed_length));
+            } else if !frame.is_padding {
+                self.record_ranges.push((false, frame.record_range));
             }
         }
         if valid_length < file_length && (is_sealed || self.was_synced(entry.marker, valid_length))
@@ -173,6 +201,17 @@ impl Segment {
             return report_damage(format!("the frame at offset {valid_length} fails its checksum"));
         }
         Ok(valid_length as u64)
+    }
+
+    /// Decompresses `range` of the content to `offset` in `decompressed`, and returns the length.
+    fn decompress_records(
+        &mut self,
+        range: Range<usize>,
+        offset: usize,
+    ) -> Result<usize, DecompressError> {
+        let (length, block) = uncompressed_size(&self.content[range])?;
+        self.decompressed.resize(self.decompressed.len().max(offset + length), 0);
+        decompress_into(block, &mut self.decompressed[offset..offset + length])
     }
 
     /// Returns whether a later frame declares the byte at `offset` durable.
@@ -186,15 +225,18 @@ impl Segment {
         let (header, rest) = self.content[offset..].split_at_checked(FRAME_HEADER_BYTES)?;
         let words: [[u8; 8]; 4] = header.as_chunks().0.try_into().ok()?;
         let [found_marker, length, synced_length, checksum] = words.map(u64::from_le_bytes);
-        let records = rest.get(..usize::try_from(length).ok()?)?;
+        let flags = length & COMPRESSED_BIT;
+        let records = rest.get(..usize::try_from(length ^ flags).ok()?)?;
         let is_padding = found_marker == !marker;
         let is_valid = (found_marker == marker || is_padding)
-            && checksum == compute_checksum(found_marker, offset as u64, synced_length, records);
+            && checksum
+                == compute_checksum(found_marker ^ flags, offset as u64, synced_length, records);
         let start = offset + FRAME_HEADER_BYTES;
         is_valid.then_some(Frame {
             record_range: start..start + records.len(),
             synced_length,
             is_padding,
+            is_compressed: flags != 0,
         })
     }
 }

@@ -26,13 +26,17 @@ fn create_records(number: u64) -> Vec<u8> {
 }
 
 fn create_batch(number: u64) -> DiskBatch {
-    DiskBatch {
+    let mut batch = DiskBatch {
         sequence: number,
         records: create_records(number),
         partition_total: PARTITION_TOTAL,
         cluster_record: (number % 64 == 1).then(|| number.to_le_bytes().to_vec()),
         ..DiskBatch::default()
+    };
+    if number % 5 == 2 {
+        batch.compress();
     }
+    batch
 }
 
 /// Returns the log and the numbers of its batches, each of which must be intact.
@@ -113,34 +117,41 @@ struct Worker {
     rng: SmallRng,
     last_number: u64,
     durable_number: u64,
-    /// The log must reach back to this batch: the first checkpoint of the last complete cycle.
-    required_number: u64,
+    /// For each partition, the batch in which its newest checkpoint began. The log must reach back
+    /// to all of them.
+    required_numbers: [u64; PARTITION_TOTAL],
 }
 
 impl Worker {
     fn run_until_failure(&mut self, log: &mut Log<MemoryFileSystem>, disk: &MemoryFileSystem) {
-        let (mut cycle, mut cycle_start, mut next_partition) = (0, 0, PARTITION_TOTAL);
+        let (mut newest_report, mut next_partition) = (SyncReport::default(), PARTITION_TOTAL);
+        // The batch and the segment in which the running checkpoint began.
+        let mut checkpoint_start = None;
         let mut syncer = Syncer::default();
         loop {
             for _ in 0..self.rng.random_range(1..5) {
                 self.last_number += 1;
                 let mut batch = create_batch(self.last_number);
-                if next_partition < PARTITION_TOTAL && self.rng.random_bool(0.3) {
-                    batch.checkpoints.push((PartitionId::from_index(next_partition), cycle));
+                if next_partition < PARTITION_TOTAL {
+                    checkpoint_start
+                        .get_or_insert((self.last_number, newest_report.segment_number));
+                }
+                let ended_checkpoint = checkpoint_start.take_if(|_| self.rng.random_bool(0.3));
+                if let Some((start_number, start_segment)) = ended_checkpoint {
+                    let partition = PartitionId::from_index(next_partition);
+                    batch.checkpoints.push((partition, start_segment));
                     batch.checkpoint_bytes = batch.records.len().min(300);
+                    self.required_numbers[next_partition] = start_number;
                     next_partition += 1;
-                    if next_partition == PARTITION_TOTAL {
-                        self.required_number = cycle_start;
-                    }
                 }
                 log.append(0, batch);
             }
             let result = syncer.sync_log(log, &mut self.rng, |_, report| {
                 self.durable_number = report.sequence;
-                if report.checkpoint_cycle > cycle {
-                    (cycle, next_partition) = (report.checkpoint_cycle, 0);
-                    cycle_start = report.sequence + 1;
+                if report.cycle_start_segment > newest_report.cycle_start_segment {
+                    next_partition = 0;
                 }
+                newest_report = report;
             });
             if result.is_err() {
                 if self.rng.random_bool(0.5) {
@@ -157,7 +168,8 @@ fn no_durable_batch_is_lost_at_any_failure_point() {
     for seed in 0..300 {
         let disk = MemoryFileSystem::new(seed);
         let rng = SmallRng::seed_from_u64(seed);
-        let mut worker = Worker { rng, last_number: 0, durable_number: 0, required_number: 1 };
+        let required_numbers = [1; PARTITION_TOTAL];
+        let mut worker = Worker { rng, last_number: 0, durable_number: 0, required_numbers };
         for _ in 0..25 {
             disk.fail_after(worker.rng.random_range(0..250));
             match open_log(disk.clone(), create_options(true, worker.rng.random())) {
@@ -165,7 +177,7 @@ fn no_durable_batch_is_lost_at_any_failure_point() {
                     assert!(numbers.is_sorted_by(|left, right| left + 1 == *right), "seed {seed}");
                     worker.last_number = numbers.last().copied().unwrap_or(0);
                     assert!(worker.last_number >= worker.durable_number, "seed {seed}");
-                    assert!(numbers.first() <= Some(&worker.required_number), "seed {seed}");
+                    assert!(numbers.first() <= worker.required_numbers.iter().min(), "seed {seed}");
                     // The server acts on whatever it has replayed.
                     worker.durable_number = worker.last_number;
                     worker.run_until_failure(&mut log, &disk);
@@ -186,7 +198,7 @@ fn checkpoints_bound_the_size_of_the_directory() {
     let (mut log, _) = open_log(disk.clone(), create_options(true, 1)).unwrap();
     for number in 1..=5000 {
         let partition = PartitionId::from_index(number as usize % PARTITION_TOTAL);
-        let checkpoints = vec![(partition, log.get_checkpoint_cycle())];
+        let checkpoints = vec![(partition, log.create_report(0).cycle_start_segment)];
         log.append(0, DiskBatch { checkpoints, ..create_batch(number) });
         log.sync(|_, _| ()).unwrap();
         assert!(disk.get_byte_count() < 12 * SEGMENT_BYTES as usize);
@@ -198,11 +210,28 @@ fn checkpoints_bound_the_size_of_the_directory() {
 fn checkpoints_of_an_earlier_cycle_do_not_truncate() {
     let disk = MemoryFileSystem::new(0);
     let mut log = write_batches(disk.clone(), true, 200);
-    assert_eq!(log.get_checkpoint_cycle(), 1);
-    let checkpoints = PartitionId::iterate_all(2).zip([1, 1, 0]).collect();
+    assert!(log.is_checkpointing());
+    let segment = log.create_report(0).cycle_start_segment;
+    let checkpoints = PartitionId::iterate_all(2).zip([segment, segment, 0]).collect();
     log.append(0, DiskBatch { checkpoints, ..create_batch(201) });
     log.close().unwrap();
     assert_eq!(read_numbers(&disk, true).unwrap(), Vec::from_iter(1..=201));
+}
+
+#[test]
+fn each_checkpoint_frees_the_segments_that_only_its_partition_needed() {
+    let disk = MemoryFileSystem::new(0);
+    let mut log = write_batches(disk.clone(), true, 200);
+    let mut segment_counts = Vec::new();
+    for (number, (index, segment)) in (201..).zip([(0, 2), (1, 5), (2, 9), (0, 9), (1, 9)]) {
+        let checkpoints = vec![(PartitionId::from_index(index), segment)];
+        log.append(0, DiskBatch { checkpoints, sequence: number, ..DiskBatch::default() });
+        log.sync(|_, _| ()).unwrap();
+        let metrics = log.get_metrics();
+        segment_counts.push((metrics.disk_bytes - metrics.spare_bytes) / SEGMENT_BYTES);
+    }
+    let freed_counts = segment_counts.iter().map(|count| segment_counts[0] - count);
+    assert_eq!(Vec::from_iter(freed_counts), [0, 0, 2, 5, 9]);
 }
 
 #[test]

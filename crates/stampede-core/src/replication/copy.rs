@@ -31,8 +31,8 @@ pub struct Fetch {
     pub(super) stream_id: Option<u64>,
     /// The number of restore requests that were applied.
     pub(super) request_count: u64,
-    /// The checkpoint cycle in which the stream began.
-    pub checkpoint_cycle: u64,
+    /// The segment of the server's log in which the stream began. `None` while the fetch is queued.
+    pub start_segment: Option<u64>,
     pub(super) last_activity: Timestamp,
     pub(super) image: IncomingImage,
 }
@@ -44,7 +44,7 @@ impl Fetch {
             round,
             stream_id: None,
             request_count: 0,
-            checkpoint_cycle: u64::MAX,
+            start_segment: None,
             last_activity: environment.now,
             image: IncomingImage::new(environment),
         }
@@ -52,7 +52,7 @@ impl Fetch {
 
     pub(super) fn start(&mut self, stream_id: u64, environment: &Environment) {
         self.stream_id = Some(stream_id);
-        self.checkpoint_cycle = environment.disk.report.checkpoint_cycle;
+        self.start_segment = Some(environment.disk.report.segment_number);
         self.last_activity = environment.now;
     }
 }
@@ -76,8 +76,8 @@ pub struct Copies {
     /// Whether the replica is in `Environment::ready_image_sources`.
     is_ready: bool,
     pub checkpoint: Option<Box<Checkpoint>>,
-    /// The cycle in which the newest complete image on disk began.
-    pub checkpointed_cycle: u64,
+    /// The segment of the server's log in which the newest complete image on disk began.
+    pub checkpoint_segment: u64,
 }
 
 impl Copies {
@@ -211,7 +211,8 @@ impl Replica {
         self.observe_epoch(end.position.epoch, environment);
         self.install_image(fetch.image.state, end, environment);
         self.persist_record(&DiskRecord::Image(ImagePart::End(*end)), environment);
-        self.persist_checkpoint_end(end.position.index, fetch.checkpoint_cycle, environment);
+        let start_segment = fetch.start_segment.unwrap_or_default();
+        self.persist_checkpoint_end(end.position.index, start_segment, environment);
         match self.role {
             Role::Follower(Some(primary)) => {
                 self.send_rejection(primary.server, fetch.round, environment);

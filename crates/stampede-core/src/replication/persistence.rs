@@ -3,6 +3,7 @@
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::ImagePart;
+use stampede_wal::SyncReport;
 
 use super::Replica;
 use crate::Environment;
@@ -12,8 +13,8 @@ use crate::migration::{IncomingImage, OutgoingImage};
 /// A checkpoint in progress: an image stream into the server's log.
 pub struct Checkpoint {
     pub image: OutgoingImage,
-    /// The checkpoint cycle in which the stream began.
-    cycle: u64,
+    /// The segment in which the stream began.
+    start_segment: u64,
 }
 
 /// The result of one call of [`Replica::write_checkpoint_part`].
@@ -21,6 +22,8 @@ pub struct Checkpoint {
 pub enum CheckpointStep {
     /// A part was written, and more follow.
     Written,
+    /// The written part only repeats entries that were committed since the previous one.
+    Repeated,
     /// The checkpoint waits for a commit or for the end of a fetch.
     Blocked,
     /// The replica needs no record from before the current cycle.
@@ -71,19 +74,25 @@ impl Replica {
         }
     }
 
-    /// Logs what an image that ends at `index` lacks, so that earlier cycles become obsolete.
+    /// Logs what an image that ends at `index` lacks, so that the replica needs no record from
+    /// before `start_segment`.
     pub(super) fn persist_checkpoint_end(
         &mut self,
         index: LogIndex,
-        cycle: u64,
+        start_segment: u64,
         environment: &mut Environment,
     ) {
         self.persist_entries(index, self.log.get_last_index(), environment);
         self.persist_election_state(environment);
-        if environment.disk.is_enabled() && cycle > self.copies.checkpointed_cycle {
-            self.copies.checkpointed_cycle = cycle;
-            environment.disk.batch.checkpoints.push((self.partition, cycle));
+        if environment.disk.is_enabled() && start_segment > self.copies.checkpoint_segment {
+            self.copies.checkpoint_segment = start_segment;
+            environment.disk.batch.checkpoints.push((self.partition, start_segment));
         }
+    }
+
+    /// Returns the oldest segment of the server's log that the replica needs.
+    pub(crate) fn get_checkpoint_segment(&self) -> u64 {
+        self.copies.checkpoint_segment
     }
 
     /// Logs the next part of the checkpoint that the current cycle asks for.
@@ -91,26 +100,35 @@ impl Replica {
         &mut self,
         environment: &mut Environment,
     ) -> CheckpointStep {
-        let current_cycle = environment.disk.report.checkpoint_cycle;
-        if self.copies.checkpointed_cycle >= current_cycle {
+        let SyncReport { segment_number, cycle_start_segment, .. } = environment.disk.report;
+        if self.copies.checkpoint_segment >= cycle_start_segment {
             self.copies.checkpoint = None;
             return CheckpointStep::Complete;
         }
-        // The first parts of such a fetch would be deleted with the earlier cycle.
-        if self.copies.fetch.as_ref().is_some_and(|fetch| fetch.checkpoint_cycle < current_cycle) {
-            return CheckpointStep::Blocked;
-        }
+        let fetch_segment = self.copies.fetch.as_ref().and_then(|fetch| fetch.start_segment);
         if !self.has_copy() {
+            // The first parts of a running fetch must stay in the log.
+            let start_segment = fetch_segment.unwrap_or(segment_number);
+            if start_segment < cycle_start_segment {
+                return CheckpointStep::Blocked;
+            }
             self.persist_record(&DiskRecord::Tombstone(self.log.get_base()), environment);
-            self.persist_checkpoint_end(self.log.get_last_index(), current_cycle, environment);
+            self.persist_checkpoint_end(self.log.get_last_index(), start_segment, environment);
             return CheckpointStep::Written;
+        }
+        // The log may later begin between the start of the fetch and that of this checkpoint. A
+        // replay would then load the old copy, and miss the image that replaced it.
+        if fetch_segment.is_some() && self.copies.checkpoint.is_none() {
+            return CheckpointStep::Blocked;
         }
         let partition = self.partition;
         let (view, copies) = self.split_view();
         let checkpoint = copies.checkpoint.get_or_insert_with(|| {
-            Box::new(Checkpoint { image: OutgoingImage::new(&view, false), cycle: current_cycle })
+            let image = OutgoingImage::new(&view, false);
+            Box::new(Checkpoint { image, start_segment: segment_number })
         });
-        let cycle = checkpoint.cycle;
+        let (start_segment, covered_index) =
+            (checkpoint.start_segment, checkpoint.image.get_index());
         let Some(part) = checkpoint.image.poll_part(&view, environment.settings.image_chunk_bytes)
         else {
             return CheckpointStep::Blocked;
@@ -119,9 +137,12 @@ impl Replica {
         match part {
             ImagePart::End(end) => {
                 copies.checkpoint = None;
-                self.persist_checkpoint_end(end.position.index, cycle, environment);
+                self.persist_checkpoint_end(end.position.index, start_segment, environment);
             }
             ImagePart::Aborted => copies.checkpoint = None,
+            ImagePart::Records { index, .. } if index > covered_index => {
+                return CheckpointStep::Repeated;
+            }
             _ => {}
         }
         CheckpointStep::Written

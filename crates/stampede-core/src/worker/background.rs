@@ -7,8 +7,8 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
-use crate::Environment;
 use crate::replication::CheckpointStep;
+use crate::{Environment, Replica};
 
 /// The image parts that a worker sends in one turn, and the checkpoint parts that it logs.
 const CHUNKS_PER_TURN: u64 = 2;
@@ -22,9 +22,11 @@ const FREED_RECORDS_PER_TURN: usize = 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The unsynced batches at which checkpoints pause, so that they never queue ahead of commits.
 const MAX_UNSYNCED_BATCH_COUNT: u64 = 32;
-/// A checkpoint advances by one byte for this many logged ones. It equals the log's checkpoint
-/// interval factor, so that under load each cycle lasts until the next, at an even and low cost.
-const CHECKPOINT_PACE_DIVISOR: usize = 2;
+/// A checkpoint advances by one byte for this many logged ones. Under load one cycle follows
+/// another, so checkpoints add a quarter to the writes, and the log has five times the data's size.
+const CHECKPOINT_PACE_DIVISOR: usize = 4;
+/// The first cycle after a start is faster, because it frees no segment before it is complete.
+const FIRST_CHECKPOINT_PACE_DIVISOR: usize = 2;
 /// While disk space is low, checkpoints are not paced, and a turn writes at least this multiple of
 /// what else it logs.
 const LOW_SPACE_CHECKPOINT_FACTOR: usize = 2;
@@ -32,8 +34,10 @@ const LOW_SPACE_CHECKPOINT_FACTOR: usize = 2;
 /// The queues of a worker's bulk work.
 pub struct BackgroundWork {
     running_fetches: Vec<PartitionId>,
-    /// The replicas that may owe a checkpoint. The first few write theirs.
-    checkpoints: VecDeque<PartitionId>,
+    /// The replicas that may owe a checkpoint, ordered by the oldest segment that each needs. The
+    /// first few write theirs.
+    checkpoints: VecDeque<(u64, PartitionId)>,
+    checkpoint_cycle_count: u64,
     /// The checkpoint bytes that the pace allows now.
     checkpoint_credit: i64,
     last_credit_time: Timestamp,
@@ -44,6 +48,7 @@ impl BackgroundWork {
         Self {
             running_fetches: Vec::new(),
             checkpoints: VecDeque::new(),
+            checkpoint_cycle_count: 0,
             checkpoint_credit: 0,
             last_credit_time: now,
         }
@@ -55,8 +60,18 @@ impl BackgroundWork {
         }
     }
 
-    pub fn queue_checkpoints(&mut self, ids: impl IntoIterator<Item = PartitionId>) {
-        self.checkpoints.extend(ids);
+    pub fn start_checkpoint_cycle(&mut self, partitions: &PartitionTable) {
+        self.checkpoint_cycle_count += 1;
+        self.checkpoints.clear();
+        for partition in partitions.iterate_ids().filter_map(|id| partitions.get(id)) {
+            self.queue_checkpoint(&partition.replica);
+        }
+    }
+
+    pub fn queue_checkpoint(&mut self, replica: &Replica) {
+        let element = (replica.get_checkpoint_segment(), replica.get_partition());
+        let index = self.checkpoints.partition_point(|other| *other <= element);
+        self.checkpoints.insert(index, element);
     }
 
     /// Does one turn's share of the work. Returns when more is due.
@@ -111,8 +126,12 @@ impl BackgroundWork {
             return false;
         }
         let turn_budget = (CHUNKS_PER_TURN * settings.image_chunk_bytes as u64) as usize;
-        let added_bytes = (elapsed.as_secs_f64() * settings.checkpoint_bytes_per_s as f64) as i64
-            + (logged_bytes / CHECKPOINT_PACE_DIVISOR) as i64;
+        let pace_divisor = match self.checkpoint_cycle_count {
+            ..=1 => FIRST_CHECKPOINT_PACE_DIVISOR,
+            _ => CHECKPOINT_PACE_DIVISOR,
+        };
+        let added_bytes = ((elapsed.as_secs_f64() * settings.checkpoint_bytes_per_s as f64) as i64)
+            .max((logged_bytes / pace_divisor) as i64);
         let max_credit = 8 * turn_budget as i64;
         self.checkpoint_credit = match is_urgent {
             true => max_credit,
@@ -120,24 +139,42 @@ impl BackgroundWork {
         };
         let paced_bytes = turn_budget.min(self.checkpoint_credit.max(0) as usize);
         let byte_budget = if is_disk_behind { min_bytes } else { paced_bytes.max(min_bytes) };
-        let mut blocked_count = 0;
-        while environment.disk.batch.records.len() - start_bytes < byte_budget
+        let image_bytes = self.write_checkpoint_parts(byte_budget, partitions, environment);
+        let batch = &mut environment.disk.batch;
+        // The checkpoint of a busy replica would never end if the entries that it repeats used up
+        // its credit. They count as logged bytes.
+        let repeated_bytes = batch.records.len() - start_bytes - image_bytes;
+        batch.checkpoint_bytes += image_bytes;
+        self.checkpoint_credit += (repeated_bytes / pace_divisor) as i64 - image_bytes as i64;
+        image_bytes >= turn_budget && self.checkpoint_credit > 0
+    }
+
+    /// Writes about `byte_budget` bytes, not counting repeated entries, and returns their number.
+    fn write_checkpoint_parts(
+        &mut self,
+        byte_budget: usize,
+        partitions: &mut PartitionTable,
+        environment: &mut Environment,
+    ) -> usize {
+        let (mut image_bytes, mut blocked_count) = (0, 0);
+        while image_bytes < byte_budget
             && blocked_count < environment.settings.max_concurrent_images
-            && let Some(&id) = self.checkpoints.get(blocked_count)
+            && let Some(&(_, id)) = self.checkpoints.get(blocked_count)
         {
+            let start_bytes = environment.disk.batch.records.len();
             let partition = partitions.get_for_background(id);
             match partition.map(|partition| partition.replica.write_checkpoint_part(environment)) {
-                Some(CheckpointStep::Written) => {}
+                Some(CheckpointStep::Written) => {
+                    image_bytes += environment.disk.batch.records.len() - start_bytes;
+                }
+                Some(CheckpointStep::Repeated) => {}
                 Some(CheckpointStep::Blocked) => blocked_count += 1,
                 Some(CheckpointStep::Complete) | None => {
                     self.checkpoints.remove(blocked_count);
                 }
             }
         }
-        let written_bytes = environment.disk.batch.records.len() - start_bytes;
-        environment.disk.batch.checkpoint_bytes += written_bytes;
-        self.checkpoint_credit -= written_bytes as i64;
-        written_bytes >= turn_budget && self.checkpoint_credit > 0
+        image_bytes
     }
 }
 

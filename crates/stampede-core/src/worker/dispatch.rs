@@ -29,7 +29,7 @@ impl Worker {
             LocalEvent::Route(id, route) => drop(environment.routing.update_route(id, &route)),
             LocalEvent::Limit(server, limit) => environment.record_limit_notice(server, limit),
             LocalEvent::Adopt(partition, move_count) => {
-                self.background.queue_checkpoints([partition.replica.get_partition()]);
+                self.background.queue_checkpoint(&partition.replica);
                 self.partitions.adopt_partition(partition, move_count, environment);
             }
             LocalEvent::Congestion(client, is_congested) => {

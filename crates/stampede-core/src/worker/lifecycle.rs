@@ -158,7 +158,9 @@ impl Worker {
         let partition_total = environment.routing.routes.len();
         self.partitions.update_all(|partition| partition.replica.stop_activity(environment));
         environment.disk.enable();
-        environment.disk.report.checkpoint_cycle += 1;
+        let report = &mut environment.disk.report;
+        report.segment_number += 1;
+        report.cycle_start_segment = report.segment_number;
         self.partitions.update_all(|partition| {
             while partition.replica.write_checkpoint_part(environment) != CheckpointStep::Complete {
                 if environment.disk.batch.records.len() >= FINAL_BATCH_BYTES {

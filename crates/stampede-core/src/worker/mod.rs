@@ -151,8 +151,8 @@ impl Worker {
     /// Reports which disk batches are durable.
     pub fn handle_synced(&mut self, report: SyncReport) {
         let environment = &mut self.environment;
-        if report.checkpoint_cycle > environment.disk.report.checkpoint_cycle {
-            self.background.queue_checkpoints(self.partitions.iterate_ids());
+        if report.cycle_start_segment > environment.disk.report.cycle_start_segment {
+            self.background.start_checkpoint_cycle(&self.partitions);
         }
         environment.disk.handle_synced(report, &mut environment.outbox);
     }

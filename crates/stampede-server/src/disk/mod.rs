@@ -162,7 +162,7 @@ impl<F: FileSystem> DiskQueue<F> {
         worker_count: u16,
         mut report: impl FnMut(u16, SyncReport),
     ) -> Result<(), WalError> {
-        let mut announced_cycle = log.get_checkpoint_cycle();
+        let mut announced_segment = 0;
         let mut maintenance: Option<Maintenance<F>> = None;
         self.lock_pending().idle_log = Some(Box::new(log));
         loop {
@@ -187,9 +187,9 @@ impl<F: FileSystem> DiskQueue<F> {
                 self.lock_status().observed_sync_time = Some(Duration::ZERO);
                 return lease.log.close();
             }
-            let checkpoint_cycle = log.get_checkpoint_cycle();
-            if std::mem::replace(&mut announced_cycle, checkpoint_cycle) != checkpoint_cycle {
-                let request = SyncReport { sequence: 0, checkpoint_cycle };
+            let request = log.create_report(0);
+            if request.cycle_start_segment > announced_segment {
+                announced_segment = request.cycle_start_segment;
                 (0..worker_count).for_each(|worker_index| report(worker_index, request));
             }
             maintenance = log.begin_maintenance();

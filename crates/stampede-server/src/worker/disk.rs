@@ -10,6 +10,10 @@ use super::Message;
 use crate::disk::DiskRing;
 use crate::state::ServerState;
 
+/// A worker that is busier than this does not compress its batches. Compression saves a quarter of
+/// the disk's bandwidth for a tenth more CPU time. See `journal/disk-bandwidth.md`.
+const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.9;
+
 /// Syncs a worker's batches through its ring, or through the disk thread if it has none.
 pub(super) struct WorkerDisk {
     index: u16,
@@ -29,9 +33,12 @@ impl WorkerDisk {
 
     /// Queues the batch of a turn, if it has one, and starts a sync if one is due. Every turn must
     /// end with this call.
-    pub fn submit_batch(&mut self, batch: Option<DiskBatch>) {
+    pub fn submit_batch(&mut self, batch: Option<DiskBatch>, busy_fraction: f32) {
         let (queue, has_batch) = (&self.state.disk, batch.is_some());
-        if let Some(batch) = batch {
+        if let Some(mut batch) = batch {
+            if busy_fraction < MAX_COMPRESSING_BUSY_FRACTION {
+                batch.compress();
+            }
             queue.submit(self.index, batch);
         }
         match &mut self.ring {

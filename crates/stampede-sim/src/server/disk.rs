@@ -102,7 +102,16 @@ impl DiskThread {
         }
     }
 
-    pub fn submit_batch(&mut self, worker_index: u16, batch: DiskBatch, scheduler: &mut Scheduler) {
+    pub fn submit_batch(
+        &mut self,
+        worker_index: u16,
+        mut batch: DiskBatch,
+        scheduler: &mut Scheduler,
+    ) {
+        // A real log mixes both forms too.
+        if batch.sequence.is_multiple_of(4) {
+            batch.compress();
+        }
         self.queued_batches.push((worker_index, batch));
         self.start_sync(scheduler);
     }
@@ -137,7 +146,10 @@ impl DiskThread {
         self.is_syncing = false;
         self.start_sync(scheduler);
         for report in &mut self.reports {
-            report.checkpoint_cycle = self.log.get_checkpoint_cycle();
+            let new_report = self.log.create_report(report.sequence);
+            if new_report.cycle_start_segment > report.cycle_start_segment {
+                *report = new_report;
+            }
         }
         let reports = self.reports.iter().copied().enumerate();
         reports.filter(|(index, report)| *report != previous_reports[*index]).collect()

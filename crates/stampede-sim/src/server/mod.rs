@@ -224,7 +224,7 @@ impl Process {
     }
 
     pub fn is_checkpointing(&self) -> bool {
-        self.disk_thread.log.get_checkpoint_cycle() > self.get_log_metrics().checkpoint_count
+        self.disk_thread.log.is_checkpointing()
     }
 
     pub fn wake_threads(&mut self, io: &mut Io) {

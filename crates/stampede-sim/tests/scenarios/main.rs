@@ -1,6 +1,7 @@
 //! Scripted fault scenarios.
 mod backups;
 mod balancing;
+mod checkpoints;
 mod clocks;
 mod commit_recovery;
 mod cutover;

@@ -10,6 +10,8 @@ use crate::error::{IoContext, WalError};
 
 const LOCK_FILE: &str = "lock";
 const BUFFER_BYTES: usize = 1 << 20;
+/// From this size on, a sync is always padded to a block.
+const MIN_PADDED_BYTES: usize = 4 * BLOCK_BYTES;
 /// Only the owner may read the rows.
 const FILE_MODE: u32 = 0o600;
 
@@ -177,7 +179,8 @@ impl FileWriter for DirectWriter {
 
     fn get_sync_alignment(&self) -> usize {
         // On ext4, a write that repeats the last block and continues in unwritten ones would block.
-        if self.is_extended { BLOCK_BYTES } else { 1 }
+        // A reused file has those too, beyond the end of its compressed frames.
+        if self.is_extended || self.buffered_length >= MIN_PADDED_BYTES { BLOCK_BYTES } else { 1 }
     }
 
     fn mark_written(&mut self) {

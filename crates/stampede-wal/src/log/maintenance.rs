@@ -87,7 +87,8 @@ impl<F: FileSystem> Log<F> {
 
     fn needs_next_segment(&self) -> bool {
         let is_due = |writer: &SegmentWriter<_>| {
-            writer.synced_length > writer.entry.length / PREPARATION_DIVISOR
+            writer.entry.length - writer.get_free_bytes()
+                > writer.entry.length / PREPARATION_DIVISOR
         };
         self.manifest.next_segment.is_none() && self.writer.as_ref().is_some_and(is_due)
     }

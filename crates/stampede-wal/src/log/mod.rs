@@ -10,11 +10,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::maintenance::{Maintenance, MaintenanceResult};
 use crate::atomic_file::write_atomic_file;
 use crate::batch::{DiskBatch, SyncReport};
-use crate::checkpoint::CheckpointCycle;
+use crate::checkpoint::Checkpoints;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{FileSystem, FileWriter};
 use crate::manifest::{CLUSTER_FILE, Manifest, SegmentEntry, format_segment_name};
-use crate::segment::{FRAME_HEADER_BYTES, SegmentWriter};
+use crate::segment::{SegmentWriter, compute_frame_bytes};
 
 /// The settings of a [`Log`]. They may differ from those with which the directory was written.
 #[derive(Clone, Copy, Debug)]
@@ -100,8 +100,10 @@ pub struct Log<F: FileSystem> {
     pending_cluster_record: Option<Vec<u8>>,
     /// For each worker that has not been told, the sequence number of its last durable batch.
     unreported_sequences: BTreeMap<u16, u64>,
-    cycle_number: u64,
-    cycle: Option<CheckpointCycle>,
+    /// The number of the oldest segment in `manifest`. The others follow without a gap.
+    first_segment_number: u64,
+    cycle_start_segment: u64,
+    checkpoints: Checkpoints,
     is_space_low: bool,
     metrics: LogMetrics,
 }
@@ -131,9 +133,9 @@ impl<F: FileSystem> Log<F> {
             pending_batches: VecDeque::new(),
             pending_cluster_record: None,
             unreported_sequences: BTreeMap::new(),
-            cycle_number: 0,
-            // The final checkpoint is the only cycle of a log with memory durability.
-            cycle: (!options.is_durable).then(|| CheckpointCycle::new(0, 0)),
+            first_segment_number: 0,
+            cycle_start_segment: 0,
+            checkpoints: Checkpoints::default(),
             is_space_low: false,
             metrics: LogMetrics::default(),
         }
@@ -160,7 +162,7 @@ impl<F: FileSystem> Log<F> {
 
     /// Makes all queued batches durable, then calls `report` for each worker that had any.
     ///
-    /// When [`Self::get_checkpoint_cycle`] changes, the other workers need a report too. After an
+    /// When a checkpoint cycle starts, the other workers need [`Self::create_report`] too. After an
     /// error the batches stay queued and the call can be repeated: it then uses a new segment,
     /// because a file's state is unknown after a failed sync.
     pub fn sync_batches(&mut self, report: impl FnMut(u16, SyncReport)) -> Result<(), WalError> {
@@ -180,15 +182,15 @@ impl<F: FileSystem> Log<F> {
         if self.pending_cluster_record.is_some() {
             return None;
         }
-        let header_bytes = (FRAME_HEADER_BYTES * self.pending_batches.len()) as u64;
-        let frame_bytes = header_bytes + self.metrics.pending_bytes;
+        let frame_bytes =
+            self.pending_batches.iter().map(|(_, batch)| compute_frame_bytes(batch)).sum();
         if frame_bytes > self.writer.as_ref()?.get_free_bytes() && !self.switch_segment(frame_bytes)
         {
             return None;
         }
         let segment = self.writer.as_mut().filter(|segment| segment.can_buffer(frame_bytes))?;
-        let records = self.pending_batches.iter().map(|(_, batch)| &batch.records[..]);
-        if segment.write_frames(records).is_err() {
+        let batches = self.pending_batches.iter().map(|(_, batch)| batch);
+        if segment.write_frames(batches).is_err() {
             self.abort_sync();
         }
         self.writer.as_mut().map(|segment| &mut segment.writer)
@@ -215,12 +217,12 @@ impl<F: FileSystem> Log<F> {
     pub fn close(mut self) -> Result<(), WalError> {
         self.write_pending_batches()?;
         self.seal_segment();
-        if let Some(cycle) = self.cycle.as_ref().filter(|_| !self.options.is_durable) {
-            let missing_count = cycle.get_missing_count();
+        if !self.options.is_durable {
+            let missing_count = self.checkpoints.count_missing();
             if missing_count > 0 {
                 return Err(WalError::IncompleteCheckpoint { missing_count });
             }
-            self.manifest.checkpoint_bytes = cycle.byte_count;
+            self.manifest.checkpoint_bytes = self.checkpoints.cycle_bytes;
         }
         self.manifest.write_to(&*self.file_system)?;
         self.remove_spare_files();
@@ -232,9 +234,15 @@ impl<F: FileSystem> Log<F> {
         self.is_space_low = is_space_low;
     }
 
-    /// Returns the number of the newest checkpoint cycle, as in [`SyncReport`].
-    pub fn get_checkpoint_cycle(&self) -> u64 {
-        self.cycle_number
+    /// Returns the report for a worker whose batches up to `sequence` are durable.
+    pub fn create_report(&self, sequence: u64) -> SyncReport {
+        let segment_number = self.first_segment_number + self.manifest.sealed_segments.len() as u64;
+        SyncReport { sequence, segment_number, cycle_start_segment: self.cycle_start_segment }
+    }
+
+    /// Returns whether a checkpoint cycle has begun and is not complete.
+    pub fn is_checkpointing(&self) -> bool {
+        self.first_segment_number < self.cycle_start_segment
     }
 
     /// Returns the current counters.
@@ -253,37 +261,39 @@ impl<F: FileSystem> Log<F> {
             let durable_count = self.fill_segment()?;
             self.complete_batches(durable_count);
             let Some((_, next_batch)) = self.pending_batches.front() else { return Ok(()) };
-            self.start_segment((FRAME_HEADER_BYTES + next_batch.records.len()) as u64)?;
+            self.start_segment(compute_frame_bytes(next_batch))?;
         }
     }
 
     /// Writes and syncs the pending batches that fit the active segment, and returns their number.
     fn fill_segment(&mut self) -> Result<usize, WalError> {
-        let records = self.pending_batches.iter().map(|(_, batch)| &batch.records[..]);
+        let batches = self.pending_batches.iter().map(|(_, batch)| batch);
         let Some(writer) = &mut self.writer else {
-            return Ok(records.take_while(|records| records.is_empty()).count());
+            return Ok(batches.take_while(|batch| batch.records.is_empty()).count());
         };
         let file_number = writer.entry.file_number;
-        (writer.write_frames(records).and_then(|()| writer.sync_frames()))
+        (writer.write_frames(batches).and_then(|()| writer.sync_frames()))
             .or_else(|cause| Err(cause).add_context("write", &format_segment_name(file_number)))
     }
 
     fn complete_batches(&mut self, batch_count: usize) {
         self.metrics.sync_count += u64::from(batch_count > 0);
+        let mut has_checkpoint = false;
         for (worker_index, batch) in self.pending_batches.drain(..batch_count) {
             self.metrics.pending_bytes -= batch.records.len() as u64;
             self.metrics.synced_bytes += batch.records.len() as u64;
             self.unreported_sequences.insert(worker_index, batch.sequence);
-            if let Some(cycle) = &mut self.cycle {
-                cycle.record_batch(&batch);
-            }
+            self.checkpoints.record_batch(&batch);
+            has_checkpoint |= !batch.checkpoints.is_empty();
         }
-        self.truncate_if_checkpointed();
+        if has_checkpoint && self.options.is_durable {
+            self.drop_obsolete_segments();
+        }
     }
 
     fn report_durable_batches(&mut self, mut report: impl FnMut(u16, SyncReport)) {
         while let Some((worker_index, sequence)) = self.unreported_sequences.pop_first() {
-            report(worker_index, SyncReport { sequence, checkpoint_cycle: self.cycle_number });
+            report(worker_index, self.create_report(sequence));
         }
     }
 
@@ -345,10 +355,11 @@ impl<F: FileSystem> Log<F> {
 
     /// A cycle starts at a segment boundary, so that truncation drops whole files.
     fn start_cycle_if_due(&mut self) {
-        let sealed_count = self.manifest.sealed_segments.len();
-        if self.cycle.is_none() && sealed_count as u64 >= self.compute_segment_limit() {
-            self.cycle_number += 1;
-            self.cycle = Some(CheckpointCycle::new(self.cycle_number, sealed_count));
+        let sealed_count = self.manifest.sealed_segments.len() as u64;
+        // The final checkpoint is the only one of a log with memory durability.
+        let can_start = self.options.is_durable && !self.is_checkpointing();
+        if can_start && sealed_count >= self.compute_segment_limit() {
+            self.cycle_start_segment = self.first_segment_number + sealed_count;
             self.is_manifest_stale = true;
         }
     }
@@ -368,17 +379,20 @@ impl<F: FileSystem> Log<F> {
         start_bytes.div_ceil(self.options.segment_bytes)
     }
 
-    /// Drops the segments before the current cycle, if that cycle is complete.
-    fn truncate_if_checkpointed(&mut self) {
-        let is_durable = self.options.is_durable;
-        let Some(cycle) = self.cycle.take_if(|cycle| is_durable && cycle.is_complete()) else {
-            return;
-        };
-        let obsolete_segments = self.manifest.sealed_segments.drain(..cycle.obsolete_segment_count);
+    /// Drops the segments that no partition needs. The oldest checkpoints are renewed first, so a
+    /// cycle frees about as much as it logs, and the log keeps the size of one cycle.
+    fn drop_obsolete_segments(&mut self) {
+        let was_checkpointing = self.is_checkpointing();
+        let oldest_segment = self.checkpoints.find_oldest_segment().unwrap_or_default();
+        let obsolete_count = (oldest_segment - self.first_segment_number) as usize;
+        let obsolete_segments = self.manifest.sealed_segments.drain(..obsolete_count);
         self.spare_file_numbers.extend(obsolete_segments.map(|entry| entry.file_number));
-        self.manifest.checkpoint_bytes = cycle.byte_count;
-        self.metrics.checkpoint_count += 1;
-        self.is_manifest_stale = true;
+        self.first_segment_number = oldest_segment;
+        if was_checkpointing && !self.is_checkpointing() {
+            self.manifest.checkpoint_bytes = std::mem::take(&mut self.checkpoints.cycle_bytes);
+            self.metrics.checkpoint_count += 1;
+            self.is_manifest_stale = true;
+        }
     }
 
     /// Removes the spare files. The manifest file must list none of them.

@@ -1,13 +1,11 @@
 //! The keys and rows of a sale, and the transaction of each request.
 
-use std::sync::LazyLock;
-
-use rand::SeedableRng;
-use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use smallvec::SmallVec;
 use stampede_protocol::value::write_list;
 use stampede_protocol::{Comparison, EncodeValue, OperationResult, Row, RowRef, Transaction};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Basket, CartId, ItemId, OrderId, SaleRequest, ShopperId};
 
@@ -21,10 +19,6 @@ pub const ORDER_ROW_BYTES: usize = 250;
 pub const AVAILABLE_FIELD: &str = "available";
 /// The only field of a price row.
 pub const PRICE_FIELD: &str = "cents";
-
-const TEXT_POOL_BYTES: usize = 16 << 10;
-static TEXT_POOL: LazyLock<String> =
-    LazyLock::new(|| Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(0), TEXT_POOL_BYTES));
 
 /// A key that is formatted without allocation.
 pub type KeyBytes = SmallVec<[u8; 24]>;
@@ -121,14 +115,19 @@ impl RowBuilder {
         self.pad_row(ORDER_ROW_BYTES)
     }
 
-    /// Adds a text field that brings the encoding to `byte_count`, to within one byte.
+    /// Adds a text field that brings the encoding to `byte_count`, to within one byte. No two
+    /// rows share any of their text, so a server gains nothing by compressing it.
     #[inline]
     fn pad_row(&mut self, byte_count: usize) -> &Row {
         const FIELD_OVERHEAD_BYTES: usize = 8;
-        let used_bytes = self.row.to_ref().as_bytes().len() + FIELD_OVERHEAD_BYTES;
+        let fields = self.row.to_ref().as_bytes();
+        let length = byte_count.saturating_sub(fields.len() + FIELD_OVERHEAD_BYTES);
         self.row_count += 1;
-        let offset = self.row_count % (TEXT_POOL_BYTES - byte_count);
-        self.row.set("text", &TEXT_POOL[offset..offset + byte_count.saturating_sub(used_bytes)])
+        let mut rng = SmallRng::seed_from_u64(xxh3_64_with_seed(fields, self.row_count as u64));
+        let text = &mut [0; ORDER_ROW_BYTES][..length];
+        rng.fill_bytes(text);
+        text.iter_mut().for_each(|byte| *byte = b'0' + *byte % 64);
+        self.row.set("text", str::from_utf8(text).expect("the text is ASCII"))
     }
 }
 

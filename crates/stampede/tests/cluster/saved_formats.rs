@@ -33,6 +33,7 @@ fn assert_saved_rows(mut lines: Vec<String>) {
 fn saved_data_directories_are_replayed() {
     check_data_directory("format-1");
     check_data_directory("format-2");
+    check_data_directory("format-3");
 }
 
 /// Replays the directory as a server does, but without its network: the directory names peers.
