@@ -16,7 +16,7 @@ use crate::disk::DiskWriter;
 use crate::failure_detector::FailureDetector;
 use crate::growth::LimitNotices;
 use crate::outbox::Outbox;
-use crate::replication::RoundLatency;
+use crate::replication::{CatchUpBudgets, RoundLatency};
 use crate::{Probes, Settings, WorkerOptions};
 
 /// The network delay from which a worker saves packets.
@@ -90,6 +90,7 @@ pub struct Environment {
     pub(crate) disk: DiskWriter,
     /// The total size of the logs of this worker's replicas.
     pub(crate) log_bytes: u64,
+    pub(crate) catch_up: CatchUpBudgets,
     /// The total size of the frames that wait for an election or a handover.
     pub(crate) parked_bytes: usize,
     /// The replicas that wait for their turn to fetch an image.
@@ -124,6 +125,7 @@ impl Environment {
             changed_routes: Vec::new(),
             disk: DiskWriter::new(settings.durability),
             log_bytes: 0,
+            catch_up: CatchUpBudgets::default(),
             parked_bytes: 0,
             queued_fetches: VecDeque::new(),
             ready_image_sources: VecDeque::new(),

@@ -12,17 +12,21 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::peer::{Heartbeat, PeerMessage};
 use stampede_protocol::time::Timestamp;
 
 use crate::Settings;
 use crate::outbox::{Destination, Outbox};
+use crate::round_trips::RoundTrips;
 
 /// How long a server stays known after it was last watched or probed.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
 
 /// How many failure timeouts a pong may take while other bytes arrive, as on a saturated link.
 const PONG_TIMEOUT_FACTOR: u32 = 3;
+
+/// The delay of pings from which a server is slow.
+pub(crate) const SLOW_PING_DELAY: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 struct Peer {
@@ -39,6 +43,9 @@ struct Peer {
     /// When the peer was last told that its frames do not arrive.
     last_silence_report: Timestamp,
     is_stopping: bool,
+    /// The end of the last suspicion. Earlier pings measure the outage, not the link.
+    recovered_at: Timestamp,
+    round_trips: RoundTrips,
 }
 
 impl Peer {
@@ -54,12 +61,13 @@ pub struct FailureDetector {
     peers: FxHashMap<ServerId, Peer>,
     next_check: Timestamp,
     has_changed: bool,
+    ping_delay: Duration,
 }
 
 impl FailureDetector {
     pub(crate) fn new(member: Member, worker_index: u16, now: Timestamp) -> Self {
-        let peers = FxHashMap::default();
-        Self { member, worker_index, peers, next_check: now, has_changed: false }
+        let (peers, ping_delay) = (FxHashMap::default(), Duration::ZERO);
+        Self { member, worker_index, peers, next_check: now, has_changed: false, ping_delay }
     }
 
     /// Monitors `server` for the next few seconds.
@@ -194,8 +202,49 @@ impl FailureDetector {
         if let Some(peer) = self.peers.get_mut(&member.server) {
             peer.last_pong = now;
             (peer.is_probed, peer.is_bypassed) = (false, false);
-            self.has_changed |= std::mem::take(&mut peer.is_suspected);
+            if std::mem::take(&mut peer.is_suspected) {
+                (self.has_changed, peer.recovered_at) = (true, now);
+            }
         }
+    }
+
+    /// Records that `server` has answered the ping from `sent_at`.
+    pub(crate) fn record_round_trip(
+        &mut self,
+        server: ServerId,
+        sent_at: Timestamp,
+        now: Timestamp,
+    ) {
+        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| sent_at >= peer.recovered_at)
+        {
+            peer.round_trips.record_sample(now - sent_at);
+        }
+    }
+
+    /// Returns the shortest round trip to `server`, or zero if none was measured.
+    pub(crate) fn get_min_round_trip(&self, server: ServerId) -> Duration {
+        self.peers.get(&server).and_then(|peer| peer.round_trips.get_minimum()).unwrap_or_default()
+    }
+
+    /// Returns the usual round trip to `server`, or zero if none was measured.
+    pub(crate) fn compute_round_trip(&self, server: ServerId) -> Duration {
+        self.peers.get(&server).map_or(Duration::ZERO, |peer| peer.round_trips.compute_median())
+    }
+
+    /// Returns whether `server` answers, but late.
+    pub(crate) fn is_slow(&self, server: ServerId) -> bool {
+        !self.is_suspected(server) && self.compute_round_trip(server) >= SLOW_PING_DELAY
+    }
+
+    /// Returns the delay that the pings to all watched servers share, and whose cause is therefore
+    /// at this server.
+    pub(crate) fn get_ping_delay(&self) -> Duration {
+        self.ping_delay
+    }
+
+    /// Pings `server`, behind all that this turn has sent to it.
+    pub(crate) fn send_ping(&self, server: ServerId, now: Timestamp, outbox: &mut Outbox) {
+        write_ping(self.worker_index, server, now, outbox);
     }
 
     /// Records that `member` began a graceful stop.
@@ -245,8 +294,7 @@ impl FailureDetector {
                 now < peer.watched_until || now - peer.last_ping >= settings.failure_timeout / 2;
             if needs_pong && is_ping_allowed {
                 peer.last_ping = now;
-                let ping = PeerMessage::Ping(self.worker_index);
-                outbox.send(Destination::Server(server), PartitionId::NONE, &ping);
+                write_ping(self.worker_index, server, now, outbox);
             }
             if silence >= settings.failure_timeout
                 && now - peer.last_silence_report >= settings.failure_timeout / 2
@@ -256,6 +304,9 @@ impl FailureDetector {
             }
             now < peer.known_until
         });
+        let watched = self.peers.values().filter(|peer| now < peer.watched_until);
+        let delays = watched.map(|peer| peer.round_trips.compute_excess());
+        self.ping_delay = delays.min().unwrap_or_default();
         self.next_check
     }
 
@@ -263,4 +314,9 @@ impl FailureDetector {
     pub(crate) fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }
+}
+
+fn write_ping(worker_index: u16, server: ServerId, now: Timestamp, outbox: &mut Outbox) {
+    let ping = PeerMessage::Ping(Heartbeat { worker_index, sent_at: now });
+    outbox.send(Destination::Server(server), PartitionId::NONE, &ping);
 }

@@ -15,6 +15,7 @@ pub mod placement;
 mod prefetch;
 mod probes;
 pub mod replication;
+mod round_trips;
 mod routing;
 mod settings;
 pub mod transaction;

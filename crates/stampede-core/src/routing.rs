@@ -24,7 +24,8 @@ impl Environment {
     fn locate_relay(&self, route: &Route) -> Option<ServerId> {
         let first = *route.replicas.first()?;
         let own_replica = route.replicas.iter().find(|&&server| server == self.member.server);
-        self.find_next_hop(route, &[]).or(own_replica.copied()).or(Some(first))
+        let is_preferred = |&hop: &ServerId| own_replica.is_none() || !self.peers.is_slow(hop);
+        self.find_next_hop(route, &[]).filter(is_preferred).or(own_replica.copied()).or(Some(first))
     }
 
     /// Returns another server with a working link: the primary of `route`, or else a replica, or
@@ -44,8 +45,9 @@ impl Environment {
         let is_tested = |server: &ServerId| {
             Some(server) != resigned && responsive().any(|peer| peer == *server)
         };
+        let tested = replicas().filter(is_usable).filter(is_tested);
         (route.primary.filter(is_usable))
-            .or_else(|| replicas().filter(is_usable).find(is_tested))
+            .or_else(|| tested.min_by_key(|&server| self.peers.is_slow(server)))
             .or_else(|| find_outsider().filter(|_| is_cut_off))
             .or_else(|| replicas().find(is_usable))
             .or_else(find_outsider)

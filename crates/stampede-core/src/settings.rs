@@ -23,7 +23,7 @@ pub struct Settings {
     pub primary_timeout: Duration,
     /// The delay between successive candidates, and between the first pre-votes of one candidate.
     pub campaign_interval: Duration,
-    /// The longest time that a primary pauses its work for a handover.
+    /// The longest time that a primary pauses its work for a handover, plus two round trips.
     pub handover_timeout: Duration,
     /// The longest time that a request waits for an election or a handover.
     pub park_timeout: Duration,
@@ -35,6 +35,8 @@ pub struct Settings {
     pub apply_batch_bytes: u64,
     /// The unacknowledged entries that a primary sends to one follower.
     pub replication_window_bytes: u64,
+    /// The missed entries that a worker sends to one nearby peer in each round trip.
+    pub catch_up_batch_bytes: u64,
     /// The uncommitted entries, held outputs or follower lag at which a partition is congested.
     pub congestion_bytes: u64,
     /// The lag below which a follower is caught up.
@@ -80,6 +82,7 @@ impl Default for Settings {
             log_segment_bytes: 64 << 10,
             apply_batch_bytes: 6 << 10,
             replication_window_bytes: 2 << 20,
+            catch_up_batch_bytes: 256 << 10,
             congestion_bytes: 16 << 20,
             caught_up_bytes: 512 << 10,
             max_log_bytes: 128 << 20,

@@ -66,6 +66,8 @@ pub enum CommitBody<'a> {
     Inquire(LogIndex),
     /// To the home: the participant has applied and replicated the `Commit`.
     Acknowledge,
+    /// To the home: the vote is late because it waits for a slow backup. It promises nothing.
+    Replicating,
 }
 
 /// A participant's share of a transaction.

@@ -147,6 +147,9 @@ pub struct WorkerLoad {
     /// The mean time that a round trip to a peer spent in queues. It is zero on a fast network, and
     /// with little traffic.
     pub network_delay: Duration,
+    /// The delay that its pings to all peers share, beyond the distance and its own turns. It needs
+    /// no traffic.
+    pub ping_delay: Duration,
     /// Whether requests queue up. Cleared in a report if a move within the server will relieve it.
     pub is_saturated: bool,
     /// Whether the server refuses growth, because it is at its memory or disk limit.

@@ -221,9 +221,10 @@ mod tests {
         let relay = Relay { server: ServerId(1), partition: PartitionId(2), hop_count: 0 };
         let attempt = AttemptId { epoch: Epoch(1), number: 1 };
         let abort = CommitMessage { marker: 0, attempt, body: CommitBody::Abort };
-        for (message, expected) in
-            [(PeerMessage::Commit(relay, abort), true), (PeerMessage::Ping(1), false)]
-        {
+        for (message, expected) in [
+            (PeerMessage::Commit(relay, abort), true),
+            (PeerMessage::Ping(Default::default()), false),
+        ] {
             assert_same_encoding(&message);
             let (partition, mut bytes) = (PartitionId(3), Vec::new());
             message.write_frame(&mut bytes, partition);

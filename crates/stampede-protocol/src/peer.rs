@@ -10,6 +10,7 @@ use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::replication::ReplicationMessage;
 use crate::routing::Route;
+use crate::time::Timestamp;
 
 /// A frame from a server. The connection identifies the sending member.
 #[derive(Debug, Serialize, Deserialize)]
@@ -28,10 +29,10 @@ pub enum PeerMessage<'a> {
     ImageRequest(ImageRequest),
     /// One part of an image stream.
     Image(#[serde(borrow)] ImageMessage<'a>),
-    /// Asks for a [`Self::Pong`] to the worker with this index.
-    Ping(u16),
-    /// Proves to the worker with this index that both directions of the link work.
-    Pong(u16),
+    /// Asks for a [`Self::Pong`] with the same content.
+    Ping(Heartbeat),
+    /// Proves that both directions of the link work.
+    Pong(Heartbeat),
     /// The sender has begun a graceful stop.
     Stopping,
     /// The sender has received nothing from this server for a failure timeout. After a one-way loss,
@@ -40,6 +41,15 @@ pub enum PeerMessage<'a> {
     /// The limit at which the sender is, so that the partitions that it holds must not grow, or
     /// `None` once it is below its limits again.
     Limit(Option<GrowthLimit>),
+}
+
+/// The content of a ping.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The worker that sent it.
+    pub worker_index: u16,
+    /// The clock of that worker.
+    pub sent_at: Timestamp,
 }
 
 /// A limit at which a server refuses writes that grow its data.

@@ -117,6 +117,8 @@ pub struct VoteRequest {
     pub last: LogPosition,
     /// The stage of the election.
     pub kind: ElectionKind,
+    /// Whether the candidate's round trips to all of its peers are delayed.
+    pub is_slow: bool,
 }
 
 /// A voter's answer.

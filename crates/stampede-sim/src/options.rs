@@ -137,6 +137,7 @@ fn shrink_budgets(settings: &mut Settings, rng: &mut impl Rng) {
             choose_value(rng, [0, 4 << 10, settings.max_worker_log_bytes]);
         settings.replication_window_bytes =
             choose_value(rng, [500, settings.replication_window_bytes]);
+        settings.catch_up_batch_bytes = choose_value(rng, [1, settings.catch_up_batch_bytes]);
         settings.congestion_bytes = choose_value(rng, [4 << 10, settings.congestion_bytes]);
         settings.caught_up_bytes = choose_value(rng, [1000, settings.caught_up_bytes]);
     }

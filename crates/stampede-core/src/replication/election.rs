@@ -1,5 +1,7 @@
 //! Elections: pre-vote, the ordinary and the restart election, and forced recovery (R3, R6, R7).
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::Epoch;
@@ -9,13 +11,27 @@ use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, Vot
 
 use super::{Replica, Role};
 use crate::Environment;
+use crate::failure_detector::SLOW_PING_DELAY;
 
 /// The number of campaigns after which the interval between them doubles.
 const CAMPAIGNS_PER_DOUBLING: u32 = 4;
+/// The number of campaigns that may pass before a slow voter's answer arrives: about 300 ms.
+const SLOW_CAMPAIGN_COUNT: u32 = 10;
 /// The number of times that the interval doubles.
 const MAX_DOUBLING_COUNT: u32 = 5;
 /// How many campaign intervals a candidate waits for real votes, or a voter for that candidate.
 const VOTE_TIMEOUT_FACTOR: u32 = 8;
+
+/// The sort key of candidates with equal logs. The first one is preferred.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct CandidateOrder {
+    is_outsider: bool,
+    is_stopping: bool,
+    /// A slow backup delays the rounds that need it. A slow primary also delays every other message.
+    is_slow: bool,
+    /// The position of its server in the configuration.
+    index: Option<usize>,
+}
 
 /// The tally of a candidate.
 pub struct Election {
@@ -57,8 +73,12 @@ impl Election {
 impl Replica {
     /// Returns whether the replica has campaigned for longer than an election takes. The other
     /// members may then follow a primary that it cannot reach.
-    pub(crate) fn is_campaign_failing(&self) -> bool {
-        self.has_copy() && self.campaign_count >= CAMPAIGNS_PER_DOUBLING
+    pub(crate) fn is_campaign_failing(&self, environment: &Environment) -> bool {
+        let mut servers =
+            self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let has_slow_voter = servers.any(|server| environment.peers.is_slow(server));
+        let max_count = if has_slow_voter { SLOW_CAMPAIGN_COUNT } else { CAMPAIGNS_PER_DOUBLING };
+        self.has_copy() && self.campaign_count >= max_count
     }
 
     /// Adopts `epoch` if it is new, and gives up any role in the old one.
@@ -77,7 +97,7 @@ impl Replica {
     pub(super) fn schedule_campaign(&mut self, environment: &mut Environment) {
         let is_voting = matches!(&self.role, Role::Candidate(election) if election.kind != ElectionKind::PreVote);
         if !is_voting {
-            let rank = self.get_rank(environment.member, environment);
+            let rank = self.get_rank(environment);
             let start = environment.now + environment.settings.campaign_interval * rank;
             self.deadline = self.deadline.min(start);
         }
@@ -217,7 +237,8 @@ impl Replica {
             self.role = Role::Candidate(Box::new(election));
         }
         // The candidate asks itself too, so that its own vote counts only once it is durable.
-        let request = VoteRequest { epoch, last: self.log.get_last_position(), kind };
+        let (last, is_slow) = (self.log.get_last_position(), is_worker_slow(environment));
+        let request = VoteRequest { epoch, last, kind, is_slow };
         for server in self.get_configuration().into_iter().flat_map(Configuration::iterate_servers)
         {
             self.send_message(
@@ -265,13 +286,12 @@ impl Replica {
             return true;
         }
         let is_preferred = request.last > own_last
-            || self.get_order(candidate, environment)
-                < self.get_order(environment.member, environment);
+            || self.get_order(candidate, request.is_slow, environment)
+                < self.get_own_order(environment);
         let is_voting = matches!(&self.role, Role::Candidate(election) if election.kind != ElectionKind::PreVote);
         if is_preferred && !is_voting {
             self.role = Role::Follower(None);
-            let timeout = environment.settings.campaign_interval * VOTE_TIMEOUT_FACTOR;
-            self.deadline = environment.now + environment.add_jitter(timeout);
+            self.deadline = environment.now + self.draw_vote_timeout(environment);
         }
         true
     }
@@ -299,22 +319,36 @@ impl Replica {
 
     /// Gives an election in the current epoch time to finish.
     fn defer_campaign(&mut self, environment: &mut Environment) {
-        let timeout = environment.settings.campaign_interval * VOTE_TIMEOUT_FACTOR;
-        let timeout = environment.add_jitter(timeout) + self.get_campaign_interval(environment);
+        let timeout = self.draw_vote_timeout(environment) + self.get_campaign_interval(environment);
         self.deadline = environment.now + timeout;
     }
 
-    fn get_campaign_interval(&self, environment: &mut Environment) -> std::time::Duration {
+    /// A timeout below the round trip to a slow voter would discard each of its votes.
+    fn draw_vote_timeout(&self, environment: &mut Environment) -> Duration {
+        let Environment { peers, settings, .. } = environment;
+        let servers = self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let responsive = servers.filter(|&server| !peers.is_avoided(server));
+        let round_trip = responsive.map(|server| peers.compute_round_trip(server)).max();
+        let timeout = settings.campaign_interval * VOTE_TIMEOUT_FACTOR
+            + round_trip.unwrap_or_default().min(settings.failure_timeout);
+        environment.add_jitter(timeout)
+    }
+
+    fn get_campaign_interval(&self, environment: &mut Environment) -> Duration {
         let doubling_count = (self.campaign_count / CAMPAIGNS_PER_DOUBLING).min(MAX_DOUBLING_COUNT);
         environment.add_jitter(environment.settings.campaign_interval * (1 << doubling_count))
     }
 
-    /// Returns the sort key of `candidate` among candidates with equal logs.
+    fn get_own_order(&self, environment: &Environment) -> CandidateOrder {
+        self.get_order(environment.member, is_worker_slow(environment), environment)
+    }
+
     fn get_order(
         &self,
         candidate: Member,
+        is_slow: bool,
         environment: &Environment,
-    ) -> (bool, bool, Option<usize>) {
+    ) -> CandidateOrder {
         let configuration = self.get_configuration();
         let is_stopping = match candidate == environment.member {
             true => environment.is_stopping,
@@ -322,18 +356,24 @@ impl Replica {
         };
         let is_member = configuration.is_some_and(|known| known.has_member(candidate));
         let mut servers = configuration.into_iter().flat_map(Configuration::iterate_servers);
-        (!is_member, is_stopping, servers.position(|server| server == candidate.server))
+        let index = servers.position(|server| server == candidate.server);
+        CandidateOrder { is_outsider: !is_member, is_stopping, is_slow, index }
     }
 
-    /// Returns the number of responsive servers that should campaign before `candidate`.
-    pub(super) fn get_rank(&self, candidate: Member, environment: &Environment) -> u32 {
-        let order = self.get_order(candidate, environment);
+    /// Returns the number of responsive servers that should campaign before this one.
+    pub(super) fn get_rank(&self, environment: &Environment) -> u32 {
+        let order = self.get_own_order(environment);
         let members = self.get_configuration().into_iter().flat_map(Configuration::iterate_members);
         let is_earlier = |member: &Member| {
-            environment.peers.is_live(*member)
+            *member != environment.member
+                && environment.peers.is_live(*member)
                 && !environment.peers.is_avoided(member.server)
-                && self.get_order(*member, environment) < order
+                && self.get_order(*member, false, environment) < order
         };
         members.filter(is_earlier).count() as u32
     }
+}
+
+fn is_worker_slow(environment: &Environment) -> bool {
+    environment.peers.get_ping_delay() >= SLOW_PING_DELAY
 }

@@ -38,7 +38,11 @@ impl Replica {
         let target = member
             .filter(|_| !environment.peers.is_stopping(target))
             .ok_or(MembershipError::NotCaughtUp(target))?;
-        let deadline = environment.now + environment.settings.handover_timeout;
+        // If the primary resumed just before the target's election, its new entries would make the
+        // target lose. The log's tail and the take-over each need a round trip.
+        let Environment { now, settings, peers, .. } = environment;
+        let round_trip = peers.compute_round_trip(target.server).min(settings.failure_timeout);
+        let deadline = *now + settings.handover_timeout + 2 * round_trip;
         let primary = self.role.expect_primary();
         primary.handover = Some(Handover { target, deadline, is_target_notified: false });
         primary.is_round_due = true;

@@ -9,6 +9,7 @@
 //! | `round` | when the primary sends, and what |
 //! | `standby` | sending to one backup only, on a slow network |
 //! | `progress` | what the primary knows of each follower |
+//! | `catch_up` | pacing the entries that followers have missed |
 //! | `follower` | accepting entries |
 //! | `apply` | applying them in batches |
 //! | `election` | pre-votes, votes, restart elections and forced recovery |
@@ -22,6 +23,7 @@
 //! Nothing here interprets the mutations that the log carries.
 
 pub(crate) mod apply;
+mod catch_up;
 mod copy;
 mod election;
 pub(crate) mod entry;
@@ -49,6 +51,7 @@ use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::time::Timestamp;
 use stampede_store::Store;
 
+pub(crate) use self::catch_up::CatchUpBudgets;
 use self::copy::Copies;
 use self::election::Election;
 use self::log::Log;

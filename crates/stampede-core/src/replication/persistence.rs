@@ -211,9 +211,8 @@ impl Replica {
         if self.has_copy() {
             self.watch_peers(environment);
             self.deadline = environment.now + environment.settings.retransmit_interval;
-            self.deadline = self.deadline
-                + environment.settings.campaign_interval
-                    * self.get_rank(environment.member, environment);
+            self.deadline =
+                self.deadline + environment.settings.campaign_interval * self.get_rank(environment);
             // The primary of the replayed epoch is unknown, and any real route must replace this one.
             let route = stampede_protocol::routing::Route {
                 version: Default::default(),

@@ -28,6 +28,8 @@ pub struct Progress {
     resync_index: LogIndex,
     /// When the follower last acknowledged something new or reported on its image.
     last_advance: Timestamp,
+    /// The follower has missed entries, and this many bytes may wait for the catch-up budget.
+    pub backlog_bytes: Option<u64>,
     /// The follower is copying an image, because the log does not reach it.
     pub image: Option<ImageProgress>,
     /// The number of images that were started for this process.
@@ -48,6 +50,7 @@ impl Progress {
             resync_round: 0,
             resync_index: sent_index,
             last_advance: now,
+            backlog_bytes: None,
             image: None,
             image_count: 0,
             // A follower that has never been close does not slow the partition down.
@@ -97,6 +100,7 @@ impl Progress {
             self.image = None;
             self.sent_index = common.index;
             self.resync_index = self.sent_index;
+            self.start_backlog();
         } else if let Some(image) = &mut self.image {
             let reported = rejection.image.unwrap_or_default();
             self.image_count += u32::from(reported.received_bytes < image.received_bytes);
@@ -108,6 +112,11 @@ impl Progress {
         }
         self.resync_round = next_round;
         true
+    }
+
+    /// Makes the entries that have not been sent by the next round wait for the catch-up budget.
+    pub fn start_backlog(&mut self) {
+        self.backlog_bytes = Some(u64::MAX);
     }
 
     /// Returns whether the follower's window has room for more entries. The window doubles behind
@@ -147,6 +156,7 @@ impl Progress {
             || log.count_bytes_after(self.match_index) <= environment.settings.caught_up_bytes;
         self.acknowledged_round > 0
             && self.image.is_none()
+            && self.backlog_bytes.is_none()
             && self.match_index >= log.get_base().index
             && is_close
             && self.is_responsive(environment)

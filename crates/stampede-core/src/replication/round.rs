@@ -43,6 +43,11 @@ impl Replica {
     /// Sends each follower the entries that its window allows, or an empty round if one is due.
     #[inline]
     pub(super) fn send_round(&mut self, is_due: bool, environment: &mut Environment) {
+        if self.role.expect_primary().followers.iter().any(|follower| {
+            follower.backlog_bytes.is_some() && !environment.peers.is_suspected(follower.server)
+        }) {
+            self.release_needed_backlogs(environment);
+        }
         if is_due {
             let Environment { now, settings, .. } = environment;
             let primary = self.role.expect_primary();
@@ -54,14 +59,19 @@ impl Replica {
             }
         }
         let standby_action = self.poll_standby(is_due, environment);
-        let Environment { settings, peers, outbox, .. } = environment;
         let primary = self.role.expect_primary();
         let (log, last_index) = (&self.log, primary.persisted_index);
         for (index, follower) in primary.followers.iter_mut().enumerate() {
             let is_due = is_due || standby_action == StandbyAction::Release(index);
             let is_idle = !is_due && follower.sent_index >= last_index
                 || standby_action == StandbyAction::Withhold(index);
-            if is_idle || follower.image.is_some() || peers.is_suspected(follower.server) {
+            if is_idle || follower.image.is_some() {
+                continue;
+            }
+            if environment.peers.is_suspected(follower.server) {
+                if follower.sent_index < last_index {
+                    follower.start_backlog();
+                }
                 continue;
             }
             // A follower from before the base rejects this append, and is then told to fetch an image.
@@ -70,9 +80,12 @@ impl Replica {
             loop {
                 let previous = log.get_position(follower.sent_index);
                 let run = if previous.index < last_index
-                    && follower.has_window(log, self.commit_index, settings)
+                    && follower.has_window(log, self.commit_index, &environment.settings)
+                    && let run = log.get_run(previous.index, last_index)
+                    && (follower.backlog_bytes.is_none()
+                        || follower.admit_backlog_run(self.partition, (log, &run), environment))
                 {
-                    log.get_run(previous.index, last_index)
+                    run
                 } else if !is_round_sent {
                     EntryRun { epoch: self.epoch, last_index: previous.index, bytes: &[] }
                 } else {
@@ -87,10 +100,15 @@ impl Replica {
                     entry_epoch: run.epoch,
                     entries: run.bytes,
                 }));
-                outbox.send(Destination::Server(follower.server), self.partition, &append);
+                environment.outbox.send(
+                    Destination::Server(follower.server),
+                    self.partition,
+                    &append,
+                );
                 follower.sent_index = run.last_index;
                 is_round_sent = true;
             }
+            follower.backlog_bytes.take_if(|_| follower.sent_index >= last_index);
         }
     }
 }

@@ -6,7 +6,7 @@ use stampede_protocol::mutation::Mutation;
 
 use super::entry::EntryKind;
 use super::{Replica, Role};
-use crate::Destination;
+use crate::{Destination, Environment};
 
 /// An output that waits for the commit of `index` and a quorum's acknowledgement of `round`.
 #[derive(Clone, Copy)]
@@ -82,6 +82,14 @@ impl Replica {
             }
             _ => 0,
         }
+    }
+
+    /// Returns whether the entry `index` is uncommitted while a follower is responsive but slow.
+    pub fn is_awaiting_slow_backup(&self, index: LogIndex, environment: &Environment) -> bool {
+        let Role::Primary(primary) = &self.role else { return false };
+        let mut followers = primary.followers.iter();
+        index > self.commit_index
+            && followers.any(|follower| environment.peers.is_slow(follower.server))
     }
 
     /// Returns whether replication is so far behind that new work should be refused.

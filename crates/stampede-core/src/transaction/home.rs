@@ -26,6 +26,9 @@ use super::{Coordinator, TICK_PERIOD};
 const MAX_SILENCE_DOUBLING_COUNT: u32 = 6;
 /// The extra time that a participant gets for each byte of its `Prepare`.
 const VOTE_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(100);
+/// The extra time that a participant gets if its vote waits for a slow backup. Another attempt would
+/// wait for that backup too.
+const REPLICATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// The age from which a task that waits for a lock no longer counts as in flight.
 const BLOCKED_AGE: Duration = Duration::from_millis(40);
 
@@ -158,7 +161,7 @@ impl Coordinator {
         let attempt = self.get_attempt_id(task);
         let participant = &mut task.participants[participant_index];
         let address = Address::locate_primary(context, participant.partition);
-        participant.vote = Vote::Awaited;
+        (participant.vote, participant.is_replicating) = (Vote::Awaited, false);
         participant.server = address.server;
         participant.last_contact = context.environment.now;
         let body = CommitBody::Prepare(Prepare {
@@ -215,6 +218,7 @@ impl Coordinator {
             CommitBody::Inquire(_) => {
                 self.send_message(context, sender.into(), attempt, CommitBody::Running);
             }
+            CommitBody::Replicating => participant.is_replicating = true,
             CommitBody::Wound => task.is_wounded = true,
             _ => {}
         }
@@ -449,6 +453,7 @@ fn find_silent(context: &mut Context, task: &Task) -> Option<usize> {
             environment.peers.probe_peer(server, environment.now);
         }
         let timeout = base * (1 << doubling_count)
+            + REPLICATION_TIMEOUT * u32::from(participant.is_replicating)
             + VOTE_TIMEOUT_PER_BYTE * participant.operations.len() as u32;
         silence >= timeout
             || environment.locate_primary(participant.partition) != participant.server

@@ -306,13 +306,18 @@ impl Coordinator {
         }
     }
 
-    /// Asks about old intents (R10), and tells homes that their `Prepare`s still wait.
+    /// Asks about old intents (R10), and tells homes that their `Prepare`s or votes still wait.
     pub(super) fn check_intents(&mut self, context: &mut Context) {
         let now = context.environment.now;
         let retry_interval = context.shared.timeouts.get_retry_interval();
-        let mut inquiries = Vec::new();
+        let (mut inquiries, mut late_votes) = (Vec::new(), Vec::new());
         for (&id, intent) in self.intents.installed.iter_mut() {
-            if intent.timer.poll_due(now, retry_interval) {
+            if !intent.timer.poll_due(now, retry_interval) {
+                continue;
+            }
+            if context.replica.is_awaiting_slow_backup(intent.index, context.environment) {
+                late_votes.push(id);
+            } else {
                 inquiries.push((id, intent.index, intent.unanswered_count));
                 if intent.unanswered_count == STALLED_INQUIRY_COUNT {
                     context.environment.probes.mark("intent stalled");
@@ -322,6 +327,11 @@ impl Coordinator {
                 // A wound may have been lost, so the next pass over the queue repeats it.
                 intent.is_wounded = false;
             }
+        }
+        for id in late_votes {
+            context.environment.probes.mark("vote waits for a slow backup");
+            let home = Address::locate_primary(context, id.home);
+            self.send_message(context, home, id.attempt, CommitBody::Replicating);
         }
         for (id, index, unanswered_count) in inquiries {
             let home = match unanswered_count {

@@ -60,6 +60,8 @@ pub(super) struct Participant {
     pub server: Option<ServerId>,
     /// When the `Prepare` was sent or the participant last answered.
     pub last_contact: Timestamp,
+    /// The participant has answered this `Prepare` with `Replicating`.
+    pub is_replicating: bool,
     /// The participant is likely to be slow, so the others are prepared only after its vote.
     pub is_suspect: bool,
 }
@@ -137,6 +139,7 @@ impl Task {
                 vote: Vote::Unsent,
                 server: None,
                 last_contact: Timestamp::default(),
+                is_replicating: false,
                 is_suspect: false,
             });
         }

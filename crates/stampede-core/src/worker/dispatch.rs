@@ -7,8 +7,9 @@ use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::{PeerMessage, Relay};
+use stampede_protocol::peer::{Heartbeat, PeerMessage, Relay};
 use stampede_protocol::recovery::ReplicaRequest;
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
 use super::{LocalEvent, Worker};
@@ -109,19 +110,20 @@ impl Worker {
     ) {
         let environment = &mut self.environment;
         match message {
-            PeerMessage::Ping(worker_index) => {
-                let pong = PeerMessage::Pong(worker_index);
+            PeerMessage::Ping(heartbeat) => {
+                let pong = PeerMessage::Pong(heartbeat);
                 environment.outbox.send(
                     Destination::Server(sender.server),
                     PartitionId::NONE,
                     &pong,
                 );
             }
-            PeerMessage::Pong(index) if index == environment.worker_index => {
-                environment.peers.record_pong(sender, environment.now);
-            }
-            PeerMessage::Pong(index) if index < environment.info.worker_count => {
-                environment.outbox.forward_frame(index, Origin::Peer(sender), frame);
+            PeerMessage::Pong(Heartbeat { worker_index, sent_at }) => {
+                if worker_index == environment.worker_index {
+                    self.handle_pong(sender, sent_at);
+                } else if worker_index < environment.info.worker_count {
+                    environment.outbox.forward_frame(worker_index, Origin::Peer(sender), frame);
+                }
             }
             PeerMessage::RouteHint(id, route) => environment.publish_route(id, &route),
             PeerMessage::Stopping => environment.peers.record_stopping(sender, environment.now),
@@ -139,6 +141,19 @@ impl Worker {
             }
             // The server has not joined the cluster yet. The sender repeats what matters.
             _ => {}
+        }
+    }
+
+    /// Handles the answer to this worker's ping from `sent_at`.
+    fn handle_pong(&mut self, sender: Member, sent_at: Timestamp) {
+        let environment = &mut self.environment;
+        environment.peers.record_pong(sender, environment.now);
+        environment.peers.record_round_trip(sender.server, sent_at, environment.now);
+        environment.catch_up.record_pong(sender.server, sent_at);
+        while let Some(id) = environment.catch_up.pop_waiting(sender.server) {
+            if let Some(partition) = self.partitions.get_mut(id) {
+                partition.replica.resume_catch_up(environment);
+            }
         }
     }
 

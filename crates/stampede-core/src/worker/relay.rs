@@ -27,7 +27,8 @@ impl Partition {
         };
         let Relay { server: creator, partition, hop_count } = *relay;
         relay.hop_count = hop_count.saturating_add(1);
-        let may_wait = !self.replica.is_campaign_failing() || hop_count >= PARKING_HOP_COUNT;
+        let may_wait =
+            !self.replica.is_campaign_failing(environment) || hop_count >= PARKING_HOP_COUNT;
         if may_wait && self.park_frame(Origin::Peer(sender), frame, environment)
             || hop_count >= MAX_HOP_COUNT
         {

@@ -2,6 +2,7 @@
 mod backups;
 mod balancing;
 mod checkpoints;
+mod catch_up;
 mod clocks;
 mod commit_recovery;
 mod cutover;

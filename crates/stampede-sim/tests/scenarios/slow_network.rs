@@ -1,12 +1,14 @@
-//! A slow network causes no resends, and a slow server loses its primary roles.
+//! A slow network causes no resends, and a slow server loses its primary roles and delays a
+//! failover as little as possible.
 
 use std::time::Duration;
 
+use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::ServerId;
-use stampede_sim::{Options, Simulation};
+use stampede_sim::{Options, Simulation, WorkloadOptions};
 
-use crate::support::{create_cluster, create_transfer, list_primaries, to_millis};
+use crate::support::*;
 
 const SERVER_COUNT: u32 = 6;
 
@@ -65,4 +67,98 @@ fn slow_server_is_demoted_for_longer_each_time_and_keeps_a_pinned_role() {
         simulation.run_for(Duration::from_secs(11));
         assert_eq!(list_primaries(&simulation, slow), primaries);
     }
+}
+
+/// Adds `delay` to all that `slow` sends to its peers, once they have measured their distance.
+fn delay_server(simulation: &mut Simulation, slow: ServerId, delay: Duration) {
+    simulation.run_for(to_millis(300));
+    // A sudden step would be a silence.
+    for step in 1..=4 {
+        for peer in simulation.list_servers() {
+            simulation.delay_link(slow, peer, delay * step / 4);
+        }
+        simulation.run_for(to_millis(400));
+    }
+}
+
+#[test]
+fn server_with_jitter_is_demoted_without_traffic_and_another_fails_over_in_time() {
+    // Server 1 runs the planner at first. Its successor must not return the roles.
+    for (slow, crashed) in [(2, 1), (2, 3), (3, 5), (5, 4)] {
+        let (slow, crashed) = (ServerId(slow), ServerId(crashed));
+        let options = Options { partition_count: 20, ..Options::new(1, 5) };
+        let mut simulation = Simulation::new(options);
+        simulation.run_for(to_millis(500));
+        simulation.add_jitter(slow, to_millis(150));
+        simulation.run_for(Duration::from_secs(5));
+        assert_eq!(list_primaries(&simulation, slow), []);
+        simulation.cut_power(crashed);
+        let gap = simulation.measure_commit_gap(0, to_millis(3000));
+        assert!(gap < to_millis(800), "server {slow} is slow and {crashed} failed: {gap:?}");
+        assert_eq!(list_primaries(&simulation, slow), []);
+        simulation.audit();
+    }
+}
+
+#[test]
+fn slow_server_campaigns_last_and_its_late_vote_counts() {
+    for slow_index in [1, 2] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let members = simulation.get_members(HOME);
+        delay_server(&mut simulation, members[slow_index], to_millis(190));
+        let get_epoch = |simulation: &Simulation| {
+            simulation.get_replica_status(members[1], HOME).unwrap().epoch
+        };
+        let old_epoch = get_epoch(&simulation);
+        simulation.kill_server(members[0]);
+        let primary = wait_for_new_primary(&mut simulation, HOME, members[0]);
+        assert_eq!(
+            (primary, get_epoch(&simulation)),
+            (members[3 - slow_index], old_epoch.to_next())
+        );
+    }
+}
+
+#[test]
+fn vote_that_waits_for_a_slow_backup_restarts_no_attempt() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [primary, slow, crashed] = simulation.get_members(PARTICIPANT);
+    simulation.migrate(HOME, primary);
+    delay_server(&mut simulation, slow, to_millis(160));
+    simulation.kill_server(crashed);
+    simulation.run_for(to_millis(1000));
+    simulation.execute(0, &create_transfer(&simulation)).unwrap();
+    assert!(simulation.count_marks("vote waits for a slow backup") > 0);
+    assert_eq!(simulation.count_marks("participant silent"), 0);
+}
+
+#[test]
+fn handover_from_a_slow_primary_needs_one_election() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [slow, target, _] = simulation.get_members(HOME);
+    delay_server(&mut simulation, slow, to_millis(150));
+    simulation.start_workload(WorkloadOptions::default());
+    simulation.run_for(to_millis(500));
+    simulation.migrate(HOME, target);
+    assert_eq!(simulation.count_marks("handover abandoned"), 0);
+    simulation.audit();
+}
+
+#[test]
+fn server_that_alone_has_load_is_not_demoted_for_its_delay() {
+    let options = Options { partition_count: 24, ..Options::new(1, SERVER_COUNT as usize) };
+    let mut simulation = Simulation::new(options);
+    let primaries = list_primaries(&simulation, ServerId(1));
+    let mut read = Transaction::new();
+    read.get((TABLE, &simulation.find_key(primaries[0])));
+    let mut read_for = |duration_ms, slow_count| {
+        set_slow_servers(&mut simulation, slow_count);
+        for _ in 0..duration_ms / 4 {
+            simulation.start_transaction(0, &read);
+            simulation.run_for(to_millis(4));
+        }
+    };
+    read_for(1500, 0);
+    read_for(5000, 1);
+    assert_eq!(list_primaries(&simulation, ServerId(1)), primaries);
 }

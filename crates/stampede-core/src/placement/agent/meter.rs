@@ -131,12 +131,16 @@ impl WorkerMeter {
             committed_count - std::mem::replace(&mut self.committed_count, committed_count);
         let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
         let busy_fraction = environment.pressure.busy_fraction;
+        let turn_duration =
+            window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
+        // A ping waits for the end of its turn, and its pong for the next turn.
+        let own_delay = 2 * turn_duration + environment.pressure.queue_delay;
         let mut report = WorkerReport {
             worker_index: environment.worker_index,
             load: WorkerLoad {
                 busy_fraction,
-                turn_duration: window.mul_f32(busy_fraction)
-                    / std::mem::take(&mut self.turn_count).max(1),
+                turn_duration,
+                ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
                 network_delay: Duration::from_micros(delay_us),
                 is_saturated: self.is_saturated(),
                 is_out_of_memory: environment.pressure.get_reached_limit().is_some(),

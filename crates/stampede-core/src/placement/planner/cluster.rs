@@ -305,7 +305,7 @@ impl Server {
 
     /// Returns whether an automatic move may give it a primary role.
     pub fn can_take_role(&self, now: Timestamp) -> bool {
-        self.is_usable(now) && !self.is_demoted(now)
+        self.is_usable(now) && !self.is_slow(now)
     }
 
     /// Returns whether it is up, and neither leaving nor avoided.

@@ -275,7 +275,7 @@ impl Planner {
         let server = self.cluster.servers.get(&preferred)?;
         let is_ready = server.is_usable(self.now)
             && self.now - server.up_since >= STABLE_UPTIME
-            && (placement.is_pinned || !server.is_saturated() && !server.is_demoted(self.now))
+            && (placement.is_pinned || !server.is_saturated() && !server.is_slow(self.now))
             && partition.get_report(self.now)?.current.contains(&preferred);
         is_ready.then_some(preferred)
     }

@@ -3,6 +3,7 @@
 //! Every transaction that involves a primary waits for it, whereas a quorum does not wait for the
 //! slower backup. See `journal/scale.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -10,18 +11,26 @@ use stampede_protocol::time::Timestamp;
 
 use super::Planner;
 use super::cluster::Server;
+use super::record::ServerMode;
+use crate::failure_detector::SLOW_PING_DELAY;
 
-/// A server is slow if its network delay exceeds both this multiple of the median server's, and
-/// that median plus [`MIN_EXCESS_DELAY`].
+/// A server is slow if a delay exceeds both this multiple of the median server's, and that median
+/// plus [`MIN_EXCESS_DELAY`] for the network delay, or plus [`SLOW_PING_DELAY`] for pings.
 const MEDIAN_FACTOR: u32 = 2;
 const MIN_EXCESS_DELAY: Duration = Duration::from_millis(5);
-/// It must stay so for this long, which takes two reports.
+/// Fewer delays have no meaningful median.
+const MIN_COMPARED_COUNT: usize = 4;
+/// Load causes delay too, so a server is not judged if its work rate exceeds both this multiple of
+/// the median server's, and [`NEGLIGIBLE_WORK_RATE`].
+const MAX_LOAD_FACTOR: f32 = 10.0;
+const NEGLIGIBLE_WORK_RATE: f32 = 100.0;
+/// It must stay slow for this long, which takes two reports.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(1500);
 /// Without its roles a server seems to recover, so they return only after a time, which doubles
 /// whenever it is demoted again soon.
 const MIN_DEMOTION_DURATION: Duration = Duration::from_secs(60);
 const MAX_DEMOTION_DURATION: Duration = Duration::from_secs(1000);
-/// One server in this many may be demoted, among those with enough traffic to measure a delay.
+/// One server in this many may be demoted.
 const DEMOTED_SHARE_DIVISOR: usize = 5;
 
 /// What the planner has concluded about the speed of one server.
@@ -33,40 +42,84 @@ pub(super) struct Slowness {
 }
 
 impl Server {
-    /// Returns whether it gets no primary role for being slow.
-    pub fn is_demoted(&self, now: Timestamp) -> bool {
+    /// Returns whether it gets no further primary role. A new planner thus returns none to a server
+    /// that its predecessor had demoted.
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        self.is_demoted(now) || self.slowness.slow_since.is_some()
+    }
+
+    /// Returns whether it gives up its primary roles.
+    fn is_demoted(&self, now: Timestamp) -> bool {
         now < self.slowness.demoted_until
     }
 
     fn get_network_delay(&self) -> Duration {
         self.workers.iter().map(|worker| worker.network_delay).max().unwrap_or_default()
     }
+
+    fn get_ping_delay(&self) -> Duration {
+        self.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
+    }
+
+    fn get_work_rate(&self) -> f32 {
+        self.workers.iter().map(|worker| worker.work_rate).sum()
+    }
+}
+
+/// Returns the slow ones of `servers`, each with its delay.
+fn find_slow_servers(servers: &[&Server]) -> BTreeMap<ServerId, Duration> {
+    // The network delay is more sensitive, but only steady traffic measures it.
+    let network_delays = servers.iter().map(|&server| (server, server.get_network_delay()));
+    let measured = network_delays.filter(|(_, delay)| !delay.is_zero());
+    let mut outliers = find_outliers(measured.collect(), MIN_EXCESS_DELAY);
+    let ping_delays = servers.iter().map(|&server| (server, server.get_ping_delay()));
+    outliers.extend(find_outliers(ping_delays.collect(), SLOW_PING_DELAY));
+    if outliers.is_empty() {
+        return BTreeMap::new();
+    }
+    let mut work_rates: Vec<_> = servers.iter().map(|server| server.get_work_rate()).collect();
+    let (_, median_rate, _) = work_rates.select_nth_unstable_by(servers.len() / 2, f32::total_cmp);
+    let max_rate = (MAX_LOAD_FACTOR * *median_rate).max(NEGLIGIBLE_WORK_RATE);
+    let comparable = outliers.into_iter().filter(|(server, _)| server.get_work_rate() <= max_rate);
+    comparable.map(|(server, delay)| (server.info.id, delay)).collect()
+}
+
+/// Keeps the `delays` that are far above their median.
+fn find_outliers(
+    mut delays: Vec<(&Server, Duration)>,
+    min_excess: Duration,
+) -> Vec<(&Server, Duration)> {
+    if delays.len() < MIN_COMPARED_COUNT {
+        return Vec::new();
+    }
+    let median_index = (delays.len() - 1) / 2;
+    let (_, &mut (_, median), _) = delays.select_nth_unstable_by_key(median_index, |item| item.1);
+    let limit = (median * MEDIAN_FACTOR).max(median + min_excess);
+    delays.retain(|&(_, delay)| delay > limit);
+    delays
 }
 
 impl Planner {
-    /// Compares the servers' network delays, and demotes the slowest outliers.
+    /// Compares the servers' delays, and demotes the slowest outliers.
     pub(super) fn demote_slow_servers(&mut self) {
         let now = self.now;
-        let mut measured = Vec::new();
-        for server in self.cluster.servers.values_mut() {
-            let slow_since = server.slowness.slow_since.take();
-            let delay = server.get_network_delay();
-            if !delay.is_zero() && !server.is_down(now) {
-                measured.push((delay, slow_since.unwrap_or(now), server));
-            }
+        let running: Vec<_> = self.cluster.servers.values().filter(|s| !s.is_down(now)).collect();
+        let active = self.cluster.servers.values().filter(|s| s.mode == ServerMode::Active);
+        let max_count = active.count() / DEMOTED_SHARE_DIVISOR;
+        if max_count == 0 {
+            return;
         }
-        measured.sort_by_key(|(delay, ..)| std::cmp::Reverse(*delay));
-        let Some(&(median, ..)) = measured.get(measured.len() / 2) else { return };
-        let limit = (median * MEDIAN_FACTOR).max(median + MIN_EXCESS_DELAY);
-        let max_count = measured.len() / DEMOTED_SHARE_DIVISOR;
-        let slow = measured.into_iter().take_while(|(delay, ..)| *delay > limit);
+        let slow = find_slow_servers(&running);
         let mut confirmed = Vec::new();
-        for (delay, slow_since, server) in slow {
+        for (&id, server) in &mut self.cluster.servers {
+            let slow_since = server.slowness.slow_since.take().unwrap_or(now);
+            let Some(&delay) = slow.get(&id) else { continue };
             server.slowness.slow_since = Some(slow_since);
             if now - slow_since >= CONFIRMATION_DELAY && !server.is_demoted(now) {
-                confirmed.push((server.info.id, delay));
+                confirmed.push((id, delay));
             }
         }
+        confirmed.sort_by_key(|&(_, delay)| std::cmp::Reverse(delay));
         let demoted_count = self.cluster.servers.values().filter(|s| s.is_demoted(now)).count();
         for (id, delay) in confirmed.into_iter().take(max_count.saturating_sub(demoted_count)) {
             let slowness = &mut self.cluster.get_server_mut(id).slowness;
@@ -76,7 +129,7 @@ impl Planner {
                 false => MIN_DEMOTION_DURATION,
             };
             (slowness.demoted_until, slowness.demotion_duration) = (now + duration, duration);
-            tracing::warn!(server = %id, ?delay, ?median, ?duration, "demoting a slow server");
+            tracing::warn!(server = %id, ?delay, ?duration, "demoting a slow server");
             self.schedule_early_scan();
         }
     }
