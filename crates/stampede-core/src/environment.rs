@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
@@ -15,7 +16,8 @@ use stampede_store::Store;
 use crate::disk::DiskWriter;
 use crate::failure_detector::FailureDetector;
 use crate::growth::LimitNotices;
-use crate::outbox::Outbox;
+use crate::outbox::{Destination, Outbox};
+use crate::piggyback::PiggybackQueues;
 use crate::replication::{CatchUpBudgets, RoundLatency};
 use crate::{Probes, Settings, WorkerOptions};
 
@@ -101,6 +103,7 @@ pub struct Environment {
     pub(crate) discarded_stores: Vec<Store>,
     pub(crate) limit_notices: LimitNotices,
     pub(crate) round_latency: RoundLatency,
+    pub(crate) piggyback: PiggybackQueues,
 }
 
 impl Environment {
@@ -132,6 +135,20 @@ impl Environment {
             discarded_stores: Vec::new(),
             limit_notices: LimitNotices::default(),
             round_latency: RoundLatency::default(),
+            piggyback: PiggybackQueues::default(),
+        }
+    }
+
+    /// Sends `frame`, which nobody waits for. On a slow network it waits for a packet to share.
+    #[inline]
+    pub(crate) fn send_deferred_frame(&mut self, destination: Destination, frame: Frame<'_>) {
+        match destination {
+            Destination::Server(server)
+                if self.pressure.is_network_slow() && server != self.member.server =>
+            {
+                self.piggyback.push_frame(server, frame, self.now, self.pressure.network_delay);
+            }
+            _ => self.outbox.send_frame(destination, frame),
         }
     }
 

@@ -11,6 +11,7 @@ mod failure_detector;
 mod growth;
 pub mod migration;
 mod outbox;
+mod piggyback;
 pub mod placement;
 mod prefetch;
 mod probes;

@@ -137,6 +137,16 @@ impl Outbox {
         self.write(destination, frame.partition, |buffer| buffer.extend_from_slice(frame.bytes));
     }
 
+    /// Sends encoded `frames` to `server`, which is another server.
+    pub(crate) fn send_frames(&mut self, server: ServerId, frames: &[u8]) {
+        self.servers.get_buffer(server).extend_from_slice(frames);
+    }
+
+    /// Returns whether this turn has output for `server`.
+    pub(crate) fn has_output(&self, server: ServerId) -> bool {
+        self.servers.indexes.contains_key(&server)
+    }
+
     /// Passes a received frame on to another worker.
     #[inline]
     pub(crate) fn forward_frame(&mut self, worker_index: u16, origin: Origin, frame: Frame<'_>) {

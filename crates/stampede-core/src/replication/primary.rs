@@ -294,8 +294,12 @@ impl Replica {
         primary.undo.drain_while(|&undo_index| undo_index <= index, |_, _| {});
         primary.held.drain_while(
             |output| output.index <= index && output.round <= round,
-            |HeldOutput { destination, partition, .. }, bytes| {
-                environment.outbox.send_frame(destination, Frame { partition, bytes });
+            |HeldOutput { destination, partition, is_deferred, .. }, bytes| {
+                let frame = Frame { partition, bytes };
+                match is_deferred {
+                    true => environment.send_deferred_frame(destination, frame),
+                    false => environment.outbox.send_frame(destination, frame),
+                }
             },
         );
         if self.advance_commit_index(index, environment) {

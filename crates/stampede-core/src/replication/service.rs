@@ -15,6 +15,8 @@ pub struct HeldOutput {
     pub round: u64,
     pub destination: Destination,
     pub partition: PartitionId,
+    /// Whether nobody waits for it.
+    pub is_deferred: bool,
 }
 
 impl Replica {
@@ -53,7 +55,7 @@ impl Replica {
         partition: PartitionId,
         message: &impl FrameBody,
     ) {
-        self.hold_deferred(destination, partition, message);
+        self.push_output(destination, partition, message, false);
         self.role.expect_primary().is_round_due = true;
     }
 
@@ -66,9 +68,21 @@ impl Replica {
         partition: PartitionId,
         message: &impl FrameBody,
     ) {
+        self.push_output(destination, partition, message, true);
+    }
+
+    #[inline]
+    fn push_output(
+        &mut self,
+        destination: Destination,
+        partition: PartitionId,
+        message: &impl FrameBody,
+        is_deferred: bool,
+    ) {
         let index = self.log.get_last_index() + u64::from(self.log.is_entry_open());
         let primary = self.role.expect_primary();
-        let output = HeldOutput { index, round: primary.round + 1, destination, partition };
+        let output =
+            HeldOutput { index, round: primary.round + 1, destination, partition, is_deferred };
         primary.held.push(output, |buffer| message.write_frame(buffer, partition));
         primary.deferred_output_count += 1;
     }

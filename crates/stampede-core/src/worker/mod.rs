@@ -194,13 +194,16 @@ impl Worker {
         let background_deadline =
             self.background.run_turn(&mut self.partitions, &mut self.environment);
         self.cluster_record.write_if_changed(&mut self.environment);
-        if self.environment.outbox.has_loopback() {
+        let Environment { piggyback, outbox, .. } = &mut self.environment;
+        let piggyback_deadline = piggyback.flush_queues(now, outbox);
+        if outbox.has_loopback() {
             return now;
         }
         peer_deadline
             .min(self.admission.get_deadline(now))
             .min(agent_deadline)
             .min(notice_deadline)
+            .min(piggyback_deadline)
             .min(background_deadline)
             .min(self.partitions.get_deadline(now))
     }

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
-use stampede_protocol::id::ServerId;
-use stampede_sim::{Options, Simulation, WorkloadOptions};
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::mutation::Space;
+use stampede_sim::{Options, Simulation, Verdict, WorkloadOptions};
 
 use crate::support::*;
 
@@ -39,6 +41,38 @@ fn timeouts_follow_the_latency_of_votes() {
     };
     assert!(count_resends() > 0, "the first timeout of 50 ms is below two round trips");
     assert_eq!(count_resends(), 0);
+}
+
+#[test]
+fn commit_acknowledgement_shares_the_packet_of_the_next_vote_or_leaves_after_a_bounded_wait() {
+    let options = Options {
+        worker_counts: vec![1; 9],
+        partition_count: 9,
+        scatter_width: 2,
+        network_delay: to_millis(10),
+        ..Options::new(1, 9)
+    };
+    let mut simulation = create_cluster(options);
+    let home_members = simulation.get_members(HOME);
+    let is_separate = |id: &PartitionId| !home_members.contains(&simulation.get_members(*id)[0]);
+    let participant = simulation.list_partitions().into_iter().find(is_separate).unwrap();
+    let deposit = create_deposit(&simulation, &[HOME, participant]);
+    let count = intercept(&mut simulation, Verdict::Deliver, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Acknowledge))
+    });
+    simulation.execute(0, &deposit).unwrap();
+    simulation.run_until(to_millis(50), |simulation| {
+        simulation.count_records(participant, Space::Intents) == 0
+    });
+    let mut read = Transaction::new();
+    read.get((TABLE, &simulation.find_key(participant)));
+    simulation.execute(0, &read).unwrap();
+    assert_eq!(count.get(), 0, "the round of the read has released it, but it waits for a packet");
+    simulation.execute(0, &deposit).unwrap();
+    assert_eq!(count.get(), 1);
+    simulation.run_for(to_millis(45));
+    assert_eq!(count.get(), 2);
+    assert_eq!(simulation.count_marks("commit resent"), 0);
 }
 
 #[test]
