@@ -1,9 +1,11 @@
 //! A worker's access to the server's log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use mio::Registry;
-use stampede_core::{Durability, Worker};
+use stampede_core::{Durability, Pressure, Worker};
+use stampede_protocol::time::Timestamp;
 use stampede_wal::DiskBatch;
 
 use super::Message;
@@ -14,11 +16,17 @@ use crate::state::ServerState;
 /// the disk's bandwidth for a tenth more CPU time. See `journal/disk-bandwidth.md`.
 const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.9;
 
+/// On a slow network, syncs start this far apart. A round trip takes longer anyway, and each sync
+/// takes CPU time from the packets. See `journal/flush-policy.md`.
+const SLOW_NETWORK_SYNC_INTERVAL: Duration = Duration::from_millis(2);
+
 /// Syncs a worker's batches through its ring, or through the disk thread if it has none.
 pub(super) struct WorkerDisk {
     index: u16,
     state: Arc<ServerState>,
     ring: Option<DiskRing>,
+    /// The earliest time at which the ring starts another sync.
+    next_sync_time: Timestamp,
 }
 
 impl WorkerDisk {
@@ -28,24 +36,39 @@ impl WorkerDisk {
             tracing::info!(index, %error, "the worker has no io_uring and uses the disk thread");
             None
         });
-        Self { index, state, ring }
+        Self { index, state, ring, next_sync_time: Timestamp(0) }
     }
 
     /// Queues the batch of a turn, if it has one, and starts a sync if one is due. Every turn must
-    /// end with this call.
-    pub fn submit_batch(&mut self, batch: Option<DiskBatch>, busy_fraction: f32) {
+    /// end with this call. Returns when a postponed sync is due.
+    pub fn submit_batch(
+        &mut self,
+        batch: Option<DiskBatch>,
+        pressure: &Pressure,
+        now: Timestamp,
+    ) -> Timestamp {
         let (queue, has_batch) = (&self.state.disk, batch.is_some());
         if let Some(mut batch) = batch {
-            if busy_fraction < MAX_COMPRESSING_BUSY_FRACTION {
+            if pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION {
                 batch.compress();
             }
             queue.submit(self.index, batch);
         }
         match &mut self.ring {
-            Some(ring) => ring.start_sync(queue),
+            Some(ring) if ring.is_syncing() => {}
+            Some(_) if now < self.next_sync_time && queue.get_backlog_bytes() > 0 => {
+                return self.next_sync_time;
+            }
+            Some(ring) => {
+                ring.start_sync(queue);
+                if ring.is_syncing() && pressure.is_network_slow() {
+                    self.next_sync_time = now + SLOW_NETWORK_SYNC_INTERVAL;
+                }
+            }
             None if has_batch => queue.request_sync(),
             None => {}
         }
+        Timestamp::NEVER
     }
 
     /// Returns whether a sync that this worker started is in progress.

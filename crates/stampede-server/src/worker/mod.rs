@@ -197,8 +197,9 @@ impl WorkerLoop {
         self.core.set_pressure(self.get_pressure(self.load.get_queue_delay()));
         self.disk.poll_sync(&mut self.core);
         let deadline = self.core.finish_turn();
-        self.disk.submit_batch(self.core.take_disk_batch(), self.load.get_busy_fraction());
-        let deadline = deadline.min(self.send_output(now));
+        let pressure = self.get_pressure(Duration::ZERO);
+        let sync_deadline = self.disk.submit_batch(self.core.take_disk_batch(), &pressure, now);
+        let deadline = deadline.min(sync_deadline).min(self.send_output(now));
         self.network.connections.counters.turn_count += 1;
         if now >= self.next_load_period {
             self.finish_load_period(now);
