@@ -1,8 +1,8 @@
 //! Scripted fault scenarios.
 mod backups;
 mod balancing;
-mod checkpoints;
 mod catch_up;
+mod checkpoints;
 mod clocks;
 mod commit_recovery;
 mod cutover;

@@ -28,6 +28,12 @@ const BACKUP_ENTRY_COST: f32 = 0.3;
 const MAX_IN_DOUBT_ROW_COUNT: usize = 20;
 /// A partition returns to its default worker once it has not been hot for this long.
 const COLD_DURATION: Duration = Duration::from_secs(30);
+/// A gap between two turns is a stall from this length on. An idle worker has a timer at half of it.
+const MIN_STALL: Duration = Duration::from_millis(50);
+/// A stall counts for no more than this, so that a single one demotes no server.
+const MAX_COUNTED_STALL: Duration = Duration::from_millis(100);
+/// The seconds over which stalls are averaged. They come in bursts.
+const STALL_WINDOW_S: u32 = 8;
 
 /// The counters of one partition at its last sample. It moves between workers with the partition.
 #[derive(Default)]
@@ -76,6 +82,8 @@ pub(super) struct WorkerMeter {
     /// The integral of the network delay over the time from `sampled_at` to `observed_at`, in µs².
     network_delay_integral: u64,
     observed_at: Timestamp,
+    /// The moving average of the time per second in stalls.
+    stall_time: Duration,
 }
 
 impl WorkerMeter {
@@ -89,6 +97,7 @@ impl WorkerMeter {
             next_alert_at: now,
             network_delay_integral: 0,
             observed_at: now,
+            stall_time: Duration::ZERO,
         }
     }
 
@@ -99,6 +108,9 @@ impl WorkerMeter {
         let elapsed = *now - std::mem::replace(&mut self.observed_at, *now);
         self.network_delay_integral +=
             (pressure.network_delay.as_micros() * elapsed.as_micros()) as u64;
+        if elapsed >= MIN_STALL && !pressure.network_delay.is_zero() {
+            self.stall_time += elapsed.min(MAX_COUNTED_STALL) / STALL_WINDOW_S;
+        }
         if pressure.busy_fraction < SATURATED_BUSY_FRACTION
             || pressure.queue_delay < SATURATED_QUEUE_DELAY
         {
@@ -130,6 +142,8 @@ impl WorkerMeter {
         let commit_count =
             committed_count - std::mem::replace(&mut self.committed_count, committed_count);
         let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
+        self.stall_time =
+            self.stall_time.div_f32(1.0 + window.as_secs_f32() / STALL_WINDOW_S as f32);
         let busy_fraction = environment.pressure.busy_fraction;
         let turn_duration =
             window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
@@ -142,6 +156,7 @@ impl WorkerMeter {
                 turn_duration,
                 ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
                 network_delay: Duration::from_micros(delay_us),
+                stall_time: self.stall_time,
                 is_saturated: self.is_saturated(),
                 is_out_of_memory: environment.pressure.get_reached_limit().is_some(),
                 is_stopping: environment.is_stopping,

@@ -15,9 +15,11 @@ use super::record::ServerMode;
 use crate::failure_detector::SLOW_PING_DELAY;
 
 /// A server is slow if a delay exceeds both this multiple of the median server's, and that median
-/// plus [`MIN_EXCESS_DELAY`] for the network delay, or plus [`SLOW_PING_DELAY`] for pings.
+/// plus [`MIN_EXCESS_DELAY`] for the network delay, [`SLOW_PING_DELAY`] for pings, or
+/// [`MIN_EXCESS_STALL_TIME`] for the stalls per second.
 const MEDIAN_FACTOR: u32 = 2;
 const MIN_EXCESS_DELAY: Duration = Duration::from_millis(5);
+const MIN_EXCESS_STALL_TIME: Duration = Duration::from_millis(20);
 /// Fewer delays have no meaningful median.
 const MIN_COMPARED_COUNT: usize = 4;
 /// Load causes delay too, so a server is not judged if its work rate exceeds both this multiple of
@@ -61,6 +63,10 @@ impl Server {
         self.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
     }
 
+    fn get_stall_time(&self) -> Duration {
+        self.workers.iter().map(|worker| worker.stall_time).max().unwrap_or_default()
+    }
+
     fn get_work_rate(&self) -> f32 {
         self.workers.iter().map(|worker| worker.work_rate).sum()
     }
@@ -74,6 +80,9 @@ fn find_slow_servers(servers: &[&Server]) -> BTreeMap<ServerId, Duration> {
     let mut outliers = find_outliers(measured.collect(), MIN_EXCESS_DELAY);
     let ping_delays = servers.iter().map(|&server| (server, server.get_ping_delay()));
     outliers.extend(find_outliers(ping_delays.collect(), SLOW_PING_DELAY));
+    // Both delays are medians, which hide a machine that stalls for a tenth of the time.
+    let stall_times = servers.iter().map(|&server| (server, server.get_stall_time()));
+    outliers.extend(find_outliers(stall_times.collect(), MIN_EXCESS_STALL_TIME));
     if outliers.is_empty() {
         return BTreeMap::new();
     }
