@@ -1,9 +1,11 @@
 //! A FIFO queue of tagged byte strings in one reusable buffer.
 
-use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_value};
+use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_prefix, prefetch_value};
 
 /// The capacity that an empty queue keeps, so that one large item does not hold memory for good.
 const MAX_IDLE_CAPACITY_BYTES: usize = 1 << 20;
+/// How much of each buffer is prefetched for [`ByteQueue::drain_while`].
+const FRONT_BYTES: usize = 128;
 
 /// A queue of `(tag, bytes)` items that allocates only when it grows.
 #[derive(Debug)]
@@ -59,25 +61,34 @@ impl<T: Copy> ByteQueue<T> {
         predicate: impl Fn(&T) -> bool,
         mut consume: impl FnMut(T, &[u8]),
     ) {
-        let prefix = self.iterate().take_while(|(tag, _)| predicate(tag));
-        self.removed_count += prefix.map(|(tag, bytes)| consume(tag, bytes)).count();
+        let mut start = self.get_start_offset(self.removed_count);
+        while let Some(&(tag, end)) = self.items.get(self.removed_count)
+            && predicate(&tag)
+        {
+            consume(tag, &self.bytes[start..end]);
+            (start, self.removed_count) = (end, self.removed_count + 1);
+        }
         if self.removed_count == self.items.len() {
             self.clear();
         } else if self.removed_count * 2 >= self.items.len() {
-            let removed_bytes = self.get_start_offset(self.removed_count);
-            self.bytes.drain(..removed_bytes);
+            self.bytes.drain(..start);
             self.items.drain(..std::mem::take(&mut self.removed_count));
-            self.items.iter_mut().for_each(|(_, end)| *end -= removed_bytes);
+            self.items.iter_mut().for_each(|(_, end)| *end -= start);
         }
     }
 
-    /// Starts to load the oldest items, and their bytes if `with_bytes` is set.
+    /// Starts to load the oldest tags, and their bytes unless removed items precede them.
     #[inline]
-    pub fn prefetch_front(&self, with_bytes: bool) {
-        prefetch_value(&self.items[self.removed_count.saturating_sub(1)..]);
-        if with_bytes && self.removed_count == 0 {
-            prefetch_value(&self.bytes[..]);
-        }
+    pub fn prefetch_front(&self) {
+        self.prefetch_tags();
+        self.bytes.first().inspect(|byte| prefetch_prefix(*byte, FRONT_BYTES));
+    }
+
+    /// Starts to load the oldest tags.
+    #[inline]
+    pub fn prefetch_tags(&self) {
+        let previous = self.items.get(self.removed_count.saturating_sub(1));
+        previous.inspect(|item| prefetch_prefix(*item, FRONT_BYTES));
     }
 
     /// Starts to load all items and their bytes.

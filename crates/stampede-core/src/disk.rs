@@ -5,7 +5,6 @@ use stampede_protocol::frame::{FrameBody, write_frame};
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::membership::Member;
-use stampede_protocol::peer::PeerMessage;
 use stampede_wal::{DiskBatch, SyncReport};
 
 use crate::Durability;
@@ -81,7 +80,7 @@ impl DiskWriter {
         &mut self,
         sequence: u64,
         (server, partition): (ServerId, PartitionId),
-        message: &PeerMessage<'_>,
+        message: &impl FrameBody,
         outbox: &mut Outbox,
     ) {
         if sequence <= self.report.sequence {

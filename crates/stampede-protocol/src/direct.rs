@@ -88,33 +88,37 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
     Some((relay, CommitMessage { marker, attempt, body }))
 }
 
-/// Appends the encoding of a [`PeerMessage::Commit`] to `output`.
-pub(crate) fn write_commit_message(relay: Relay, message: &CommitMessage, output: &mut Vec<u8>) {
-    output.push(COMMIT_MESSAGE_TAG);
-    write_varint(output, relay.server.0.into());
-    write_varint(output, relay.partition.0.into());
-    output.push(relay.hop_count);
-    write_varint(output, message.marker);
-    write_varint(output, message.attempt.epoch.0);
-    write_varint(output, message.attempt.number);
-    match message.body {
-        CommitBody::Prepare(Prepare { order, reservation: None, operations }) => {
-            output.push(PREPARE_TAG);
-            output.extend_from_slice(&order.to_le_bytes());
-            output.push(false.into());
-            write_slice(output, operations);
+/// The fields of a [`PeerMessage::Commit`].
+impl FrameBody for (Relay, CommitMessage<'_>) {
+    #[inline(always)]
+    fn write_body(&self, output: &mut Vec<u8>) {
+        let (relay, message) = self;
+        output.push(COMMIT_MESSAGE_TAG);
+        write_varint(output, relay.server.0.into());
+        write_varint(output, relay.partition.0.into());
+        output.push(relay.hop_count);
+        write_varint(output, message.marker);
+        write_varint(output, message.attempt.epoch.0);
+        write_varint(output, message.attempt.number);
+        match message.body {
+            CommitBody::Prepare(Prepare { order, reservation: None, operations }) => {
+                output.push(PREPARE_TAG);
+                output.extend_from_slice(&order.to_le_bytes());
+                output.push(false.into());
+                write_slice(output, operations);
+            }
+            CommitBody::Commit(intent_index) => {
+                output.push(COMMIT_TAG);
+                write_varint(output, intent_index);
+            }
+            CommitBody::Prepared { intent_index, results } => {
+                output.push(PREPARED_TAG);
+                write_varint(output, intent_index);
+                write_slice(output, results);
+            }
+            CommitBody::Acknowledge => output.push(ACKNOWLEDGE_TAG),
+            ref body => encode(output, body),
         }
-        CommitBody::Commit(intent_index) => {
-            output.push(COMMIT_TAG);
-            write_varint(output, intent_index);
-        }
-        CommitBody::Prepared { intent_index, results } => {
-            output.push(PREPARED_TAG);
-            write_varint(output, intent_index);
-            write_slice(output, results);
-        }
-        CommitBody::Acknowledge => output.push(ACKNOWLEDGE_TAG),
-        ref body => encode(output, body),
     }
 }
 
@@ -177,9 +181,9 @@ mod tests {
         }
     }
 
-    fn assert_same_encoding(message: &(impl serde::Serialize + FrameBody)) {
+    fn assert_same_encoding(body: &impl FrameBody, message: &impl serde::Serialize) {
         let mut bytes = Vec::new();
-        message.write_body(&mut bytes);
+        body.write_body(&mut bytes);
         assert_eq!(bytes, postcard::to_stdvec(message).unwrap());
     }
 
@@ -212,7 +216,8 @@ mod tests {
             );
             let body =
                 ResponseBody::Transaction(TransactionResponse::Committed { results: b"row" });
-            assert_same_encoding(&Response { request_id: number, body });
+            let response = Response { request_id: number, body };
+            assert_same_encoding(&response, &response);
         }
     }
 
@@ -225,7 +230,6 @@ mod tests {
             (PeerMessage::Commit(relay, abort), true),
             (PeerMessage::Ping(Default::default()), false),
         ] {
-            assert_same_encoding(&message);
             let (partition, mut bytes) = (PartitionId(3), Vec::new());
             message.write_frame(&mut bytes, partition);
             assert_eq!(PeerMessage::is_commit_frame(&Frame { partition, bytes: &bytes }), expected);
@@ -245,9 +249,9 @@ mod tests {
                 CommitBody::Prepared { intent_index: number, results: b"row" },
                 CommitBody::Acknowledge,
             ] {
-                let message = CommitMessage { marker: number / 3, attempt, body };
-                let message = PeerMessage::Commit(relay, message);
-                assert_same_encoding(&message);
+                let fields = (relay, CommitMessage { marker: number / 3, attempt, body });
+                let message = PeerMessage::Commit(relay, fields.1.clone());
+                assert_same_encoding(&fields, &message);
                 assert_same_decoding(
                     &message,
                     |bytes| {

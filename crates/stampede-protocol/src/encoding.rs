@@ -39,6 +39,10 @@ pub(crate) fn read_varint(input: &mut &[u8]) -> Option<u64> {
 /// [`read_varint`] keep theirs in registers.
 #[inline(never)]
 fn decode_long_varint(input: &[u8]) -> Option<(u64, usize)> {
+    if let [low, middle @ 0x80..=0xff, high @ 1..0x80, ..] = *input {
+        let value = u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7 | u64::from(high) << 14;
+        return Some((value, 3));
+    }
     if let Some(word) = input.first_chunk().map(|bytes| u64::from_le_bytes(*bytes))
         && !word & HIGH_BITS != 0
     {

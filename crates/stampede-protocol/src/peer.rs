@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::CommitMessage;
 use crate::control::{AgentMessage, PlannerMessage};
+use crate::frame::{FrameBody, encode};
 use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::replication::ReplicationMessage;
@@ -41,6 +42,12 @@ pub enum PeerMessage<'a> {
     /// The limit at which the sender is, so that the partitions that it holds must not grow, or
     /// `None` once it is below its limits again.
     Limit(Option<GrowthLimit>),
+}
+
+impl FrameBody for PeerMessage<'_> {
+    fn write_body(&self, output: &mut Vec<u8>) {
+        encode(output, self);
+    }
 }
 
 /// The content of a ping.

@@ -11,15 +11,8 @@ use crate::membership::Member;
 pub enum ReplicationMessage<'a> {
     /// Log entries, or an empty round, from the primary.
     Append(#[serde(borrow)] Append<'a>),
-    /// The follower's log matches the primary's, durably, up to `index`.
-    Acknowledge {
-        /// The epoch of the primary.
-        epoch: Epoch,
-        /// The newest round that the follower has received.
-        round: u64,
-        /// The last matching entry.
-        index: LogIndex,
-    },
+    /// The follower has accepted an [`Append`].
+    Acknowledge(Acknowledgement),
     /// The follower cannot use an [`Append`] or has not completed a [`Self::FetchImage`].
     Reject(Rejection),
     /// Tells a follower that the log does not reach to copy a replica from `source`.
@@ -71,6 +64,17 @@ pub struct Append<'a> {
     /// Concatenated log entries.
     #[serde(with = "serde_bytes")]
     pub entries: &'a [u8],
+}
+
+/// The follower's log matches the primary's, durably, up to `index`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Acknowledgement {
+    /// The epoch of the primary.
+    pub epoch: Epoch,
+    /// The newest round that the follower has received.
+    pub round: u64,
+    /// The last matching entry.
+    pub index: LogIndex,
 }
 
 /// Where the log of a follower stands.

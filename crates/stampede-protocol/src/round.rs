@@ -7,12 +7,11 @@
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::direct::write_commit_message;
 use crate::encoding::append_bytes;
 use crate::frame::{Frame, FrameBody, FrameError, encode};
 use crate::id::{Epoch, LogPosition};
 use crate::peer::PeerMessage;
-use crate::replication::{Append, ReplicationMessage};
+use crate::replication::{Acknowledgement, Append, ReplicationMessage};
 
 /// No variant index of [`PeerMessage`] starts with these bytes.
 const APPEND_TAG: u8 = 0x7e;
@@ -43,6 +42,12 @@ impl RoundHeader {
     fn new(tag: u8, epoch: Epoch, round: u64, index: u64) -> Self {
         Self { tag, epoch: epoch.0.into(), round: round.into(), index: index.into() }
     }
+
+    #[inline(always)]
+    fn read_fields(&self, expected_tag: u8) -> Option<Acknowledgement> {
+        let (epoch, round, index) = (Epoch(self.epoch.get()), self.round.get(), self.index.get());
+        (self.tag == expected_tag).then_some(Acknowledgement { epoch, round, index })
+    }
 }
 
 impl AppendHeader {
@@ -59,67 +64,55 @@ impl AppendHeader {
     }
 }
 
-/// Only [`PeerMessage::read_frame`] decodes all of these encodings.
-impl FrameBody for PeerMessage<'_> {
+impl FrameBody for Append<'_> {
     #[inline(always)]
     fn write_body(&self, output: &mut Vec<u8>) {
-        if let Self::Commit(relay, message) = self {
-            write_commit_message(*relay, message, output);
-        } else if write_round_message(self, output).is_none() {
-            encode(output, self);
-        }
+        let Some(header) = AppendHeader::new(self) else {
+            return encode(output, &PeerMessage::Replication(ReplicationMessage::Append(*self)));
+        };
+        output.extend_from_slice(header.as_bytes());
+        append_bytes(output, self.entries);
+    }
+}
+
+impl FrameBody for Acknowledgement {
+    #[inline(always)]
+    fn write_body(&self, output: &mut Vec<u8>) {
+        let header = RoundHeader::new(ACKNOWLEDGE_TAG, self.epoch, self.round, self.index);
+        output.extend_from_slice(header.as_bytes());
     }
 }
 
 impl<'a> PeerMessage<'a> {
-    /// Decodes the body of `frame`.
-    #[inline(always)]
+    /// Decodes the body of `frame`, in either encoding.
     pub fn read_frame(frame: &Frame<'a>) -> Result<Self, FrameError> {
-        match read_round_message(frame.get_body()) {
-            Some(message) => Ok(Self::Replication(message)),
-            None => frame.decode(),
-        }
+        let body = frame.get_body();
+        let message = (read_append(body).map(ReplicationMessage::Append))
+            .or_else(|| read_acknowledgement(body).map(ReplicationMessage::Acknowledge));
+        message.map_or_else(|| frame.decode(), |message| Ok(Self::Replication(message)))
     }
 }
 
-/// Writes nothing and returns `None` if `message` has no fixed-width encoding.
+/// Decodes the body of a frame, if it is an append with the fixed-width encoding.
 #[inline(always)]
-fn write_round_message(message: &PeerMessage<'_>, output: &mut Vec<u8>) -> Option<()> {
-    match *message {
-        PeerMessage::Replication(ReplicationMessage::Append(ref append)) => {
-            output.extend_from_slice(AppendHeader::new(append)?.as_bytes());
-            append_bytes(output, append.entries);
-        }
-        PeerMessage::Replication(ReplicationMessage::Acknowledge { epoch, round, index }) => {
-            let header = RoundHeader::new(ACKNOWLEDGE_TAG, epoch, round, index);
-            output.extend_from_slice(header.as_bytes());
-        }
-        _ => return None,
-    }
-    Some(())
+pub fn read_append(body: &[u8]) -> Option<Append<'_>> {
+    let (header, entries) = AppendHeader::ref_from_prefix(body).ok()?;
+    let Acknowledgement { epoch, round, index } = header.round.read_fields(APPEND_TAG)?;
+    Some(Append {
+        epoch,
+        round,
+        previous: LogPosition { epoch, index },
+        commit_index: index.checked_sub(header.commit_distance.get().into())?,
+        trim_index: index.checked_sub(header.trim_distance.get().into())?,
+        entry_epoch: epoch,
+        entries,
+    })
 }
 
-/// Decodes the body of a frame, if it has the fixed-width encoding.
+/// Decodes the body of a frame, if it is an acknowledgement with the fixed-width encoding.
 #[inline(always)]
-pub fn read_round_message(body: &[u8]) -> Option<ReplicationMessage<'_>> {
-    let (header, _) = RoundHeader::ref_from_prefix(body).ok()?;
-    let (epoch, round, index) = (Epoch(header.epoch.get()), header.round.get(), header.index.get());
-    match header.tag {
-        APPEND_TAG => {
-            let (header, entries) = AppendHeader::ref_from_prefix(body).ok()?;
-            Some(ReplicationMessage::Append(Append {
-                epoch,
-                round,
-                previous: LogPosition { epoch, index },
-                commit_index: index.checked_sub(header.commit_distance.get().into())?,
-                trim_index: index.checked_sub(header.trim_distance.get().into())?,
-                entry_epoch: epoch,
-                entries,
-            }))
-        }
-        ACKNOWLEDGE_TAG => Some(ReplicationMessage::Acknowledge { epoch, round, index }),
-        _ => None,
-    }
+pub fn read_acknowledgement(body: &[u8]) -> Option<Acknowledgement> {
+    RoundHeader::ref_from_prefix(body).ok()?.0.read_fields(ACKNOWLEDGE_TAG)
 }
 
 #[cfg(test)]
@@ -127,14 +120,20 @@ mod tests {
     use super::*;
     use crate::id::PartitionId;
 
-    /// Returns whether `message` had the fixed-width encoding.
-    fn assert_round_trip(message: ReplicationMessage<'_>) -> bool {
-        let (message, mut bytes) = (PeerMessage::Replication(message), Vec::new());
-        message.write_frame(&mut bytes, PartitionId(3));
+    /// Returns whether `body` had the fixed-width encoding.
+    fn assert_round_trip<'a, T: FrameBody>(
+        body: T,
+        to_message: fn(T) -> ReplicationMessage<'a>,
+    ) -> bool {
+        let mut bytes = Vec::new();
+        body.write_frame(&mut bytes, PartitionId(3));
         let frame = Frame::split(&mut &bytes[..], usize::MAX).unwrap().unwrap();
         let decoded = PeerMessage::read_frame(&frame).unwrap();
-        assert_eq!(format!("{decoded:?}"), format!("{message:?}"));
-        read_round_message(frame.get_body()).is_some()
+        assert_eq!(
+            format!("{decoded:?}"),
+            format!("{:?}", PeerMessage::Replication(to_message(body)))
+        );
+        frame.decode::<PeerMessage>().is_err()
     }
 
     #[test]
@@ -158,8 +157,9 @@ mod tests {
             (Append { previous: LogPosition { epoch: Epoch(1), index }, ..base }, false),
         ];
         for (append, is_fixed) in cases {
-            assert_eq!(assert_round_trip(ReplicationMessage::Append(append)), is_fixed);
+            assert_eq!(assert_round_trip(append, ReplicationMessage::Append), is_fixed);
         }
-        assert!(assert_round_trip(ReplicationMessage::Acknowledge { epoch, round: 7, index }));
+        let acknowledgement = Acknowledgement { epoch, round: 7, index };
+        assert!(assert_round_trip(acknowledgement, ReplicationMessage::Acknowledge));
     }
 }

@@ -60,7 +60,9 @@ impl Cache {
         let list = self.0.get(size / ALIGNMENT)?;
         let (block, byte_count) = (list.get().first?, list.get().byte_count);
         // SAFETY: `push_block` wrote this pointer into the block, which nothing has used since.
-        list.set(FreeList { first: unsafe { block.cast().read() }, byte_count: byte_count - size });
+        let first: Option<NonNull<u8>> = unsafe { block.cast().read() };
+        list.set(FreeList { first, byte_count: byte_count - size });
+        first.inspect(|next_block| prefetch_block(next_block.as_ptr(), size));
         Some(block)
     }
 
@@ -166,6 +168,12 @@ pub(crate) fn prefetch<T>(pointer: *const T) {
     let _ = pointer;
 }
 
+/// Starts to load the block that the next allocation of `size` bytes returns.
+#[inline(always)]
+fn prefetch_block(start: *const u8, size: usize) {
+    (0..size).step_by(64).for_each(|offset| prefetch(start.wrapping_add(offset)));
+}
+
 fn get_layout(size: usize) -> Layout {
     Layout::from_size_align(size, ALIGNMENT).expect("the size is below isize::MAX")
 }
@@ -267,7 +275,7 @@ impl Heap {
         } else {
             let next_block =
                 page_start.wrapping_add(page.free_offset.min(page.unused_offset).into());
-            (0..size).step_by(64).for_each(|offset| prefetch(next_block.wrapping_add(offset)));
+            prefetch_block(next_block, size);
         }
         block
     }

@@ -9,7 +9,7 @@ const MAX_RANGE_BYTES: usize = 16 * CACHE_LINE_BYTES;
 /// Starts to load `value`, without following its pointers.
 #[inline(always)]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
+    prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value), align_of_val(value));
 }
 
 /// Starts to load `bytes`, which the caller is about to read in order. Unlike [`prefetch_value`], it
@@ -23,14 +23,18 @@ pub fn prefetch_all(bytes: &[u8]) {
 /// Starts to load the first `byte_count` bytes of `value`.
 #[inline(always)]
 pub fn prefetch_prefix<T>(value: &T, byte_count: usize) {
-    prefetch_range(std::ptr::from_ref(value).cast(), byte_count);
+    prefetch_range(std::ptr::from_ref(value).cast(), byte_count, align_of::<T>());
 }
 
 /// Starts to load the `count` elements from `start` on of the allocation of `vector`, used or not.
 #[inline(always)]
 pub fn prefetch_elements<T>(vector: &Vec<T>, start: usize, count: usize) {
     let count = count.min(vector.capacity().saturating_sub(start));
-    prefetch_range(vector.as_ptr().wrapping_add(start).cast(), count * size_of::<T>());
+    prefetch_range(
+        vector.as_ptr().wrapping_add(start).cast(),
+        count * size_of::<T>(),
+        align_of::<T>(),
+    );
 }
 
 /// Starts to load the elements of `vector` and the room for one more.
@@ -39,10 +43,11 @@ pub fn prefetch_vector<T>(vector: &Vec<T>) {
     prefetch_elements(vector, 0, vector.len() + 1);
 }
 
-/// With a constant `byte_count`, this compiles to one instruction for each line.
+/// `start` is a multiple of `alignment`. With a constant `byte_count`, this compiles to one instruction for each line.
 #[inline(always)]
-fn prefetch_range(start: *const u8, byte_count: usize) {
-    let Some(last_offset) = byte_count.min(MAX_RANGE_BYTES).checked_sub(1) else { return };
+fn prefetch_range(start: *const u8, byte_count: usize, alignment: usize) {
+    let Some(last_byte) = byte_count.min(MAX_RANGE_BYTES).checked_sub(1) else { return };
+    let last_offset = last_byte - last_byte % alignment;
     let mut offset = 0;
     while offset < last_offset {
         prefetch(start.wrapping_add(offset));

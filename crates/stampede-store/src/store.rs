@@ -45,12 +45,13 @@ enum Progress {
 ///
 /// No method takes time in proportion to the number of records, but dropping the store does: empty
 /// a large one with [`Self::release_records`] first.
+#[repr(align(64))]
 pub struct Store {
     table: Table,
     totals: Totals,
-    /// [`Self::release_records`] continues in this segment of the table.
-    release_segment_index: usize,
 }
+
+const _: () = assert!(size_of::<Store>() == 64, "every lookup loads the store, as one cache line");
 
 #[derive(Debug, Default)]
 struct Totals {
@@ -74,11 +75,7 @@ impl Store {
     /// `hash_seed` should be unpredictable, and differ from the seed of any store that is copied
     /// into this one: records that arrive in hash order lengthen the probe sequences.
     pub fn new(hash_seed: u64) -> Self {
-        Self {
-            table: Table::new(Hasher::new(hash_seed)),
-            totals: Totals::default(),
-            release_segment_index: 0,
-        }
+        Self { table: Table::new(Hasher::new(hash_seed)), totals: Totals::default() }
     }
 
     /// Returns the record with `key`.
@@ -246,7 +243,7 @@ impl Store {
     pub fn release_records(&mut self, record_budget: usize) -> bool {
         let final_count = self.totals.record_count.saturating_sub(record_budget);
         let mut sort_key = Vec::new();
-        self.table.release_groups(&mut self.release_segment_index, |root| {
+        self.table.release_groups(|root| {
             while self.totals.record_count > final_count {
                 let first = Scan::new(Some(root), FULL_RANGE, false).next();
                 first.expect("a group has a record").key.sort_key.clone_into(&mut sort_key);
@@ -257,7 +254,7 @@ impl Store {
             false
         });
         if self.is_empty() {
-            (self.table, self.release_segment_index) = (Table::new(self.table.get_hasher()), 0);
+            self.table = Table::new(self.table.get_hasher());
         }
         flush_cache();
         self.is_empty()

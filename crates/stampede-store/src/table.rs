@@ -36,8 +36,9 @@ struct Segment {
     /// Each block is at or after its home slot, with no empty slot in between. Probing does not
     /// wrap around: the slots after the home slots take the overflow.
     slots: Box<[Option<Block>]>,
-    home_count: u32,
     group_count: u32,
+    /// The number of slots after the home slots.
+    overflow_count: u16,
     /// The number of leading hash bits that all groups of the segment share.
     depth: u8,
 }
@@ -47,12 +48,14 @@ pub(crate) struct Table {
     /// index that it covers; the other entries are empty and give only its depth.
     directory: SmallVec<[Segment; 1]>,
     depth: u8,
+    /// [`Self::release_groups`] continues in this segment.
+    release_index: u32,
     hasher: Hasher,
 }
 
 impl Table {
     pub(crate) fn new(hasher: Hasher) -> Self {
-        Self { directory: smallvec![Segment::default()], depth: 0, hasher }
+        Self { directory: smallvec![Segment::default()], depth: 0, release_index: 0, hasher }
     }
 
     #[inline(always)]
@@ -128,7 +131,7 @@ impl Table {
         let segment = &mut self.directory[location.segment_index];
         block.set_tag(segment.compute_tag(hash));
         segment.insert_block(location.slot_index, block);
-        if segment.group_count as usize * 100 > segment.home_count as usize * MAX_LOAD_PERCENT {
+        if segment.group_count as usize * 100 > segment.get_home_count() * MAX_LOAD_PERCENT {
             if segment.slots.len() < MAX_SLOT_COUNT || segment.depth == MAX_DEPTH {
                 segment.resize();
             } else {
@@ -142,7 +145,7 @@ impl Table {
         let segment = &mut self.directory[location.segment_index];
         segment.remove_block(location.slot_index);
         if segment.slots.len() > 8 * MIN_SLOT_COUNT
-            && segment.group_count as usize * 100 < segment.home_count as usize * MIN_LOAD_PERCENT
+            && segment.group_count as usize * 100 < segment.get_home_count() * MIN_LOAD_PERCENT
         {
             segment.resize();
         }
@@ -205,14 +208,10 @@ impl Table {
     }
 
     /// Offers groups to `release` until it returns `false`, and drops those for which it returns
-    /// `true`. The next call continues at `segment_index`, which this call advances.
-    pub(crate) fn release_groups(
-        &mut self,
-        segment_index: &mut usize,
-        mut release: impl FnMut(&mut Block) -> bool,
-    ) {
+    /// `true`. The next call continues in the segment where this one ends.
+    pub(crate) fn release_groups(&mut self, mut release: impl FnMut(&mut Block) -> bool) {
         for _ in 0..self.directory.len() {
-            let segment = &mut self.directory[*segment_index];
+            let segment = &mut self.directory[self.release_index as usize];
             // Removing the last block of a segment breaks no probe sequence.
             for index in (0..segment.slots.len()).rev() {
                 if let Some(Some(block)) = segment.slots.get(index.wrapping_sub(PREFETCH_DISTANCE))
@@ -227,7 +226,7 @@ impl Table {
                 segment.group_count -= 1;
             }
             *segment = Segment::new(segment.depth);
-            *segment_index = (*segment_index + 1) % self.directory.len();
+            self.release_index = (self.release_index + 1) % self.directory.len() as u32;
         }
     }
 
@@ -263,13 +262,18 @@ impl Segment {
     }
 
     #[inline(always)]
+    fn get_home_count(&self) -> usize {
+        self.slots.len() - usize::from(self.overflow_count)
+    }
+
+    #[inline(always)]
     fn compute_tag(&self, hash: u64) -> u32 {
         (hash << self.depth >> (u64::BITS - TAG_BITS)) as u32
     }
 
     #[inline(always)]
     fn compute_home(&self, tag: u32) -> usize {
-        (tag as usize * self.home_count as usize) >> TAG_BITS
+        (tag as usize * self.get_home_count()) >> TAG_BITS
     }
 
     /// Returns the index of the first slot of the probe sequence that holds no smaller tag.
@@ -308,6 +312,7 @@ impl Segment {
         slots.push(first_slot);
         slots.resize_with(slots.len() + MIN_SLOT_COUNT - 1, || None);
         self.slots = slots.into();
+        self.overflow_count += MIN_SLOT_COUNT as u16;
     }
 
     /// Drops the block at `index`, and moves the displaced blocks after it one slot back.
@@ -337,7 +342,7 @@ impl Segment {
         let slot_count =
             if needed_count <= power_of_two / 4 * 3 { power_of_two / 4 * 3 } else { power_of_two };
         self.slots = std::iter::repeat_with(|| None).take(slot_count).collect();
-        self.home_count = (slot_count - (slot_count / 16).min(16)) as u32;
+        self.overflow_count = (slot_count / 16).min(16) as u16;
         self.group_count = 0;
         let mut next_index = 0;
         for block in blocks {

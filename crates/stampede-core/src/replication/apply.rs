@@ -27,15 +27,19 @@ const MAX_APPLY_DELAY: Duration = Duration::from_millis(400);
 pub const GROUP_LENGTH: usize = 96;
 
 impl Replica {
+    #[inline]
+    pub(super) fn is_apply_due(&self, environment: &Environment) -> bool {
+        let batch_bytes = environment.settings.apply_batch_bytes;
+        self.applied_index < self.commit_index
+            && (environment.now >= self.apply_deadline
+                || self.copies.has_streams()
+                || self.log.has_bytes_after(self.applied_index, batch_bytes))
+    }
+
     /// Applies committed entries if a batch is due. Returns whether more remain for the next turn.
     #[inline]
     pub(super) fn apply_if_due(&mut self, environment: &Environment) -> bool {
-        let is_due = self.applied_index < self.commit_index
-            && (environment.now >= self.apply_deadline
-                || self.copies.has_streams()
-                || self.log.count_bytes_after(self.applied_index)
-                    >= environment.settings.apply_batch_bytes);
-        is_due && {
+        self.is_apply_due(environment) && {
             self.apply_deadline = environment.now + MAX_APPLY_DELAY;
             let has_more = self.apply_committed(APPLY_BYTES_PER_TURN);
             if has_more {

@@ -70,12 +70,14 @@ struct Stream {
 
 /// The image streams of one replica.
 #[derive(Default)]
+#[repr(C)]
 pub struct Copies {
-    pub fetch: Option<Box<Fetch>>,
     streams: Vec<Stream>,
+    pub checkpoint: Option<Box<Checkpoint>>,
+    /// A flush reads only the fields before this one.
+    pub fetch: Option<Box<Fetch>>,
     /// Whether the replica is in `Environment::ready_image_sources`.
     is_ready: bool,
-    pub checkpoint: Option<Box<Checkpoint>>,
     /// The segment of the server's log in which the newest complete image on disk began.
     pub checkpoint_segment: u64,
 }

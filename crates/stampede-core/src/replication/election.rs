@@ -7,6 +7,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::Epoch;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 
 use super::{Replica, Role};
@@ -137,7 +138,7 @@ impl Replica {
             is_granted,
             is_no_state: self.is_no_state,
         });
-        self.send_after_sync(candidate.server, vote, environment);
+        self.send_after_sync(candidate.server, &PeerMessage::Replication(vote), environment);
     }
 
     pub(super) fn handle_vote(

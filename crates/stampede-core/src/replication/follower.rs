@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stampede_protocol::id::{Epoch, LogIndex, ServerId};
 use stampede_protocol::membership::Member;
-use stampede_protocol::replication::{Append, Rejection, ReplicationMessage};
+use stampede_protocol::replication::{Acknowledgement, Append, Rejection, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 
 use super::entry::Entry;
@@ -15,13 +15,16 @@ use crate::Environment;
 pub const TIMER_PERIOD: Duration = Duration::from_millis(25);
 
 impl Replica {
+    /// Returns whether the replica needs a flush. After most appends it does not.
     #[inline]
-    pub(super) fn handle_append(
+    pub(crate) fn handle_append(
         &mut self,
         sender: Member,
         append: &Append<'_>,
         environment: &mut Environment,
-    ) {
+    ) -> bool {
+        let was_following =
+            matches!(self.role, Role::Follower(Some(_))) && self.epoch == append.epoch;
         // An append from before the commit index is stale, or comes from a primary of a later
         // generation whose log diverges there. The primary can tell which from the rejection.
         let is_acceptable = self.follow_primary(sender, append.epoch, environment)
@@ -29,7 +32,8 @@ impl Replica {
             && append.previous.index >= self.commit_index
             && self.log.has_position(append.previous);
         if !is_acceptable {
-            return self.send_rejection(sender.server, append.round, environment);
+            self.send_rejection(sender.server, append.round, environment);
+            return true;
         }
         let previous_index = append.previous.index;
         let index = self.accept_entries(previous_index, append.entry_epoch, append.entries);
@@ -41,9 +45,12 @@ impl Replica {
         if index > previous_index {
             self.persist_entries(previous_index, index, environment);
         }
-        let acknowledgement =
-            ReplicationMessage::Acknowledge { epoch: self.epoch, round: append.round, index };
-        self.send_after_sync(sender.server, acknowledgement, environment);
+        let acknowledgement = Acknowledgement { epoch: self.epoch, round: append.round, index };
+        self.send_after_sync(sender.server, &acknowledgement, environment);
+        !was_following
+            || self.is_apply_due(environment)
+            || self.is_trim_due()
+            || self.copies.has_streams()
     }
 
     /// Follows `sender` as the primary of `epoch`. Returns false if that epoch is over.

@@ -105,6 +105,14 @@ impl Log {
         end_offset - segment.start_offset - segment.get_end(index) as u64
     }
 
+    /// Returns whether [`Self::count_bytes_after`] is at least `byte_count`. It reads no offset of a
+    /// shorter log, which saves a cache miss.
+    #[inline]
+    pub fn has_bytes_after(&self, index: LogIndex, byte_count: u64) -> bool {
+        self.get_sealed_bytes() + self.tail.bytes.len() as u64 >= byte_count
+            && self.count_bytes_after(index) >= byte_count
+    }
+
     /// Returns the memory in sealed segments, which is zero unless a follower lags.
     #[inline]
     pub fn get_sealed_bytes(&self) -> u64 {
@@ -186,7 +194,10 @@ impl Log {
         self.base = self.get_position(index);
         while self.sealed.pop_front_if(|segment| segment.get_last_index() <= index).is_some() {}
         let tail = &mut self.tail;
-        let trimmed_bytes = tail.get_end(index.max(tail.previous_index));
+        let trimmed_bytes = match index == tail.get_last_index() {
+            true => tail.bytes.len(),
+            false => tail.get_end(index.max(tail.previous_index)),
+        };
         if trimmed_bytes > 0 && trimmed_bytes * 2 >= tail.bytes.len() {
             let trimmed_count = (index - tail.previous_index) as usize;
             let kept_count = tail.ends.len() - trimmed_count;
@@ -224,7 +235,7 @@ impl Log {
     /// Starts to load what trimming a short log reads.
     #[inline]
     pub fn prefetch_offsets(&self) {
-        prefetch_value(&self.tail.ends[..]);
+        self.tail.ends.first().map(prefetch_value);
     }
 
     #[inline]

@@ -135,8 +135,6 @@ impl Replica {
         let committed = self.configurations.iter().filter(|(index, _)| *index <= self.commit_index);
         let obsolete_count = committed.count() - 1;
         self.configurations.drain(..obsolete_count);
-        // Every round reads the configuration, which is prefetched only while it is inline.
-        self.configurations.shrink_to_fit();
         self.clear_no_state(environment);
         obsolete_count > 0
     }

@@ -42,7 +42,7 @@ mod service;
 mod standby;
 pub(crate) mod state;
 
-use smallvec::SmallVec;
+use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::mutation::Space;
@@ -74,9 +74,10 @@ enum Role {
 ///
 /// Every server has a replica of every partition. One without a copy is either a tombstone, whose
 /// log base is the position of its removal, or no-state. Both still answer candidates.
+///
+/// The fields up to the first ones of `copies` are those that every message prefetches.
 #[repr(C)]
 pub struct Replica {
-    partition: PartitionId,
     role: Role,
     epoch: Epoch,
     log: Log,
@@ -85,22 +86,9 @@ pub struct Replica {
     applied_index: LogIndex,
     /// No follower needs the entries up to this index again.
     trim_index: LogIndex,
-    /// The newest committed configuration and all later ones, with their log indexes. Empty if and
-    /// only if the replica holds no copy.
-    configurations: SmallVec<[(LogIndex, Configuration); 1]>,
-    /// The candidate that got this replica's vote in `epoch`.
-    vote: Option<Member>,
-    /// Whether the replica may have forgotten a vote or an entry that it acknowledged (R5).
-    is_no_state: bool,
     /// When the replica last was a primary or heard from one.
     last_primary_contact: Timestamp,
-    /// The number of campaigns since then.
-    campaign_count: u32,
-    deadline: Timestamp,
-    /// On a primary, when to send a round for the writes and outputs that are not urgent.
-    deferred_round_deadline: Timestamp,
-    /// On a primary, when the standby gets the rounds that were withheld from it.
-    standby_deadline: Timestamp,
+    partition: PartitionId,
     /// On a follower, when to apply a batch of entries that is not full.
     apply_deadline: Timestamp,
     /// The disk batch that holds the replica's newest record.
@@ -108,7 +96,21 @@ pub struct Replica {
     /// This replica's share of `Environment::log_bytes`.
     accounted_log_bytes: u64,
     log_segment_bytes: usize,
+    /// The newest committed configuration and all later ones, with their log indexes. Empty if and
+    /// only if the replica holds no copy.
+    configurations: Vec<(LogIndex, Configuration)>,
+    deadline: Timestamp,
+    /// On a primary, when to send a round for the writes and outputs that are not urgent.
+    deferred_round_deadline: Timestamp,
+    /// On a primary, when the standby gets the rounds that were withheld from it.
+    standby_deadline: Timestamp,
     copies: Copies,
+    /// The candidate that got this replica's vote in `epoch`.
+    vote: Option<Member>,
+    /// Whether the replica may have forgotten a vote or an entry that it acknowledged (R5).
+    is_no_state: bool,
+    /// The number of campaigns since `last_primary_contact`.
+    campaign_count: u32,
     state: State,
 }
 
@@ -123,7 +125,7 @@ impl Replica {
             commit_index: 0,
             applied_index: 0,
             trim_index: 0,
-            configurations: SmallVec::new(),
+            configurations: Vec::new(),
             vote: None,
             is_no_state: true,
             last_primary_contact: environment.now,
@@ -243,7 +245,6 @@ impl Replica {
         self.deadline.min(self.deferred_round_deadline).min(self.standby_deadline)
     }
 
-    #[inline]
     pub(crate) fn handle_message(
         &mut self,
         sender: Member,
@@ -252,9 +253,9 @@ impl Replica {
     ) {
         use ReplicationMessage as Message;
         match *message {
-            Message::Append(ref append) => self.handle_append(sender, append, environment),
-            Message::Acknowledge { epoch, round, index } => {
-                self.handle_acknowledgement(sender, epoch, (round, index), environment);
+            Message::Append(ref append) => drop(self.handle_append(sender, append, environment)),
+            Message::Acknowledge(acknowledgement) => {
+                self.handle_acknowledgement(sender, acknowledgement, environment);
             }
             Message::Reject(rejection) => self.handle_rejection(sender, &rejection, environment),
             Message::FetchImage { epoch, round, source, minimum } => {
@@ -321,11 +322,15 @@ impl Replica {
     }
 
     #[inline]
+    fn is_trim_due(&self) -> bool {
+        self.trim_index.min(self.applied_index) > self.log.get_base().index
+            || self.log.get_sealed_bytes() > 0
+            || self.accounted_log_bytes > 0
+    }
+
+    #[inline]
     fn trim_log(&mut self, environment: &mut Environment) {
-        if self.trim_index.min(self.applied_index) <= self.log.get_base().index
-            && self.log.get_sealed_bytes() == 0
-            && self.accounted_log_bytes == 0
-        {
+        if !self.is_trim_due() {
             return;
         }
         let mut index = self.trim_index.min(self.copies.get_trim_limit());
@@ -383,11 +388,10 @@ impl Replica {
     fn send_after_sync(
         &self,
         server: ServerId,
-        message: ReplicationMessage<'_>,
+        message: &impl FrameBody,
         environment: &mut Environment,
     ) {
-        let message = PeerMessage::Replication(message);
         let Environment { disk, outbox, .. } = environment;
-        disk.send_after_sync(self.last_disk_batch, (server, self.partition), &message, outbox);
+        disk.send_after_sync(self.last_disk_batch, (server, self.partition), message, outbox);
     }
 }

@@ -1,7 +1,7 @@
 //! What the replication messages and the writes of a primary will access, level by level.
 
 use stampede_protocol::mutation::Space;
-use stampede_protocol::replication::ReplicationMessage;
+use stampede_protocol::replication::Append;
 use stampede_store::prefetch::prefetch_value;
 
 use super::{Replica, Role};
@@ -12,17 +12,28 @@ const OUTPUT_BYTES: usize = 128;
 
 impl Replica {
     /// The size of the fields that every message reads. They come first.
-    pub(crate) const HOT_BYTES: usize = std::mem::offset_of!(Self, state);
+    pub(crate) const HOT_BYTES: usize = std::mem::offset_of!(Self, copies.fetch);
 
-    /// Starts to load what an append or an acknowledgement accesses. It reads the replica's fields.
+    /// Starts to load the room for the entries of `append`. It reads the replica's fields.
     #[inline]
-    pub(crate) fn prefetch_round(&self, message: &ReplicationMessage<'_>) {
-        match (message, &self.role) {
-            (ReplicationMessage::Append(append), _) if !append.entries.is_empty() => {
-                self.log.prefetch_tail(append.entries.len());
-            }
-            (_, Role::Primary(primary)) => prefetch_value(&**primary),
-            _ => {}
+    pub(crate) fn prefetch_append(&self, append: &Append<'_>) {
+        if !append.entries.is_empty() {
+            self.log.prefetch_tail(append.entries.len());
+        }
+    }
+
+    /// Starts to load what an acknowledgement accesses. It reads the replica's fields.
+    #[inline]
+    pub(crate) fn prefetch_acknowledgement(&self) {
+        self.prefetch_role();
+        self.configurations.last().map(prefetch_value);
+    }
+
+    /// Starts to load the state of a primary. It reads the replica's fields.
+    #[inline]
+    pub(crate) fn prefetch_role(&self) {
+        if let Role::Primary(primary) = &self.role {
+            prefetch_value(&**primary);
         }
     }
 

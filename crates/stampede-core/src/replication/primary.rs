@@ -6,7 +6,7 @@ use stampede_protocol::frame::{Frame, encode};
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::mutation::VersionedMutation;
-use stampede_protocol::replication::{Rejection, ReplicationMessage};
+use stampede_protocol::replication::{Acknowledgement, Rejection, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 
 use super::entry::{Entry, EntryKind};
@@ -22,6 +22,7 @@ use crate::{Destination, Environment};
 
 /// The state that a replica has only while it is the primary.
 #[derive(Default)]
+#[repr(align(64))]
 pub struct Primary {
     /// The last round that was sent.
     pub round: u64,
@@ -169,16 +170,23 @@ impl Replica {
     }
 
     #[inline]
-    pub(super) fn handle_acknowledgement(
+    pub(crate) fn handle_acknowledgement(
         &mut self,
         sender: Member,
-        epoch: Epoch,
-        (round, index): (u64, LogIndex),
+        Acknowledgement { epoch, round, index }: Acknowledgement,
         environment: &mut Environment,
     ) {
         let Role::Primary(primary) = &mut self.role else { return };
         if epoch != self.epoch {
             return;
+        }
+        if !primary.has_answers {
+            // The flush releases outputs. To trim only a part of the log, it reads more.
+            primary.held.prefetch_front();
+            if index < self.log.get_last_index() {
+                primary.undo.prefetch_tags();
+                self.log.prefetch_offsets();
+            }
         }
         if sender == environment.member {
             primary.durable_index = primary.durable_index.max(index);
@@ -186,10 +194,6 @@ impl Replica {
         } else if let Some(follower) = primary.record_answer(sender, environment.now) {
             follower.record_acknowledgement(round, index, environment.now);
         }
-        // The flush releases outputs and trims the log.
-        primary.held.prefetch_front(true);
-        primary.undo.prefetch_front(false);
-        self.log.prefetch_offsets();
     }
 
     pub(super) fn handle_rejection(
@@ -276,8 +280,8 @@ impl Replica {
         } else if previous_index < index {
             self.persist_entries(previous_index, index, environment);
             // The primary's own copy counts like any other: once it is acknowledged after a sync.
-            let message = ReplicationMessage::Acknowledge { epoch: self.epoch, round: 0, index };
-            self.send_after_sync(environment.member.server, message, environment);
+            let message = Acknowledgement { epoch: self.epoch, round: 0, index };
+            self.send_after_sync(environment.member.server, &message, environment);
         }
     }
 
@@ -291,7 +295,11 @@ impl Replica {
             return;
         }
         primary.standby.completed_round = round;
-        primary.undo.drain_while(|&undo_index| undo_index <= index, |_, _| {});
+        // Clearing does not read the records, which have left the cache.
+        match index == self.log.get_last_index() {
+            true => primary.undo.clear(),
+            false => primary.undo.drain_while(|&undo_index| undo_index <= index, |_, _| {}),
+        }
         primary.held.drain_while(
             |output| output.index <= index && output.round <= round,
             |HeldOutput { destination, partition, is_deferred, .. }, bytes| {

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::replication::{Append, ReplicationMessage};
+use stampede_protocol::replication::Append;
 use stampede_protocol::time::Timestamp;
 
 use super::follower::TIMER_PERIOD;
@@ -91,7 +90,7 @@ impl Replica {
                 } else {
                     break;
                 };
-                let append = PeerMessage::Replication(ReplicationMessage::Append(Append {
+                let append = Append {
                     epoch: self.epoch,
                     round: primary.round,
                     previous,
@@ -99,7 +98,7 @@ impl Replica {
                     trim_index: self.trim_index,
                     entry_epoch: run.epoch,
                     entries: run.bytes,
-                }));
+                };
                 environment.outbox.send(
                     Destination::Server(follower.server),
                     self.partition,

@@ -48,7 +48,7 @@ impl Replica {
 
     /// Sends `message` once all writes so far are committed and a quorum has acknowledged a later
     /// round (R2). If the role is lost first, it is dropped and a client is told to resend.
-    #[inline]
+    #[inline(always)]
     pub fn hold_output(
         &mut self,
         destination: Destination,
@@ -61,7 +61,7 @@ impl Replica {
 
     /// Like [`Self::hold_output`], but starts no round. The message, like a write that no output waits
     /// for, shares the next round, or gets its own within 20 ms.
-    #[inline]
+    #[inline(always)]
     pub fn hold_deferred(
         &mut self,
         destination: Destination,

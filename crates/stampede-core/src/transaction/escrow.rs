@@ -153,10 +153,10 @@ impl Ledger {
         account.ceilings.remove(term.ceiling);
     }
 
-    /// Starts to load the accounts of a typical row, in use or not.
+    /// Starts to load the first account, in use or not.
     #[inline]
     pub fn prefetch(&self) {
-        stampede_store::prefetch::prefetch_elements(&self.accounts, 0, 2);
+        stampede_store::prefetch::prefetch_elements(&self.accounts, 0, 1);
     }
 
     /// Forgets every field. No [`Term`] may be outstanding.

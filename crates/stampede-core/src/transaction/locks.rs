@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use stampede_store::prefetch::prefetch_value;
+use stampede_store::prefetch::prefetch_prefix;
 
 use super::escrow::{Ledger, Term};
 use super::execution::Access;
@@ -61,26 +61,28 @@ pub(super) type Claims = SmallVec<[Claim; 3]>;
 #[derive(Debug, Default)]
 pub(super) struct Holding {
     claims: Claims,
-    terms: SmallVec<[(LockId, Term); 2]>,
+    terms: SmallVec<[(LockId, Term); 1]>,
     is_stalled: bool,
 }
 
 #[derive(Debug, Default)]
+#[repr(C, align(64))]
 struct Lock {
-    target: Target,
     /// The number of claims of holders and waiters. The slot is free at 0.
     claim_count: u32,
     waiter_count: u32,
+    target: Target,
     /// The waiters for which the end of any holder may suffice.
     escrow_waiter_count: u32,
     /// Indexed by mode.
     holder_counts: [u32; Mode::ALL.len()],
-    stalled_counts: [u32; Mode::ALL.len()],
-    reservation: Option<u64>,
     ledger: Ledger,
     /// `oldest_waiters` is valid only if this equals [`LockTable::queue_version`].
     queue_version: u64,
-    /// Indexed by mode.
+    /// Only a conflict reads the fields from here on, so they are not prefetched.
+    reservation: Option<u64>,
+    /// Both are indexed by mode.
+    stalled_counts: [u32; Mode::ALL.len()],
     oldest_waiters: [Rank; Mode::ALL.len()],
 }
 
@@ -328,25 +330,24 @@ impl LockTable {
         std::mem::take(&mut self.has_older_waiters)
     }
 
-    /// Starts to load the slots that a lookup scans.
+    /// Starts to load the slots that a lookup scans, and those for `added_count` more locks.
     #[inline]
-    pub fn prefetch_slots(&self) {
-        self.slots.iter().take(SCANNED_SLOT_COUNT).for_each(prefetch_value);
+    pub fn prefetch_slots(&self, added_count: usize) {
+        let slots = self.slots.iter().take(self.get_scanned_count(added_count));
+        slots.for_each(|lock| prefetch_prefix(lock, std::mem::offset_of!(Lock, reservation)));
     }
 
-    /// Starts to load what [`Self::prefetch_slots`] points to, up to the first free slot.
+    /// Starts to load what [`Self::prefetch_slots`] points to.
     #[inline]
-    pub fn prefetch_ledgers(&self) {
-        let slots = self.slots.iter().take(SCANNED_SLOT_COUNT.min(self.used_slot_count + 1));
+    pub fn prefetch_ledgers(&self, added_count: usize) {
+        let slots = self.slots.iter().take(self.get_scanned_count(added_count));
         slots.for_each(|lock| lock.ledger.prefetch());
     }
 
-    /// Like [`Self::prefetch_slots`], for work that takes no lock.
+    /// Free slots are used in order, so these first slots usually hold all scanned locks.
     #[inline]
-    pub fn prefetch_held(&self) {
-        if !self.is_empty() {
-            self.prefetch_slots();
-        }
+    fn get_scanned_count(&self, added_count: usize) -> usize {
+        SCANNED_SLOT_COUNT.min(self.used_slot_count + added_count)
     }
 
     fn get_lock(&self, id: LockId) -> &Lock {
@@ -355,7 +356,9 @@ impl LockTable {
 
     fn find_row_id(&self, target: &Target) -> Option<LockId> {
         let is_match = |lock: &Lock| lock.claim_count > 0 && lock.target == *target;
-        let scanned = self.slots.iter().take(SCANNED_SLOT_COUNT).position(is_match);
+        let slots = self.slots.iter().take(SCANNED_SLOT_COUNT).enumerate();
+        let mut used = slots.filter(|(_, lock)| lock.claim_count > 0).take(self.used_slot_count);
+        let scanned = used.find(|(_, lock)| is_match(lock)).map(|(index, _)| index);
         scanned.filter(|_| target.is_row()).map(|index| index as LockId).or_else(|| {
             let rows = Some(&self.rows).filter(|rows| !rows.is_empty())?;
             rows.find(target.get_hash(), |&id| is_match(self.get_lock(id))).copied()

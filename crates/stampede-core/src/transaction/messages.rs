@@ -2,7 +2,7 @@
 
 use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage};
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_protocol::peer::{PeerMessage, Relay};
+use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::MARKER_GROUP;
 
 use super::Coordinator;
@@ -30,6 +30,17 @@ impl Address {
             context.environment.report_silence(partition, server);
         }
         Self::locate_primary(context, partition)
+    }
+
+    /// Returns the server, or a relay if its link has failed. Without one, the message is lost.
+    #[inline]
+    fn select_destination(self, environment: &mut Environment) -> Option<Destination> {
+        let mut server =
+            self.server.filter(|_| !environment.is_fault_injected("commit message lost"))?;
+        if environment.peers.is_avoided(server) {
+            server = environment.locate_primary(self.partition)?;
+        }
+        Some(Destination::Server(server))
     }
 }
 
@@ -63,10 +74,8 @@ impl Coordinator {
             }
             CommitBody::Commit(intent_index) => {
                 self.handle_commit(context, id, intent_index);
-                let body = CommitBody::Acknowledge;
-                if let Some((home, message)) =
-                    self.create_message(context, sender.into(), attempt, body)
-                {
+                if let Some(home) = Address::from(sender).select_destination(context.environment) {
+                    let message = self.create_message(context, attempt, CommitBody::Acknowledge);
                     context.replica.hold_deferred(home, sender.partition, &message);
                 }
             }
@@ -103,13 +112,14 @@ impl Coordinator {
         attempt: AttemptId,
         body: CommitBody,
     ) {
-        if let Some((destination, message)) = self.create_message(context, address, attempt, body) {
+        if let Some(destination) = address.select_destination(context.environment) {
+            let message = self.create_message(context, attempt, body);
             context.environment.outbox.send(destination, address.partition, &message);
         }
     }
 
     /// Sends a message under R2.
-    #[inline]
+    #[inline(always)]
     pub(super) fn hold_message(
         &self,
         context: &mut Context,
@@ -117,28 +127,21 @@ impl Coordinator {
         attempt: AttemptId,
         body: CommitBody,
     ) {
-        if let Some((destination, message)) = self.create_message(context, address, attempt, body) {
+        if let Some(destination) = address.select_destination(context.environment) {
+            let message = self.create_message(context, attempt, body);
             context.replica.hold_output(destination, address.partition, &message);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn create_message<'a>(
         &self,
-        context: &mut Context,
-        address: Address,
+        context: &Context,
         attempt: AttemptId,
         body: CommitBody<'a>,
-    ) -> Option<(Destination, PeerMessage<'a>)> {
-        let environment = &mut *context.environment;
-        let mut server =
-            address.server.filter(|_| !environment.is_fault_injected("commit message lost"))?;
-        if environment.peers.is_avoided(server) {
-            server = environment.locate_primary(address.partition)?;
-        }
-        let relay =
-            Relay { server: environment.member.server, partition: self.partition, hop_count: 0 };
-        let message = CommitMessage { marker: self.marker, attempt, body };
-        Some((Destination::Server(server), PeerMessage::Commit(relay, message)))
+    ) -> (Relay, CommitMessage<'a>) {
+        let server = context.environment.member.server;
+        let relay = Relay { server, partition: self.partition, hop_count: 0 };
+        (relay, CommitMessage { marker: self.marker, attempt, body })
     }
 }

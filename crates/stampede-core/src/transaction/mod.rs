@@ -62,6 +62,7 @@ const TICK_PERIOD: Duration = Duration::from_millis(20);
 const DECISION_CHECK_PERIOD: Duration = Duration::from_millis(60);
 
 /// Runs the transactions of one partition on its primary.
+#[repr(align(64))]
 pub struct Coordinator {
     partition: PartitionId,
     epoch: Epoch,

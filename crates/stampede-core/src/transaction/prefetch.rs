@@ -38,7 +38,7 @@ impl Coordinator {
             prefetch_value(self);
             return true;
         }
-        self.locks.prefetch_held();
+        self.locks.prefetch_slots(0);
         let partition_count = environment.cluster.map_or(1, |cluster| cluster.partition_count);
         let mut has_participants = false;
         for operation in iterate_keys(execute.operations) {
@@ -80,17 +80,22 @@ impl Coordinator {
             }
             (CommitBody::Prepare(prepare), 2) => {
                 self.prefetch_intent(replica, id, lookups);
-                iterate_keys(prepare.operations)
-                    .all(|operation| lookups.add_ordered(rows, operation.group));
+                let operation_count = iterate_keys(prepare.operations)
+                    .take_while(|operation| lookups.add_ordered(rows, operation.group))
+                    .count();
+                self.locks.prefetch_slots(operation_count);
             }
             (CommitBody::Prepare(_), _) => {
-                self.locks.prefetch_ledgers();
+                self.locks.prefetch_ledgers(1);
                 return false;
             }
-            (CommitBody::Commit(_), 2) => self.prefetch_intent(replica, id, lookups),
+            (CommitBody::Commit(_), 2) => {
+                self.prefetch_intent(replica, id, lookups);
+                self.locks.prefetch_slots(0);
+            }
             (CommitBody::Commit(_), _) => {
                 if let Some(holding) = self.intents.get_holding(id) {
-                    self.locks.prefetch_ledgers();
+                    self.locks.prefetch_ledgers(0);
                     let mut targets = self.locks.iterate_targets(holding);
                     targets.all(|target| {
                         // Rows of reserved tables are idempotency keys, which expire.
@@ -123,7 +128,7 @@ impl Coordinator {
             self.tasks.prefetch();
             self.running_ids.prefetch();
             self.decisions.prefetch();
-            self.locks.prefetch_held();
+            self.locks.prefetch_slots(0);
             return true;
         }
         let Some(task) = self.tasks.get(&number) else { return false };
@@ -147,7 +152,6 @@ impl Coordinator {
     #[inline]
     fn prefetch_intent<'a>(&self, replica: &'a Replica, id: IntentId, lookups: &mut Lookups<'a>) {
         self.intents.prefetch();
-        self.locks.prefetch_slots();
         lookups.add(replica.get_store(Space::Intents), id.to_key().get_key().group);
         self.decisions.prefetch_completed(replica, lookups);
     }

@@ -5,7 +5,7 @@
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_FRAME_BYTES};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::round::read_round_message;
+use stampede_protocol::round::{read_acknowledgement, read_append};
 
 use super::rounds::RoundBatch;
 use super::{Partition, Worker};
@@ -26,7 +26,7 @@ impl Worker {
             }
             Origin::Client(_) => MAX_REQUEST_FRAME_BYTES,
         };
-        let (mut remainder, mut rounds) = (input, RoundBatch::new());
+        let (mut remainder, mut rounds) = (input, RoundBatch::default());
         let end = loop {
             match Frame::split(&mut remainder, limit) {
                 Ok(Some(frame)) => self.receive_frame(origin, frame, &mut rounds),
@@ -97,7 +97,7 @@ impl Worker {
             self.handle_event(event);
         }
         self.environment.outbox.send_responses(&batch.responses);
-        let mut rounds = RoundBatch::new();
+        let mut rounds = RoundBatch::default();
         for (origin, bytes) in batch.frames.iterate() {
             self.receive_frame(origin, to_frame(bytes), &mut rounds);
         }
@@ -135,12 +135,13 @@ impl Worker {
                     self.push_to_inbox(origin, frame.bytes);
                 }
             }
-            Origin::Peer(sender) if let Some(message) = read_round_message(frame.get_body()) => {
+            Origin::Peer(sender) if let Some(append) = read_append(frame.get_body()) => {
                 self.partitions.get(frame.partition).map(Partition::prefetch_header);
-                rounds.push((sender, frame.partition, message));
-                if rounds.is_full() {
-                    self.handle_rounds(rounds);
-                }
+                rounds.appends.push((sender, frame.partition, append));
+            }
+            Origin::Peer(sender) if let Some(message) = read_acknowledgement(frame.get_body()) => {
+                self.partitions.get(frame.partition).map(Partition::prefetch_header);
+                rounds.acknowledgements.push((sender, frame.partition, message));
             }
             Origin::Peer(_) if PeerMessage::is_commit_frame(&frame) => {
                 self.push_to_inbox(origin, frame.bytes);
@@ -149,6 +150,9 @@ impl Worker {
                 self.handle_rounds(rounds);
                 self.handle_in_windows(std::iter::once((origin, frame)));
             }
+        }
+        if rounds.is_full() {
+            self.handle_rounds(rounds);
         }
     }
 

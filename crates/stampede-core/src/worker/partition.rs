@@ -43,17 +43,18 @@ pub struct Partition {
     is_suspended: bool,
     /// Whether the service has been called since the last flush.
     is_service_dirty: bool,
+    /// [`Self::count_in_flight`] at the last flush.
+    pub(super) in_flight_count: u32,
     /// The tasks and the deadline of the service. Most messages do not concern it, and so do not load it.
     service_task_count: u32,
     service_deadline: Timestamp,
-    /// [`Self::count_in_flight`] at the last flush.
-    pub(super) in_flight_count: u32,
     /// The service, and the epoch in which it was started.
     service: Option<(Service, Epoch)>,
     /// The number of requests and commit messages that the service has handled.
     pub request_count: u64,
-    /// The frames that wait for an election or a handover, each with its deadline.
-    parked: ByteQueue<(Origin, Timestamp)>,
+    /// The frames that wait for an election or a handover, each with its deadline. It is boxed so
+    /// that the fields before the replica share one cache line, and is never empty.
+    parked: Option<Box<ByteQueue<(Origin, Timestamp)>>>,
     pub replica: Replica,
     pub meter: PartitionMeter,
 }
@@ -70,12 +71,12 @@ impl Partition {
             service: None,
             request_count: 0,
             meter: PartitionMeter::default(),
-            parked: ByteQueue::default(),
+            parked: None,
             replica: Replica::new(id, environment),
         }
     }
 
-    /// Starts to load the fields that every message reads. They come first.
+    /// Starts to load the header: the first fields, which are all that most messages read.
     #[inline]
     pub(super) fn prefetch_header(&self) {
         prefetch_prefix(self, std::mem::offset_of!(Self, replica) + Replica::HOT_BYTES);
@@ -83,8 +84,13 @@ impl Partition {
 
     /// Starts to load the state of a primary. It reads what [`Self::prefetch_header`] loads.
     pub(super) fn prefetch_roles(&self) {
-        self.replica.prefetch_primary(1, 0);
+        self.replica.prefetch_role();
         self.get_coordinator().map(prefetch_value);
+    }
+
+    #[inline]
+    pub(super) fn has_parked_frames(&self) -> bool {
+        self.parked.is_some()
     }
 
     /// Returns the coordinator, if this is the primary of a data partition.
@@ -215,7 +221,7 @@ impl Partition {
             self.flush_service(environment, shared);
         }
         let has_work = self.replica.flush(environment);
-        if !self.parked.is_empty() {
+        if self.parked.is_some() {
             self.release_parked(environment);
         }
         // The replica may have begun a handover, which must suspend the service before it goes on.
@@ -239,7 +245,8 @@ impl Partition {
     #[inline]
     pub(super) fn get_deadline(&self) -> Timestamp {
         let deadline = self.replica.get_deadline().min(self.service_deadline);
-        self.parked.iterate().next().map_or(deadline, |((_, timeout), _)| deadline.min(timeout))
+        let first_parked = self.parked.as_ref().and_then(|parked| parked.iterate().next());
+        first_parked.map_or(deadline, |((_, timeout), _)| deadline.min(timeout))
     }
 
     /// Counts the requests and votes that wait for replication or for other partitions.
@@ -250,7 +257,7 @@ impl Partition {
 
     /// Returns whether nothing ties the partition to the queues of its worker.
     pub(super) fn is_movable(&self) -> bool {
-        self.parked.is_empty() && !self.replica.has_image_stream()
+        self.parked.is_none() && !self.replica.has_image_stream()
     }
 
     /// Starts, suspends or ends the service, to match the role of the replica.
@@ -305,7 +312,9 @@ impl Partition {
         if is_parked {
             environment.parked_bytes += frame.bytes.len();
             let deadline = environment.now + environment.settings.park_timeout;
-            self.parked.push((origin, deadline), |buffer| buffer.extend_from_slice(frame.bytes));
+            self.parked
+                .get_or_insert_default()
+                .push((origin, deadline), |buffer| buffer.extend_from_slice(frame.bytes));
         }
         is_parked
     }
@@ -315,7 +324,7 @@ impl Partition {
     fn release_parked(&mut self, environment: &mut Environment) {
         let (partition, now) = (self.replica.get_partition(), environment.now);
         let is_waiting = self.replica.is_primary_changing(environment);
-        let mut parked = std::mem::take(&mut self.parked);
+        let Some(mut parked) = self.parked.take() else { return };
         parked.drain_while(
             |&(_, deadline)| !is_waiting || deadline <= now,
             |(origin, _), bytes| {
@@ -331,7 +340,7 @@ impl Partition {
             },
         );
         if !parked.is_empty() {
-            self.parked = parked;
+            self.parked = Some(parked);
         }
     }
 

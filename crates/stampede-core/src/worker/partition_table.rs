@@ -67,6 +67,7 @@ impl PartitionTable {
     }
 
     /// Returns the partition for work that needs no flush and changes no timer.
+    #[inline]
     pub(super) fn get_for_background(&mut self, id: PartitionId) -> Option<&mut Partition> {
         self.slots.get_mut(id.to_index())?.as_deref_mut()
     }

@@ -5,7 +5,7 @@
 use arrayvec::ArrayVec;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
-use stampede_protocol::replication::ReplicationMessage;
+use stampede_protocol::replication::{Acknowledgement, Append};
 
 use super::Worker;
 
@@ -15,22 +15,46 @@ const BATCH_LENGTH: usize = 48;
 /// backups share one flush.
 const MAX_DIRTY_COUNT: usize = 128;
 
-/// Messages whose partitions' headers have been prefetched.
-pub(super) type RoundBatch<'a> =
-    ArrayVec<(Member, PartitionId, ReplicationMessage<'a>), BATCH_LENGTH>;
+/// Messages whose partitions' headers have been prefetched. Each kind has its own loop, whose branches
+/// are predictable. Replication tolerates the reordering.
+#[derive(Default)]
+pub(super) struct RoundBatch<'a> {
+    pub appends: ArrayVec<(Member, PartitionId, Append<'a>), BATCH_LENGTH>,
+    pub acknowledgements: ArrayVec<(Member, PartitionId, Acknowledgement), BATCH_LENGTH>,
+}
+
+impl RoundBatch<'_> {
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.appends.len() + self.acknowledgements.len() == BATCH_LENGTH
+    }
+}
 
 impl Worker {
     /// Handles and removes the messages of `batch`, whose partitions this worker owns.
     pub(super) fn handle_rounds(&mut self, batch: &mut RoundBatch<'_>) {
-        for (_, id, message) in batch.iter() {
-            self.partitions.get(*id).inspect(|partition| partition.replica.prefetch_round(message));
+        let Self { partitions, environment, .. } = self;
+        for (_, id, _) in &batch.acknowledgements {
+            partitions.get(*id).inspect(|partition| partition.replica.prefetch_acknowledgement());
         }
-        for (sender, id, message) in batch.iter() {
-            if let Some(partition) = self.partitions.get_mut(*id) {
-                partition.replica.handle_message(*sender, message, &mut self.environment);
+        for (_, id, append) in &batch.appends {
+            partitions.get(*id).inspect(|partition| partition.replica.prefetch_append(append));
+        }
+        for &(sender, id, acknowledgement) in &batch.acknowledgements {
+            if let Some(partition) = partitions.get_mut(id) {
+                partition.replica.handle_acknowledgement(sender, acknowledgement, environment);
             }
         }
-        batch.clear();
+        for &(sender, id, ref append) in &batch.appends {
+            if let Some(partition) = partitions.get_for_background(id)
+                && (partition.replica.handle_append(sender, append, environment)
+                    || partition.has_parked_frames())
+            {
+                partitions.get_mut(id);
+            }
+        }
+        batch.appends.clear();
+        batch.acknowledgements.clear();
         if self.partitions.get_dirty_count() >= MAX_DIRTY_COUNT {
             self.partitions.flush_cold(&mut self.environment, &mut self.shared);
         }

@@ -92,7 +92,12 @@ impl Worker {
 
     fn handle_window(&mut self, window: &mut Window<'_>) {
         self.prefetch_window(window);
-        for &(frame, ref message) in window.iter() {
+        for (index, &(frame, ref message)) in window.iter().enumerate() {
+            // The window's state exceeds the first-level cache, so it is loaded once more.
+            let get_partition =
+                |index| self.partitions.get(window.get::<usize>(index)?.0.partition);
+            get_partition(index + 2).map(Partition::prefetch_header);
+            get_partition(index + 1).map(Partition::prefetch_roles);
             // The partition may have moved to another worker since the frame was received.
             match *message {
                 Message::Commit(sender, relay, ref message) => {
