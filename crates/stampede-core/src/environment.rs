@@ -15,7 +15,7 @@ use stampede_store::Store;
 
 use crate::disk::DiskWriter;
 use crate::failure_detector::FailureDetector;
-use crate::growth::LimitNotices;
+use crate::growth::{LimitNotices, Resources};
 use crate::outbox::{Destination, Outbox};
 use crate::piggyback::PiggybackQueues;
 use crate::replication::{CatchUpBudgets, RoundLatency};
@@ -102,6 +102,7 @@ pub struct Environment {
     /// Stores to free, a few records in each turn.
     pub(crate) discarded_stores: Vec<Store>,
     pub(crate) limit_notices: LimitNotices,
+    pub(crate) resources: Resources,
     pub(crate) round_latency: RoundLatency,
     pub(crate) piggyback: PiggybackQueues,
 }
@@ -134,6 +135,7 @@ impl Environment {
             ready_image_sources: VecDeque::new(),
             discarded_stores: Vec::new(),
             limit_notices: LimitNotices::default(),
+            resources: Resources::default(),
             round_latency: RoundLatency::default(),
             piggyback: PiggybackQueues::default(),
         }

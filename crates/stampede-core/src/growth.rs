@@ -18,6 +18,21 @@ const NOTICE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a notice stays in force. It outlasts the loss of two others.
 const NOTICE_LIFETIME: Duration = Duration::from_millis(350);
 
+/// The room that a server has for data, as the driver measures it.
+#[derive(Clone, Copy, Debug)]
+pub struct Resources {
+    /// The resident memory of the process.
+    pub resident_bytes: u64,
+    /// The largest size of the data whose log fits on the disk.
+    pub max_disk_data_bytes: u64,
+}
+
+impl Default for Resources {
+    fn default() -> Self {
+        Self { resident_bytes: 0, max_disk_data_bytes: u64::MAX }
+    }
+}
+
 /// The notices that one worker has received, and the schedule of its own.
 #[derive(Default)]
 pub(crate) struct LimitNotices {
@@ -38,6 +53,17 @@ impl Environment {
         let is_member = |server| replica.get_configuration().is_some_and(|c| c.has_server(server));
         let mut notices = self.limit_notices.received.iter();
         notices.find(|(server, ..)| is_member(*server)).map(|&(server, limit, _)| (server, limit))
+    }
+
+    /// Returns the size of the data at which this server, which holds `data_bytes`, would refuse
+    /// growth, and the limit that sets it.
+    pub(crate) fn compute_capacity(&self, data_bytes: u64) -> (u64, GrowthLimit) {
+        let Resources { resident_bytes, max_disk_data_bytes } = self.resources;
+        let overhead_bytes = resident_bytes.saturating_sub(data_bytes);
+        match self.settings.memory_limit_bytes.saturating_sub(overhead_bytes) {
+            max_bytes if max_bytes <= max_disk_data_bytes => (max_bytes, GrowthLimit::Memory),
+            _ => (max_disk_data_bytes, GrowthLimit::Disk),
+        }
     }
 
     pub(crate) fn record_limit_notice(&mut self, server: ServerId, limit: Option<GrowthLimit>) {

@@ -23,6 +23,7 @@ pub mod transaction;
 mod worker;
 
 pub use environment::{Environment, Pressure};
+pub use growth::Resources;
 pub use outbox::{ClientHandle, Destination, LocalBatch, Origin, Output};
 pub use probes::Probes;
 pub use replication::Replica;

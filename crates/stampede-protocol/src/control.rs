@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
+use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
 use crate::time::Timestamp;
 
@@ -108,8 +109,8 @@ pub struct ServerReport {
     pub info: ServerInfo,
     /// The process that reports.
     pub incarnation: Incarnation,
-    /// The resident memory at which the server refuses growth.
-    pub memory_limit_bytes: u64,
+    /// The size of the data at which the server would refuse growth, and the limit that sets it.
+    pub capacity: (u64, GrowthLimit),
     /// The version of the server's cached table.
     pub table_version: TableVersion,
     /// The cached client generation. It keeps a forced recovery from moving the counter backward.

@@ -20,6 +20,7 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
     let limit_bytes = state.options.memory_limit_bytes;
     let mut guard = MemoryGuard::new(limit_bytes);
     while let Some(resident_bytes) = read_resident_bytes() {
+        state.lock_resources().resident_bytes = resident_bytes;
         let is_full = guard.check_usage(resident_bytes, || read_data_bytes(&state));
         match (state.is_out_of_memory.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => tracing::warn!(resident_bytes, limit_bytes, "refusing growth"),
@@ -44,6 +45,7 @@ pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
         let capacity_bytes = read_free_bytes(&state).saturating_add(log.disk_bytes);
         let limit_bytes =
             capacity_bytes.saturating_sub(margin_bytes).min(state.options.disk_limit_bytes);
+        state.lock_resources().max_disk_data_bytes = find_max_data_bytes(&options, limit_bytes);
         let compute_needed_bytes = |data_bytes| {
             let live_bytes = log.disk_bytes - log.spare_bytes;
             let cycle_end_bytes = live_bytes + options.compute_cycle_bytes(data_bytes);
@@ -71,6 +73,19 @@ pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
         let is_near_limit = needed_bytes > limit_bytes / 2;
         sleep(if is_near_limit { SAMPLE_INTERVAL } else { SLOW_SAMPLE_INTERVAL }).await;
     }
+}
+
+/// Returns the largest size of the data whose log stays within `limit_bytes`, or 0 if none does.
+fn find_max_data_bytes(options: &LogOptions, limit_bytes: u64) -> u64 {
+    // The search stays far below an overflow of the peak.
+    (0..u64::BITS - 8).rev().fold(0, |data_bytes, bit| {
+        let larger_bytes = data_bytes | 1 << bit;
+        if options.compute_peak_bytes(larger_bytes) <= limit_bytes {
+            larger_bytes
+        } else {
+            data_bytes
+        }
+    })
 }
 
 /// Returns the free space of the data directory, or `u64::MAX` if its file system reports no size.

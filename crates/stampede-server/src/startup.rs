@@ -88,6 +88,7 @@ fn start_threads(options: ServerOptions) -> Result<Supervisor, ServerError> {
         start: Instant::now(),
         full_queue_count: Default::default(),
         is_out_of_memory: Default::default(),
+        resources: Default::default(),
         is_stopping: Default::default(),
         proxy_count: Default::default(),
         refused_handshake_count: Default::default(),

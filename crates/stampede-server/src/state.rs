@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use stampede_core::{NotReady, WorkerMetrics};
+use stampede_core::{NotReady, Resources, WorkerMetrics};
 use stampede_credentials::Credentials;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
@@ -75,6 +75,7 @@ pub(crate) struct ServerState {
     /// The number of client connections that this server forwards to a peer.
     pub proxy_count: AtomicUsize,
     pub is_out_of_memory: AtomicBool,
+    pub resources: Mutex<Resources>,
     pub is_stopping: AtomicBool,
     pub refused_handshake_count: AtomicU64,
 }
@@ -92,6 +93,10 @@ impl ServerState {
         let (info, incarnation) = (self.info.clone(), self.incarnation);
         let durability = self.options.settings.durability;
         ServerIdentity { info, incarnation, cluster: self.get_cluster(), durability }
+    }
+
+    pub fn lock_resources(&self) -> MutexGuard<'_, Resources> {
+        self.resources.lock().expect("a panic aborts the process")
     }
 
     pub fn lock_peer_addresses(&self) -> MutexGuard<'_, FxHashMap<ServerId, String>> {

@@ -34,7 +34,9 @@ pub(crate) use self::partition::Partition;
 pub(crate) use self::partition_table::PartitionTable;
 use crate::byte_queue::ByteQueue;
 use crate::placement::{Agent, AgentContext, AgentEvent};
-use crate::{ClientHandle, Environment, Origin, Output, Pressure, Replica, Settings, transaction};
+use crate::{
+    ClientHandle, Environment, Origin, Output, Pressure, Replica, Resources, Settings, transaction,
+};
 
 /// How often one turn handles the frames that the worker sends to itself.
 const MAX_LOOPBACK_PASSES: usize = 4;
@@ -160,6 +162,11 @@ impl Worker {
     /// Reports the load of the worker and its server.
     pub fn set_pressure(&mut self, pressure: Pressure) {
         self.environment.pressure = pressure;
+    }
+
+    /// Reports the memory and the disk space of the server, by which the planner places copies.
+    pub fn set_resources(&mut self, resources: Resources) {
+        self.environment.resources = resources;
     }
 
     /// Runs the timers and produces the turn's output. Returns when the next turn is due.

@@ -326,6 +326,7 @@ impl WorkerLoop {
         let connections = &mut self.network.connections;
         connections.counters.busy_time += self.load.finish_period(now);
         self.batching.update_duration(self.core.get_frame_count(), now);
+        self.core.set_resources(*self.state.lock_resources());
         self.next_load_period = now + LOAD_INTERVAL;
         if now >= self.next_sweep {
             connections.sweep_connections(now);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use stampede_core::{Durability, Worker, WorkerOptions};
+use stampede_core::{Durability, Resources, Worker, WorkerOptions};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
@@ -237,6 +237,10 @@ impl Process {
 
     pub fn set_network_delay(&mut self, delay: Duration) {
         self.threads.iter_mut().for_each(|thread| thread.network_delay = delay);
+    }
+
+    pub fn set_resources(&mut self, resources: Resources) {
+        self.threads.iter_mut().for_each(|thread| thread.worker.set_resources(resources));
     }
 
     pub fn set_out_of_memory(&mut self, is_out_of_memory: bool) {

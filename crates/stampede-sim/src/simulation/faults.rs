@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_core::Resources;
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
@@ -117,6 +118,11 @@ impl Simulation {
         info!(time_us = self.get_time().0, is_out_of_memory, "set the memory of server {server}");
         self.has_exhausted_memory |= is_out_of_memory;
         self.update_process(server, |process| process.set_out_of_memory(is_out_of_memory));
+    }
+
+    /// Sets the resident memory and the disk space that the process of `server` measures.
+    pub fn set_resources(&mut self, server: ServerId, resources: Resources) {
+        self.update_process(server, |process| process.set_resources(resources));
     }
 
     /// Sets the network delay that the workers of `server` measure. It delays no packet.

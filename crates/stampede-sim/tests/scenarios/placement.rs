@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stampede_client::{ErrorCode, Target};
+use stampede_core::Resources;
 use stampede_protocol::admin::layout::plan_cluster;
 use stampede_protocol::admin::status::{PartitionState, ServerState};
 use stampede_protocol::admin::{PlannerRequest, ServerRequest};
@@ -13,6 +14,8 @@ use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation, WorkloadOptions};
+
+use crate::support::HOME;
 
 fn create_cluster(server_count: usize, zone_count: u32, partition_count: u16) -> Simulation {
     let mut simulation =
@@ -343,4 +346,55 @@ fn copy_goes_only_to_a_server_with_room_for_it() {
     let added = simulation.add_server(1);
     simulation.wait_until_healthy();
     assert!(simulation.get_members(partition).contains(&added));
+}
+
+/// Returns a cluster with 2 MB in `HOME`, and the only server that can take a copy of it.
+fn create_cluster_to_repair() -> (Simulation, ServerId) {
+    let mut options = Options { partition_count: 1, ..Options::new(1, 4) };
+    options.settings.memory_limit_bytes = 100 << 20;
+    options.settings.repair_delay = Duration::from_secs(1);
+    let mut simulation = Simulation::new(options);
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    simulation.load_rows(HOME, 20, 100_000);
+    let target = simulation.find_spare_server(HOME);
+    (simulation, target)
+}
+
+#[test]
+fn repair_waits_for_disk_space_and_for_memory_that_is_not_data() {
+    for (resources, expected_limit) in [
+        (Resources { max_disk_data_bytes: 2 << 20, ..Resources::default() }, "disk limit"),
+        (Resources { resident_bytes: 98 << 20, ..Resources::default() }, "memory limit"),
+    ] {
+        let (mut simulation, target) = create_cluster_to_repair();
+        simulation.set_resources(target, resources);
+        simulation.cut_power(simulation.get_members(HOME)[2]);
+        simulation.run_for(Duration::from_secs(4));
+        assert!(!simulation.get_members(HOME).contains(&target));
+        let request = PlannerRequest::Migrate { partition: HOME, target };
+        let error = simulation.call_planner(request).unwrap_err();
+        assert!(error.message.contains(expected_limit), "{error}");
+
+        simulation.set_resources(target, Resources::default());
+        simulation.wait_until_healthy();
+        assert!(simulation.get_members(HOME).contains(&target));
+    }
+}
+
+#[test]
+fn repair_is_cancelled_when_its_target_reaches_a_limit() {
+    let (mut simulation, target) = create_cluster_to_repair();
+    let [primary, backup, lost] = simulation.get_members(HOME);
+    for source in [primary, backup] {
+        simulation.throttle_link(source, target, 500_000);
+    }
+    simulation.cut_power(lost);
+    simulation.run_for(Duration::from_secs(2));
+    assert!(simulation.fetch_cluster_status().migrations.iter().any(|step| step.partition == HOME));
+    simulation.set_out_of_memory(target, true);
+    simulation.run_for(Duration::from_secs(8));
+    assert!(!simulation.get_replica(target, HOME).unwrap().0.has_copy());
+
+    simulation.set_out_of_memory(target, false);
+    simulation.wait_until_healthy();
 }

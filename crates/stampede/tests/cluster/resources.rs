@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use stampede_client::{Connection, ErrorCode, Row, Transaction, TransactionOptions};
-use stampede_protocol::client::{Request, RequestBody};
+use stampede_client::{Connection, ErrorCode, Row, Target, Transaction, TransactionOptions};
+use stampede_protocol::admin::{ServerRequest, ServerResponse};
+use stampede_protocol::client::{Request, RequestBody, ResponseBody};
 use stampede_protocol::handshake::AccessLevel;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use tokio::io::AsyncWriteExt;
 
 use crate::bad_input::{encode_frame, open_socket};
@@ -126,6 +127,22 @@ async fn check_growth_limit(flag: &str, expected_cause: &str) {
         assert!(row_count < 3200, "200 MiB of rows were accepted");
     };
     assert!(failure.error.message.contains(expected_cause), "{failure}");
+    wait_until("a server reports that it has no room for another copy", async || {
+        let body = RequestBody::Server(ServerRequest::GetReport);
+        for id in 1..=3 {
+            if let Ok(response) = client.call(Target::Server(ServerId(id)), &body).await
+                && let ResponseBody::Server(ServerResponse::Report(report)) = response.decode()
+            {
+                let data_bytes: u64 = report.workers.iter().map(|w| w.load.byte_count).sum();
+                let (max_bytes, limit) = report.capacity;
+                if max_bytes * 85 / 100 <= data_bytes && limit.to_string() == expected_cause {
+                    return true;
+                }
+            }
+        }
+        false
+    })
+    .await;
 
     for index in 0..row_count {
         let mut transaction = Transaction::new();

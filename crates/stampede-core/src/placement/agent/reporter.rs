@@ -232,10 +232,11 @@ impl Reporter {
         }
         self.check_planner(environment);
         let is_reply_requested = self.last_reply_at.is_none_or(|time| now - time >= REPLY_INTERVAL);
+        let data_bytes = workers.iter().map(|worker| worker.load.byte_count).sum();
         let report = Box::new(ServerReport {
             info: environment.info.clone(),
             incarnation: environment.member.incarnation,
-            memory_limit_bytes: environment.settings.memory_limit_bytes,
+            capacity: environment.compute_capacity(data_bytes),
             table_version: self.table_version,
             client_generation: environment.client_generation,
             is_reply_requested,

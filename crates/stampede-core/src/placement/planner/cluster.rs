@@ -9,6 +9,7 @@ use stampede_protocol::control::{
     Command, PartitionLoad, PartitionReport, TableUpdate, TableVersion, WorkerLoad,
 };
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
+use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::{Route, RoutingTable, ServerInfo};
 use stampede_protocol::time::Timestamp;
 
@@ -34,7 +35,8 @@ pub(super) struct Server {
     pub down_at: Timestamp,
     /// The start of the current run of reports from one process.
     pub up_since: Timestamp,
-    pub memory_limit_bytes: u64,
+    /// [`ServerReport::capacity`](stampede_protocol::control::ServerReport::capacity), once known.
+    pub capacity: Option<(u64, GrowthLimit)>,
     pub workers: Vec<WorkerLoad>,
     pub hot_rows: Vec<HotRow>,
     pub in_doubt_rows: Vec<InDoubtRow>,

@@ -102,6 +102,12 @@ impl Planner {
         if self.cluster.servers.get(&target).is_none_or(|server| server.is_down(self.now)) {
             return Some(format!("target server {target} is down"));
         }
+        // The copy would keep the target refusing growth in all of its other partitions.
+        if self.cluster.servers[&target].is_out_of_memory()
+            && !partition.route.replicas.contains(&target)
+        {
+            return Some(format!("target server {target} is at its memory or disk limit"));
+        }
         if self.cluster.moves[&id].handover_count > MAX_HANDOVER_COUNT {
             return Some(format!("target server {target} did not take the primary role"));
         }

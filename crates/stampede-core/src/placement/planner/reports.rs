@@ -76,7 +76,7 @@ impl Planner {
             server.up_since = self.now;
         }
         server.incarnation = Some(report.incarnation);
-        server.memory_limit_bytes = report.memory_limit_bytes;
+        server.capacity = Some(report.capacity);
         (server.reported_at, server.down_at) = (self.now, self.now + REPORT_TIMEOUT);
         let workers = || report.workers.iter();
         server.workers = workers().map(|worker| worker.load).collect();

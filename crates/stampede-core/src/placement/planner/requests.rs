@@ -181,6 +181,8 @@ impl Planner {
             None => {}
         }
         let is_member = partition.route.replicas.contains(&target);
+        let exceeded_capacity =
+            server.capacity.filter(|_| !is_member && !server.has_capacity_for(partition));
         let cause = match () {
             _ if server.mode == ServerMode::Draining => {
                 return reject(format!("target server {target} is draining"));
@@ -189,15 +191,10 @@ impl Planner {
             _ if !is_member && server.is_out_of_memory() => {
                 format!("target server {target} is at its memory or disk limit")
             }
-            _ if !is_member
-                && server.incarnation.is_some()
-                && !server.has_capacity_for(partition) =>
-            {
-                let limit = server.memory_limit_bytes;
-                format!(
-                    "target server {target} has no room for the copy in its {limit} bytes of memory"
-                )
-            }
+            _ if let Some((max_bytes, limit)) = exceeded_capacity => format!(
+                "target server {target} has no room for the copy: its {limit} allows {max_bytes} \
+                 bytes of data"
+            ),
             _ if partition.get_report(self.now).is_none() => {
                 format!("partition {id} has no primary")
             }

@@ -14,8 +14,8 @@ const MIN_COPY_COUNT: i64 = 4;
 /// It takes part in more while their weight is below this: 64 small copies, or 256 MiB.
 const MAX_COPY_COUNT: i64 = 64;
 const MAX_COPY_BYTES: i64 = 256 << 20;
-/// The share of its memory limit up to which a server is given data. The rest is for the logs, the
-/// connections, the allocator's free space and growth.
+/// The share of its capacity up to which a server is given data. The rest is for growth, and for the
+/// logs and buffers that a failure enlarges.
 const MAX_DATA_SHARE: f64 = 0.85;
 
 impl Server {
@@ -24,10 +24,11 @@ impl Server {
         self.totals.weight - self.totals.replica_count * BASE_WEIGHT
     }
 
-    /// Returns whether a copy of `partition` fits within its memory limit.
+    /// Returns whether a copy of `partition` fits within its memory and its disk.
     pub fn has_capacity_for(&self, partition: &Partition) -> bool {
         let byte_count = self.count_intended_bytes() + partition.weight - BASE_WEIGHT;
-        byte_count as f64 <= MAX_DATA_SHARE * self.memory_limit_bytes as f64
+        self.capacity
+            .is_some_and(|(max_bytes, _)| byte_count as f64 <= MAX_DATA_SHARE * max_bytes as f64)
     }
 
     /// Returns whether it may take part in one more repair, drain or rebalancing copy.
