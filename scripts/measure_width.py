@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Time every operation through every interface, and the throughput by number of connections.
 
-Run it on a cluster from `stampede local --dir DIRECTORY`, with the `stampede` package installed,
-after `cargo build --release --bins --examples`. It prints Markdown tables.
+Run it on a cluster from `stampede local --dir DIRECTORY [--tls]`, with the `stampede` package
+installed, after `cargo build --release --bins --examples`. It prints Markdown tables.
 """
 
 import argparse
 import asyncio
 import json
+import os
 import resource
 import statistics
 import subprocess
@@ -81,12 +82,18 @@ class Benchmark:
     def __init__(self, directory, binary_directory):
         self.server = json.loads((directory / "cluster.json").read_text())["servers"][0]
         self.binary_directory = binary_directory
+        self.tls_arguments = []
+        if (credentials := directory / "credentials").exists():
+            self.tls_arguments = [f"--credentials={credentials}"]
+            os.environ["STAMPEDE_CA_FILE"] = str(credentials / "ca.pem")
+            os.environ["STAMPEDE_TOKEN_FILE"] = str(credentials / "read-write.token")
         self.client = stampede.Client(self.server["address"])
 
     def replay_requests(self, transactions, arguments):
         """Return the report of the program replay_requests."""
         address = self.server["http_address" if "--http" in arguments else "address"]
         command = [self.binary_directory / "examples/replay_requests", "/dev/stdin", address]
+        command += self.tls_arguments
         lines = "\n".join(map(json.dumps, transactions)).encode()
         return json.loads(subprocess.check_output(command + arguments, input=lines))
 

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use stampede_protocol::handshake::TLS_SERVER_NAME;
 
@@ -24,7 +24,7 @@ const SECRET_MODE: u32 = 0o600;
 /// addresses under which HTTP clients reach the servers. The key of the authority is discarded.
 pub fn generate_credentials(directory: &Path, hosts: &[String]) -> Result<(), CredentialsError> {
     let authority = create_authority()?;
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let certificate = create_server_parameters(hosts)?.signed_by(&key, &authority)?;
     let mut files = vec![
         (CA_FILE, authority.pem(), PUBLIC_MODE),
@@ -51,12 +51,17 @@ pub fn generate_credentials(directory: &Path, hosts: &[String]) -> Result<(), Cr
     Ok(())
 }
 
+/// P-256 is the fastest curve that browsers accept in a certificate.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
 fn create_authority() -> Result<CertifiedIssuer<'static, KeyPair>, rcgen::Error> {
     let mut parameters = CertificateParams::default();
     parameters.distinguished_name.push(DnType::CommonName, "Stampede cluster authority");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)
+    CertifiedIssuer::self_signed(parameters, generate_key()?)
 }
 
 fn create_server_parameters(hosts: &[String]) -> Result<CertificateParams, rcgen::Error> {

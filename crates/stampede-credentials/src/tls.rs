@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -69,9 +70,12 @@ pub fn is_server_certificate(certificate: &CertificateDer) -> bool {
     verify_name(certificate).is_ok()
 }
 
+/// Omits P-384, which a server would choose whatever the order, and which makes a handshake several
+/// times slower. See `journal/width.md`.
 #[allow(deprecated, reason = "the post-quantum provider, aws-lc-rs, needs a long C build")]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
 }
 
 fn create_server_builder() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>, rustls::Error> {

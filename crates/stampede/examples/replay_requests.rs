@@ -14,10 +14,14 @@ use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use serde_json::json;
 use stampede_client::{Client, ClientOptions, Target, Transaction};
+use stampede_credentials::{Credentials, get_tls_server_name};
 use stampede_json::{TransactionRequest, parse_json};
 use stampede_protocol::client::RequestBody;
+use stampede_protocol::handshake::AccessLevel;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
+use tokio_rustls::TlsConnector;
 
 #[derive(Parser)]
 struct Arguments {
@@ -28,6 +32,9 @@ struct Arguments {
     /// Whether the address is that of the HTTP API
     #[arg(long)]
     http: bool,
+    /// The credentials of a cluster with TLS
+    #[arg(long, value_name = "DIRECTORY")]
+    credentials: Option<PathBuf>,
     /// The number of Rust clients, or of HTTP connections
     #[arg(long, default_value_t = 1)]
     clients: usize,
@@ -46,7 +53,7 @@ struct Request {
 
 enum Sender {
     Native(Client),
-    Http(http1::SendRequest<String>),
+    Http { connection: http1::SendRequest<String>, authorization: String },
 }
 
 impl Sender {
@@ -55,11 +62,12 @@ impl Sender {
             Self::Native(client) => {
                 client.execute(&request.transaction).await?.decode_results(&request.transaction)?;
             }
-            Self::Http(connection) => {
+            Self::Http { connection, authorization } => {
                 let (key, operations) = (rand::random::<u64>(), &request.operations);
                 let body = format!(r#"{{"idempotency_key":"{key}","operations":{operations}}}"#);
                 let request = hyper::Request::post("/v1/transactions")
                     .header("host", "localhost")
+                    .header("authorization", authorization.as_str())
                     .header("content-type", "application/json");
                 connection.ready().await?;
                 let response = connection.send_request(request.body(body)?).await?;
@@ -74,16 +82,25 @@ impl Sender {
 
 /// Opens every connection, so that none is opened during the measurement.
 async fn create_senders(arguments: &Arguments) -> anyhow::Result<Vec<Sender>> {
+    let mut options = ClientOptions::new([&arguments.address]);
+    if let Some(directory) = &arguments.credentials {
+        let credentials = Credentials::load(directory)?;
+        options.tls = Some(credentials.get_client_tls_config());
+        options.token = credentials.get_token(AccessLevel::ReadWrite).to_owned();
+    }
     let mut senders = Vec::new();
     for _ in 0..arguments.clients {
         if arguments.http {
             let socket = TcpStream::connect(&arguments.address).await?;
             socket.set_nodelay(true)?;
-            let (sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
-            tokio::spawn(connection);
-            senders.push(Sender::Http(sender));
+            let connection = match options.tls.clone().map(TlsConnector::from) {
+                Some(tls) => start_http(tls.connect(get_tls_server_name(), socket).await?).await?,
+                None => start_http(socket).await?,
+            };
+            let authorization = format!("Bearer {}", options.token);
+            senders.push(Sender::Http { connection, authorization });
         } else {
-            let client = Client::connect(ClientOptions::new([&arguments.address])).await?;
+            let client = Client::connect(options.clone()).await?;
             for server in client.get_routing().await?.servers.into_keys() {
                 client.call(Target::Server(server), &RequestBody::Ping).await?;
             }
@@ -91,6 +108,14 @@ async fn create_senders(arguments: &Arguments) -> anyhow::Result<Vec<Sender>> {
         }
     }
     Ok(senders)
+}
+
+async fn start_http(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+) -> anyhow::Result<http1::SendRequest<String>> {
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    Ok(sender)
 }
 
 fn parse_request(operations: &str) -> anyhow::Result<Request> {
