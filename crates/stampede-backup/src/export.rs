@@ -8,12 +8,9 @@ use stampede_core::transaction::{Snapshot, SnapshotRow};
 use stampede_json::{RowLine, RowView};
 use stampede_protocol::RowRef;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::operation::split_group;
+use stampede_protocol::operation::{is_reserved_table, split_group};
 
 use crate::{Backup, BackupError, ReportProgress};
-
-/// Starts the names of the tables that clients use internally, such as for idempotency keys.
-const RESERVED_TABLE_PREFIX: u8 = b'$';
 
 /// Writes one line to `output` for each row of `tables`, or of all user tables if that is empty, and
 /// returns their number.
@@ -51,7 +48,7 @@ fn format_rows(
         let (table, partition_key) = split_group(key.group)
             .ok_or_else(|| BackupError::from_bad_record(partition, "a row has no table"))?;
         let is_selected = tables.is_empty() || tables.iter().any(|name| name.as_bytes() == table);
-        if !is_selected || table.first() == Some(&RESERVED_TABLE_PREFIX) {
+        if !is_selected || is_reserved_table(table) {
             continue;
         }
         let line = RowLine {

@@ -49,7 +49,8 @@ pub(crate) fn get_server_name() -> ServerName<'static> {
 pub(crate) fn convert_io_error(error: std::io::Error) -> Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => {
-            Error::new(ErrorCode::Unauthenticated, error.to_string())
+            let message = format!("{error}; check that the CA file is that of this cluster");
+            Error::new(ErrorCode::Unauthenticated, message)
         }
         _ if error.kind() == std::io::ErrorKind::UnexpectedEof => {
             create_transport_error("the server closed the connection")

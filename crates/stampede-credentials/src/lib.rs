@@ -97,7 +97,7 @@ impl Credentials {
     }
 
     /// Returns the lowest access level that lists `token`. Comparisons take constant time.
-    pub fn authenticate(&self, token: &str) -> Option<AccessLevel> {
+    pub fn authenticate_token(&self, token: &str) -> Option<AccessLevel> {
         let is_equal = |known: &str| known.as_bytes().ct_eq(token.as_bytes()).into();
         self.tokens.iter().find(|(_, known)| is_equal(known)).map(|(access, _)| *access)
     }
@@ -145,6 +145,11 @@ impl fmt::Debug for Credentials {
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
+    use rcgen::{KeyPair, PKCS_ECDSA_P256_SHA256};
+    use rustls::pki_types::PrivateKeyDer;
+    use rustls::pki_types::pem::PemObject;
+    use rustls::{ClientConnection, Connection, HandshakeKind, NamedGroup, ServerConnection};
+
     use super::*;
 
     fn create_directory() -> tempfile::TempDir {
@@ -158,11 +163,41 @@ mod tests {
         let credentials = Credentials::load(create_directory().path()).unwrap();
         for access in ACCESS_LEVELS {
             let token = credentials.get_token(access);
-            assert_eq!(credentials.authenticate(token), Some(access));
-            assert_eq!(credentials.authenticate(&token[1..]), None);
+            assert_eq!(credentials.authenticate_token(token), Some(access));
+            assert_eq!(credentials.authenticate_token(&token[1..]), None);
             assert!(!format!("{credentials:?}").contains(token));
         }
-        assert_eq!(credentials.authenticate(""), None);
+        assert_eq!(credentials.authenticate_token(""), None);
+    }
+
+    /// Sends the pending handshake messages of `sender` to `receiver`.
+    fn transfer_records(sender: &mut Connection, receiver: &mut Connection) {
+        let mut bytes = Vec::new();
+        while sender.wants_write() {
+            sender.write_tls(&mut bytes).unwrap();
+        }
+        let mut unread = &bytes[..];
+        while !unread.is_empty() {
+            receiver.read_tls(&mut unread).unwrap();
+            receiver.process_new_packets().unwrap();
+        }
+    }
+
+    #[test]
+    fn handshake_uses_the_fast_curves() {
+        let directory = create_directory();
+        let credentials = Credentials::load(directory.path()).unwrap();
+        let client =
+            ClientConnection::new(credentials.get_client_tls_config(), get_tls_server_name());
+        let server = ServerConnection::new(credentials.get_listener_tls_config());
+        let (mut client, mut server) = (client.unwrap().into(), server.unwrap().into());
+        transfer_records(&mut client, &mut server);
+        transfer_records(&mut server, &mut client);
+        assert_eq!(client.handshake_kind(), Some(HandshakeKind::Full));
+        assert_eq!(client.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        let key_pem = std::fs::read(directory.path().join(KEY_FILE)).unwrap();
+        let key = PrivateKeyDer::from_pem_slice(&key_pem).unwrap();
+        assert_eq!(KeyPair::try_from(&key).unwrap().algorithm(), &PKCS_ECDSA_P256_SHA256);
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl AccessPolicy {
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let message = match header.and_then(|header| header.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
-                match credentials.authenticate(token.trim()) {
+                match credentials.authenticate_token(token.trim()) {
                     Some(access) => return Ok(access),
                     None => "the bearer token is not valid",
                 }
@@ -77,17 +77,7 @@ fn is_same_origin(origin: &HeaderValue, host: &HeaderValue) -> bool {
 
 /// An authenticated caller, who has at least read-only access. A handler without this argument is
 /// public.
-pub(crate) struct Caller(AccessLevel);
-
-impl Caller {
-    pub fn require_access(&self, required: AccessLevel) -> Result<(), Error> {
-        if self.0 >= required {
-            return Ok(());
-        }
-        let level = if required == AccessLevel::Admin { "an admin" } else { "a read-write" };
-        Err(Error::new(ErrorCode::PermissionDenied, format!("the request requires {level} token")))
-    }
-}
+pub(crate) struct Caller(pub AccessLevel);
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = ApiError;

@@ -54,7 +54,7 @@ impl JsonBody {
 
     /// Reads a refused body to its end too, since many clients read no response until they have
     /// sent it.
-    async fn read(mut body: Body, budget: &BodyBudget) -> Result<Self, Error> {
+    async fn read_body(mut body: Body, budget: &BodyBudget) -> Result<Self, Error> {
         let mut buffered = Some(Self::default());
         let mut length = 0;
         while let Some(frame) = body.frame().await {
@@ -97,7 +97,7 @@ impl FromRequest<Arc<Gateway>> for JsonBody {
             let message = format!("Content-Type is {media_type:?}: application/json is required");
             return Err(ApiError::from_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
         }
-        let reading = Self::read(request.into_body(), &gateway.body_budget);
+        let reading = Self::read_body(request.into_body(), &gateway.body_budget);
         let body = tokio::time::timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
             Error::new(ErrorCode::Timeout, format!("the body took longer than {BODY_TIMEOUT:?}"))
         })?;

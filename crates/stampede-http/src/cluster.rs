@@ -95,11 +95,11 @@ struct MigrateResponse {
 )]
 pub(crate) async fn migrate_partition(
     State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Caller(access): Caller,
     partition: Result<Path<PartitionId>, PathRejection>,
     mut body: JsonBody,
 ) -> Result<Response, ApiError> {
-    caller.require_access(AccessLevel::Admin)?;
+    access.require_level(AccessLevel::Admin)?;
     let Path(partition) = partition.map_err(|rejection| {
         Error::new(ErrorCode::InvalidRequest, format!("partition: {}", rejection.body_text()))
     })?;

@@ -29,7 +29,7 @@ pub trait Monitor: Send + Sync {
     fn check_readiness(&self) -> Result<(), String>;
 }
 
-/// What [`serve`] needs.
+/// What [`serve_api`] needs.
 pub struct HttpOptions {
     /// The bound socket.
     pub listener: std::net::TcpListener,
@@ -50,7 +50,7 @@ struct Gateway {
 }
 
 /// Serves the API until `shutdown` completes and the requests in progress have been answered.
-pub async fn serve(options: HttpOptions, shutdown: impl Future<Output = ()>) -> io::Result<()> {
+pub async fn serve_api(options: HttpOptions, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let HttpOptions { listener, client_options, credentials, monitor } = options;
     let tls_config = credentials.as_ref().map(|credentials| credentials.get_http_tls_config());
     let gateway = Gateway {

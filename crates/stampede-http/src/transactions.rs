@@ -30,12 +30,12 @@ use crate::response::{ApiError, create_json_response};
 )]
 pub(crate) async fn execute_transaction(
     State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Caller(access): Caller,
     mut body: JsonBody,
 ) -> Result<Response, ApiError> {
     let (transaction, options) = body.parse_with(parse_transaction).await?;
     if transaction.can_write() {
-        caller.require_access(AccessLevel::ReadWrite)?;
+        access.require_level(AccessLevel::ReadWrite)?;
         if options.idempotency_key.is_none() {
             let message = "a transaction that could write requires an `idempotency_key`, with which \
                            its outcome can be queried if the response is lost";
@@ -72,10 +72,10 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), E
 )]
 pub(crate) async fn query_status(
     State(gateway): State<Arc<Gateway>>,
-    caller: Caller,
+    Caller(access): Caller,
     mut body: JsonBody,
 ) -> Result<Response, ApiError> {
-    caller.require_access(AccessLevel::ReadWrite)?;
+    access.require_level(AccessLevel::ReadWrite)?;
     let request: StatusRequest = body.parse_with(|body| parse_json(body)).await?;
     let status = request.query_status(&gateway.client).await?;
     Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))

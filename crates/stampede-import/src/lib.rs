@@ -8,6 +8,7 @@ use std::io::{self, Read};
 pub use encoding_rs::Encoding;
 use stampede_protocol::Transaction;
 use stampede_protocol::limits::MAX_ROW_BYTES;
+use stampede_protocol::operation::is_reserved_table;
 
 pub use self::csv::{ColumnType, CsvOptions, CsvReader, DecimalSeparator};
 pub use self::json_lines::JsonLinesReader;
@@ -65,7 +66,7 @@ pub fn decode_text(input: impl Read, encoding: Option<&'static Encoding>) -> imp
 
 fn validate_put(put: &Transaction, line: u64) -> Result<(), ImportError> {
     put.validate().map_err(|error| ImportError::at_line(line, error.message))?;
-    if put.iterate().any(|operation| operation.table.starts_with(b"$")) {
+    if put.iterate().any(|operation| is_reserved_table(operation.table)) {
         return Err(ImportError::at_line(line, "table names that start with `$` are reserved"));
     }
     Ok(())

@@ -186,7 +186,7 @@ impl LocalCluster {
     }
 
     /// Kills a server with `SIGKILL` and waits until its process is gone.
-    pub fn kill(&mut self, index: usize) {
+    pub fn kill_server(&mut self, index: usize) {
         self.processes[index].kill();
     }
 
@@ -197,18 +197,18 @@ impl LocalCluster {
     }
 
     /// Suspends a server with `SIGSTOP` and waits until it has stopped.
-    pub fn pause(&mut self, index: usize) {
+    pub fn pause_server(&mut self, index: usize) {
         self.processes[index].pause();
     }
 
     /// Continues a paused server.
-    pub fn resume(&mut self, index: usize) {
+    pub fn resume_server(&mut self, index: usize) {
         self.processes[index].send_signal(Signal::CONT);
     }
 
     /// Starts a server again, after killing it if it runs. Does not wait until it is ready.
-    pub fn restart(&mut self, index: usize) -> Result<(), LocalError> {
-        self.kill(index);
+    pub fn restart_server(&mut self, index: usize) -> Result<(), LocalError> {
+        self.kill_server(index);
         self.processes[index] = ServerProcess::spawn(&self.layout.servers[index])?;
         self.layout.servers[index].pid = self.processes[index].get_pid();
         Ok(())
@@ -223,7 +223,7 @@ impl LocalCluster {
     }
 
     /// Stops a server gracefully and waits for its exit.
-    pub async fn stop(&mut self, index: usize) -> ExitStatus {
+    pub async fn stop_server(&mut self, index: usize) -> ExitStatus {
         self.request_stop(index);
         self.wait_for_exit(index).await
     }
@@ -240,7 +240,7 @@ impl LocalCluster {
 
     fn request_stop(&mut self, index: usize) {
         self.processes[index].send_signal(Signal::TERM);
-        self.resume(index);
+        self.resume_server(index);
     }
 
     /// Waits until a server has exited.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
+use crate::error::{Error, ErrorCode};
 use crate::id::{Incarnation, ServerId};
 use crate::routing::{ClusterInfo, ServerInfo};
 
@@ -93,4 +93,28 @@ pub enum AccessLevel {
     ReadWrite,
     /// Operations on the cluster.
     Admin,
+}
+
+impl AccessLevel {
+    /// Fails with `permission_denied` if this level does not include `required`.
+    #[inline]
+    pub fn require_level(self, required: Self) -> Result<(), Error> {
+        if self >= required { Ok(()) } else { Err(self.create_denial(required)) }
+    }
+
+    #[cold]
+    fn create_denial(self, required: Self) -> Error {
+        let message = format!("the request needs the {required} token, not the {self} token");
+        Error::new(ErrorCode::PermissionDenied, message)
+    }
+}
+
+impl std::fmt::Display for AccessLevel {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(match self {
+            Self::ReadOnly => "read-only",
+            Self::ReadWrite => "read-write",
+            Self::Admin => "admin",
+        })
+    }
 }

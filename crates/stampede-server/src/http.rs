@@ -54,7 +54,7 @@ impl HttpService {
             .enable_all()
             .build()?;
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let serve = stampede_http::serve(options, async { stop_receiver.await.unwrap_or(()) });
+        let serve = stampede_http::serve_api(options, async { stop_receiver.await.unwrap_or(()) });
         let exit = spawn_thread("http".to_owned(), move || {
             runtime.block_on(serve).inspect_err(|error| tracing::error!(%error, "HTTP API failed"))
         })?;

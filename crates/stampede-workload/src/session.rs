@@ -111,20 +111,20 @@ impl<W: Workload> ClientSession<W> {
                     .and_then(|results| self.workload.decide_writes(&mut ticket.request, &results));
                 match writes.map(|writes| transaction.write(writes)) {
                     Some(Ok(())) => self.client.get_machine().commit(transaction, ticket),
-                    Some(Err(error)) => self.complete(ticket, Err(error.into()), recorder),
+                    Some(Err(error)) => self.complete_request(ticket, Err(error.into()), recorder),
                     None => self.client.get_machine().abort(transaction, ticket),
                 }
             }
-            InteractiveEvent::Finished(outcome) => self.complete(ticket, outcome, recorder),
+            InteractiveEvent::Finished(outcome) => self.complete_request(ticket, outcome, recorder),
             InteractiveEvent::Aborted => {
                 let rejection = Error::new(ErrorCode::ConditionFailed, String::new());
-                self.complete(ticket, Err(rejection.into()), recorder);
+                self.complete_request(ticket, Err(rejection.into()), recorder);
             }
         }
     }
 
     #[inline]
-    fn complete(
+    fn complete_request(
         &mut self,
         ticket: Ticket<W::Request>,
         outcome: Result<Commit, Failure>,
@@ -162,7 +162,7 @@ impl<W: Workload> Session for ClientSession<W> {
         let mut has_next_step = false;
         while let Some((ticket, reply)) = self.client.poll_completion() {
             match reply {
-                Reply::Transaction(outcome) => self.complete(ticket, outcome, recorder),
+                Reply::Transaction(outcome) => self.complete_request(ticket, outcome, recorder),
                 Reply::Interactive(transaction, event) => {
                     self.advance_interactive(ticket, transaction, event, recorder);
                     has_next_step = true;

@@ -7,6 +7,8 @@ use clap::Args;
 use stampede_client::{Client, ClientOptions};
 use stampede_credentials::create_client_tls_config;
 
+use crate::exit::UsageError;
+
 /// The environment variable that holds the access token. No flag does, since flags are public.
 const TOKEN_VARIABLE: &str = "STAMPEDE_TOKEN";
 
@@ -34,7 +36,10 @@ pub struct ClusterArguments {
 impl ClusterArguments {
     /// Reads the credentials. Fails if no address is given.
     pub fn to_client_options(&self) -> anyhow::Result<ClientOptions> {
-        ensure!(!self.cluster.is_empty(), "pass --cluster HOST:PORT or set STAMPEDE_CLUSTER");
+        ensure!(
+            !self.cluster.is_empty(),
+            UsageError("pass --cluster HOST:PORT or set STAMPEDE_CLUSTER")
+        );
         let mut options = ClientOptions::new(self.cluster.iter().map(|address| address.trim()));
         options.token = self.read_token()?.unwrap_or_default();
         if let Some(path) = &self.ca_file {

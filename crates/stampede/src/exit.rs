@@ -14,6 +14,11 @@ pub const EXIT_CODE_HELP: &str = "Exit codes:
   4  aborted and safe to retry
   5  outcome unknown; query it with transaction-status";
 
+/// A combination of arguments that is invalid for a reason that the parser cannot see.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UsageError(pub &'static str);
+
 /// Prints `error` with its causes and returns the exit code of the first protocol error among them.
 pub fn report_error(error: &anyhow::Error) -> ExitCode {
     if error.is::<crate::output::OutputClosed>() {
@@ -23,6 +28,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
     let code = error.chain().find_map(|cause| Some(cause.downcast_ref::<Error>()?.code));
     ExitCode::from(match code {
+        _ if error.is::<UsageError>() => 2,
         Some(ErrorCode::InvalidRequest | ErrorCode::LimitExceeded) => 2,
         Some(ErrorCode::ConditionFailed | ErrorCode::Cancelled) => 3,
         Some(code) if code.is_retryable() => 4,

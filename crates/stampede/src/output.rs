@@ -1,22 +1,15 @@
 //! Standard output and progress bars.
 
-use std::fmt::{self, Display};
+use std::fmt::Display;
 use std::io::{self, Write};
 
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
 /// The reader of standard output has exited, as `head` does. It ends a subcommand without an error.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
 pub struct OutputClosed;
-
-impl Display for OutputClosed {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("standard output is closed")
-    }
-}
-
-impl std::error::Error for OutputClosed {}
 
 /// Converts an error of a write to standard output.
 pub fn convert_output_error(error: io::Error) -> anyhow::Error {
@@ -37,7 +30,7 @@ pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
 }
 
 /// Creates a progress bar on standard error, or a spinner if `length` is unknown. It is hidden
-/// unless standard error is a terminal.
+/// unless standard error is a terminal, and cleared when it is dropped.
 pub fn create_progress_bar(label: &str, length: Option<u64>) -> ProgressBar {
     let (bar, template) = match length {
         Some(length) => {
@@ -46,5 +39,6 @@ pub fn create_progress_bar(label: &str, length: Option<u64>) -> ProgressBar {
         None => (ProgressBar::new_spinner(), "{prefix} {spinner} {elapsed} {msg}"),
     };
     let style = ProgressStyle::with_template(template).expect("the template is constant");
-    bar.with_style(style.progress_chars("=> ")).with_prefix(label.to_owned())
+    let bar = bar.with_style(style.progress_chars("=> ")).with_prefix(label.to_owned());
+    bar.with_finish(ProgressFinish::AndClear)
 }

@@ -30,6 +30,7 @@ use stampede_protocol::frame::{FrameError, encode};
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
+use stampede_protocol::operation::is_reserved_table;
 use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
@@ -352,7 +353,7 @@ impl<T> ClientMachine<T> {
 #[inline]
 fn validate_user_operations(transaction: &Transaction) -> Result<(), Error> {
     validate_length(transaction)?;
-    match transaction.iterate().enumerate().find(|(_, item)| item.table.starts_with(b"$")) {
+    match transaction.iterate().enumerate().find(|(_, item)| is_reserved_table(item.table)) {
         None => Ok(()),
         Some((index, operation)) => {
             let table = quote_bytes(operation.table);

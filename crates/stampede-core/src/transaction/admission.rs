@@ -2,6 +2,7 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
+use stampede_protocol::operation::is_reserved_table;
 
 use super::context::Context;
 use super::execution::Access;
@@ -63,7 +64,7 @@ pub(super) fn check_congestion(context: &mut Context) -> Result<(), Error> {
 #[inline]
 pub(super) fn check_memory(context: &Context) -> Result<(), Error> {
     let is_user_growth =
-        |access: &Access| access.is_growth() && !access.target.get_table().starts_with(b"$");
+        |access: &Access| access.is_growth() && !is_reserved_table(access.target.get_table());
     if let Some((server, limit)) = context.environment.find_reached_limit(context.replica)
         && context.shared.execution.get_accesses().iter().any(is_user_growth)
     {

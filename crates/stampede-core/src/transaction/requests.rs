@@ -225,11 +225,7 @@ fn check_access(access: AccessLevel, request: &TransactionRequest) -> Result<(),
         TransactionRequest::LogMarker(_) => AccessLevel::Admin,
         _ => AccessLevel::ReadWrite,
     };
-    if access >= required_access {
-        return Ok(());
-    }
-    let message = format!("the request needs {required_access:?} access; the token has {access:?}");
-    Err(Error::new(ErrorCode::PermissionDenied, message))
+    access.require_level(required_access)
 }
 
 #[inline]

@@ -136,6 +136,12 @@ pub fn write_group(output: &mut Vec<u8>, table: &[u8], key: &[u8]) {
     output.extend_from_slice(key);
 }
 
+/// Returns whether `table` is one that the clients use internally, such as for idempotency keys.
+#[inline]
+pub fn is_reserved_table(table: &[u8]) -> bool {
+    table.starts_with(b"$")
+}
+
 /// Returns the table and the partition key of `group`.
 #[inline(always)]
 pub fn split_group(mut group: &[u8]) -> Option<(&[u8], &[u8])> {

@@ -1,7 +1,7 @@
 //! The one validation pass over operations from an untrusted source.
 
 use super::scan::read_row_version;
-use super::{Change, Condition, Operation, OperationKind};
+use super::{Change, Condition, Operation, OperationKind, is_reserved_table};
 use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
 use crate::error::{Error, ErrorCode};
 use crate::limits::*;
@@ -63,7 +63,7 @@ pub fn validate_operations_with(
 fn is_key_insert(mut operations: &[u8]) -> bool {
     operations.len() <= 2 * MAX_KEY_BYTES
         && Operation::read(&mut operations)
-            .is_some_and(|operation| operation.table.starts_with(b"$"))
+            .is_some_and(|operation| is_reserved_table(operation.table))
         && operations.is_empty()
 }
 

@@ -155,11 +155,11 @@ fn authenticate_caller(
     let tls = match transport {
         Either::Right(stream) => Some(stream.get_ref().1),
         Either::Left(_) if state.credentials.is_none() => None,
-        Either::Left(_) => return Err(create_error("this server requires TLS")),
+        Either::Left(_) => return Err(create_error("this server requires TLS; set the CA file")),
     };
     let admit_client = |token: &str| {
         let access = match &state.credentials {
-            Some(credentials) => credentials.authenticate(token),
+            Some(credentials) => credentials.authenticate_token(token),
             None => Some(AccessLevel::Admin),
         };
         let access = access.ok_or_else(|| create_error("the token is missing or wrong"))?;

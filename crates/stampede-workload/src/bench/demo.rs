@@ -198,12 +198,12 @@ async fn crash_server(
     display.begin_phase(&format!("Killing server {server} in mid-sale"));
     let (clock, index) = (run.options.clock, server.0 as usize - 1);
     let start = clock.get_time();
-    bench.deployment.get_local_cluster()?.kill(index);
+    bench.deployment.get_local_cluster()?.kill_server(index);
     tokio::time::sleep(OBSERVATION_TIME).await;
     let gap = run.probes.find_max_gap(start..clock.get_time());
     display.show_finding(&format!("its backups took over; commits paused for {gap:.1?}"));
     let start = clock.get_time();
-    bench.deployment.get_local_cluster()?.restart(index)?;
+    bench.deployment.get_local_cluster()?.restart_server(index)?;
     bench.deployment.wait_until_healthy(HEALING_TIMEOUT).await?;
     let healing_time = clock.get_time() - start;
     display.show_finding(&format!(

@@ -49,11 +49,6 @@ impl Probes {
         };
         let ids = partitions.iter().rev().step_by(step).filter_map(find_key);
         let keys: Vec<_> = ids.map(format_item_key).collect();
-        if keys.is_empty() {
-            return Err(BenchError::InvalidOptions(
-                "the probed server is the primary of no partition".to_owned(),
-            ));
-        }
         let commit_times = Arc::new(Mutex::new(vec![Vec::new(); keys.len()]));
         let options = LoadOptions {
             rate: PROBES_PER_S * keys.len() as u64,

@@ -53,14 +53,14 @@ impl RunResult {
         self.details.insert(name.to_owned(), value.into());
     }
 
-    /// Reads a file that [`Self::save`] wrote.
-    pub fn load(path: &Path) -> Result<Self, BenchError> {
+    /// Reads a file that [`Self::save_json`] wrote.
+    pub fn read_json(path: &Path) -> Result<Self, BenchError> {
         let read_file = || Ok(serde_json::from_reader(BufReader::new(File::open(path)?))?);
         read_file().map_err(attribute_to(path))
     }
 
     /// Writes the result as JSON.
-    pub fn save(&self, path: &Path) -> Result<(), BenchError> {
+    pub fn save_json(&self, path: &Path) -> Result<(), BenchError> {
         let write_file = || {
             let mut output = BufWriter::new(File::create(path)?);
             serde_json::to_writer(&mut output, self)?;

@@ -146,7 +146,14 @@ impl Bench<'_> {
     /// first generator process probes that one, so that its load does not grow with their number.
     pub async fn choose_probed_partitions(&self) -> Result<Vec<PartitionId>, BenchError> {
         match self.options.scenario.probe_server {
-            Some(id) => self.deployment.list_primaries(ServerId(id)).await,
+            Some(id) => {
+                let partitions = self.deployment.list_primaries(ServerId(id)).await?;
+                // Without a probe, the report would show a commit gap of 0.
+                let message = format!("--probe-server {id} is the primary of no partition");
+                (!partitions.is_empty())
+                    .then_some(partitions)
+                    .ok_or(BenchError::InvalidOptions(message))
+            }
             None if self.get_shard().index > 0 => Ok(Vec::new()),
             None => Ok(vec![self.deployment.locate_key(&format_item_key(0))]),
         }
@@ -253,7 +260,7 @@ impl Bench<'_> {
     /// One generator process reads the usage of all servers.
     async fn read_usage(&self) -> Usage {
         if self.get_shard().index == 0 {
-            Usage::read(&self.deployment).await
+            Usage::read_counters(&self.deployment).await
         } else {
             Usage::default()
         }

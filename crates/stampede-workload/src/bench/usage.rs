@@ -27,7 +27,7 @@ pub struct Usage {
 
 impl Usage {
     /// Reads `/proc` for local servers, and `/metrics` for all.
-    pub async fn read(deployment: &Deployment) -> Self {
+    pub async fn read_counters(deployment: &Deployment) -> Self {
         let local = deployment.local.as_ref().map(|(cluster, _)| cluster);
         let pids = local.iter().flat_map(|cluster| cluster.get_servers()).map(|server| server.pid);
         let cpu_times = pids.filter_map(|pid| Some((pid, read_process_cpu_time(pid)?))).collect();

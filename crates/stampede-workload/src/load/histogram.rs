@@ -26,11 +26,11 @@ impl Histogram {
     /// Adds one sample.
     #[inline]
     pub fn record_sample(&mut self, sample: u32) {
-        self.record_many(sample, 1);
+        self.record_samples(sample, 1);
     }
 
     #[inline]
-    fn record_many(&mut self, sample: u32, count: u64) {
+    fn record_samples(&mut self, sample: u32, count: u64) {
         self.0.record_n(sample.into(), count).expect("the histogram resizes itself");
     }
 
@@ -61,7 +61,7 @@ impl Default for Histogram {
 impl From<Vec<(u32, u64)>> for Histogram {
     fn from(buckets: Vec<(u32, u64)>) -> Self {
         let mut histogram = Self::default();
-        buckets.into_iter().for_each(|(sample, count)| histogram.record_many(sample, count));
+        buckets.into_iter().for_each(|(sample, count)| histogram.record_samples(sample, count));
         histogram
     }
 }

@@ -65,7 +65,8 @@ pub trait Session: Send + 'static {
     /// Draws one transaction and queues it, without blocking.
     fn start_transaction(&mut self, arrival: Timestamp, rng: &mut SmallRng);
 
-    /// Sends what is queued, waits up to `timeout` (whole milliseconds) for answers, and records those that arrive.
+    /// Sends what is queued, waits up to `timeout` (whole milliseconds) for answers, and records
+    /// those that arrive.
     fn poll(&mut self, timeout: Duration, recorder: &mut Recorder) -> Result<(), BenchError>;
 
     /// Returns the number of transactions without a final outcome.

@@ -10,7 +10,11 @@ fn create_order_id(sequence: u32) -> OrderId {
 }
 
 /// Audits a database in which orders 0 and 1 were acknowledged, for items `[0, 1]` and `[0]`.
-fn audit(orders: &[(u32, &[ItemId])], stock: [Option<i64>; 2], sold_out_item: ItemId) -> String {
+fn audit_orders(
+    orders: &[(u32, &[ItemId])],
+    stock: [Option<i64>; 2],
+    sold_out_item: ItemId,
+) -> String {
     let mut ledger = Ledger::new(create_order_id(0));
     ledger.add_orders(7, Digest::from_order(create_order_id(0), SHOPPER, &[0, 1]));
     ledger.add_orders(7, Digest::from_order(create_order_id(1), SHOPPER, &[0]));
@@ -28,16 +32,19 @@ fn audit(orders: &[(u32, &[ItemId])], stock: [Option<i64>; 2], sold_out_item: It
 #[test]
 fn accepts_only_the_acknowledged_orders_and_their_stock() {
     let acknowledged: &[(u32, &[ItemId])] = &[(1, &[0]), (0, &[0, 1])];
-    assert_eq!(audit(acknowledged, [Some(0), Some(1)], 0), "");
+    assert_eq!(audit_orders(acknowledged, [Some(0), Some(1)], 0), "");
     for (violations, expected) in [
-        (audit(&[(0, &[0, 1])], [Some(1), Some(1)], 0), "1 stored orders of stream 7 differ"),
-        (audit(&[(0, &[0, 1]), (2, &[0])], [Some(0), Some(1)], 0), "2 stored orders"),
-        (audit(&[(0, &[0, 0]), (1, &[1])], [Some(0), Some(1)], 0), "2 stored orders"),
-        (audit(acknowledged, [Some(0), Some(2)], 0), "the 2 units taken differ from the 3"),
-        (audit(acknowledged, [Some(1), Some(0)], 1), "stock is not conserved"),
-        (audit(acknowledged, [Some(0), None], 0), "1 rows are absent"),
-        (audit(acknowledged, [Some(0), Some(-1)], 0), "or negative"),
-        (audit(acknowledged, [Some(0), Some(1)], 1), "item 1 was reported as sold out"),
+        (
+            audit_orders(&[(0, &[0, 1])], [Some(1), Some(1)], 0),
+            "1 stored orders of stream 7 differ",
+        ),
+        (audit_orders(&[(0, &[0, 1]), (2, &[0])], [Some(0), Some(1)], 0), "2 stored orders"),
+        (audit_orders(&[(0, &[0, 0]), (1, &[1])], [Some(0), Some(1)], 0), "2 stored orders"),
+        (audit_orders(acknowledged, [Some(0), Some(2)], 0), "the 2 units taken differ from the 3"),
+        (audit_orders(acknowledged, [Some(1), Some(0)], 1), "stock is not conserved"),
+        (audit_orders(acknowledged, [Some(0), None], 0), "1 rows are absent"),
+        (audit_orders(acknowledged, [Some(0), Some(-1)], 0), "or negative"),
+        (audit_orders(acknowledged, [Some(0), Some(1)], 1), "item 1 was reported as sold out"),
     ] {
         assert!(violations.contains(expected), "{expected:?} is not in {violations:?}");
     }

@@ -72,7 +72,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         () = signals.wait_for_signal() => bail!("interrupted"),
     };
     if let Some(path) = &arguments.result {
-        result.save(path)?;
+        result.save_json(path)?;
     }
     match arguments.options.sharing.step {
         Some(Step::Load | Step::Audit) => Ok(()),
@@ -81,9 +81,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 }
 
 fn merge_results(paths: &[PathBuf]) -> anyhow::Result<RunResult> {
-    let mut merged = RunResult::load(&paths[0])?;
+    let mut merged = RunResult::read_json(&paths[0])?;
     for path in &paths[1..] {
-        let result = RunResult::load(path)?;
+        let result = RunResult::read_json(path)?;
         merged.merge(result).with_context(|| format!("cannot merge {}", path.display()))?;
     }
     Ok(merged)

@@ -70,7 +70,6 @@ async fn wait_until_drained(
     timeout: Duration,
 ) -> anyhow::Result<()> {
     let bar = create_progress_bar(&format!("server {id}"), Some(0));
-    let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
     let deadline = Instant::now() + timeout;
     loop {
         let status = client.get_cluster_status().await?;

@@ -4,8 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use stampede_credentials::{CA_FILE, get_token_file_name};
 use stampede_local::{LocalCluster, LocalError, LocalOptions};
-use stampede_protocol::handshake::Durability;
+use stampede_protocol::handshake::{AccessLevel, Durability};
 use stampede_server::{ShutdownSignals, detect_memory_limit};
 
 use crate::output::print_line;
@@ -121,10 +122,16 @@ fn describe_cluster(cluster: &LocalCluster) -> String {
             (server.id, server.pid, &server.address, &server.http_address);
         lines.push(format!("Server {id}: pid {pid}, {address}, {scheme}://{http}"));
     }
+    lines.push(format!("\n  export STAMPEDE_CLUSTER={}", cluster.get_addresses().join(",")));
     if options.has_tls {
-        lines.push(format!("Credentials: {}", options.get_credentials_directory().display()));
+        let token_file = get_token_file_name(AccessLevel::Admin);
+        for (variable, name) in [("STAMPEDE_CA_FILE", CA_FILE), ("STAMPEDE_TOKEN_FILE", token_file)]
+        {
+            let path = options.get_credentials_directory().join(name);
+            let quoted_path = path.to_string_lossy().replace('\'', r"'\''");
+            lines.push(format!("  export {variable}='{quoted_path}'"));
+        }
     }
-    lines.push(format!("\n  export STAMPEDE_CLUSTER={}\n", cluster.get_addresses().join(",")));
-    lines.push("Press Ctrl-C to stop the cluster.".to_owned());
+    lines.push("\nPress Ctrl-C to stop the cluster.".to_owned());
     lines.join("\n")
 }

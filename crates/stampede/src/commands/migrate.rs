@@ -99,7 +99,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Shows the progress of the move of `partition` until there is none.
 async fn watch_move(client: &Client, partition: PartitionId) -> anyhow::Result<()> {
     let bar = create_progress_bar(&format!("partition {partition}"), Some(1));
-    let bar = bar.with_finish(indicatif::ProgressFinish::AndClear);
     loop {
         let status = client.get_cluster_status().await?;
         match status.migrations.iter().find(|migration| migration.partition == partition) {

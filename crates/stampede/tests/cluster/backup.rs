@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use stampede_backup::{Backup, restore_backup};
 use stampede_client::{
@@ -15,24 +17,18 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
+use tokio::net::TcpListener;
+use tokio::process::Command;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::harness::{
-    PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
-    run_command, wait_until,
+    EXECUTABLE, PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
+    run_on_cluster, wait_until,
 };
 
 const SHOPPER_COUNT: usize = 64;
 const HOUR_MS: u64 = 3_600_000;
-
-/// Runs `stampede` against `cluster`, asserts success and returns the standard output.
-pub async fn run_on_cluster(cluster: &TestCluster, arguments: &[&str]) -> String {
-    let addresses = cluster.get_addresses().join(",");
-    let output = run_command(&[arguments, &["--cluster", &addresses]].concat()).await;
-    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
 
 /// Returns the sorted output of `export`.
 pub async fn export_lines(cluster: &TestCluster, arguments: &[&str]) -> Vec<String> {
@@ -128,7 +124,7 @@ async fn backup_under_load_restores_whole_transactions_on_other_servers() {
     }
     // The routes still name the killed server, so some streams must move to another copy.
     let min_counts = load.wait_for_progress().await;
-    source.kill(1);
+    source.kill_server(1);
     run_on_cluster(&source, &["backup", "--output", &path]).await;
     load.wait_for_progress().await;
     drop((load, source));
@@ -137,7 +133,7 @@ async fn backup_under_load_restores_whole_transactions_on_other_servers() {
     run_on_cluster(&target, &["restore", "--input", &path]).await;
     target.kill_all();
     target.restart_all_and_wait().await;
-    target.kill(0);
+    target.kill_server(0);
     audit_checkouts(&export_lines(&target, &[]).await, &min_counts);
     let client = target.connect().await;
     for key in (0..SHOPPER_COUNT).map(|shopper| format!("shopper-{shopper}")) {
@@ -269,6 +265,21 @@ async fn nothing_is_overwritten_and_no_damaged_file_is_restored() {
     assert_command_fails(&restore, "damaged").await;
     std::fs::write(&path, "table,key\n").unwrap();
     assert_command_fails(&restore, "not a Stampede backup").await;
+}
+
+#[tokio::test]
+async fn terminated_backup_leaves_no_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let silent_server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["backup", "--output", &get_path(directory.path(), "shop.backup"), "--cluster"]);
+    command.arg(silent_server.local_addr().unwrap().to_string());
+    let mut child = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let _connection = silent_server.accept().await.unwrap();
+    assert_eq!(directory.path().read_dir().unwrap().count(), 1);
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(!child.wait().await.unwrap().success());
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
 
 #[tokio::test]

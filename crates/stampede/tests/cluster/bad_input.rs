@@ -59,7 +59,7 @@ async fn read_refusal(socket: &mut TcpStream) -> Error {
 #[tokio::test]
 async fn proxy_refuses_when_another_service_has_the_address_of_the_peer() {
     let mut cluster = TestCluster::start().await;
-    cluster.kill(1);
+    cluster.kill_server(1);
     let listener = TcpListener::bind(&cluster.get_servers()[1].address).await.unwrap();
     tokio::spawn(async move {
         let mut sockets = Vec::new();

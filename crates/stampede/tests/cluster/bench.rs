@@ -172,3 +172,10 @@ async fn demo_passes_its_audit() {
         assert!(transcript.contains(expected), "{transcript}");
     }
 }
+
+#[tokio::test]
+async fn probe_of_a_server_without_primaries_is_an_error() {
+    let line = "bench flash-sale --partitions=4 --stock-rows=10 --shoppers=10 --probe-server=9";
+    let arguments: Vec<_> = line.split(' ').collect();
+    assert_command_fails(&arguments, "--probe-server 9 is the primary of no partition").await;
+}

@@ -44,7 +44,7 @@ async fn contended_interactive_transactions_all_commit_across_a_failover() {
     }
     while read_counter(&client, "sink").await.unwrap() < 20 {}
     let primary = cluster.find_primary(&client, "sink").await;
-    cluster.kill(primary);
+    cluster.kill_server(primary);
     tasks.join_all().await;
     let total = (TASK_COUNT * TRANSFER_COUNT) as i64;
     assert_eq!(read_counter(&client, "sink").await, Ok(total));
@@ -134,7 +134,7 @@ async fn client_connects_through_a_host_name_behind_dead_and_silent_seeds() {
     let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     options.addresses[1] = silent_listener.local_addr().unwrap().to_string();
     options.settings.timeout = TEST_TIMEOUT;
-    cluster.kill(0);
+    cluster.kill_server(0);
     let client = Client::connect(options).await.unwrap();
     for index in 0..32 {
         client.execute(&create_increment(&index.to_string())).await.unwrap();
@@ -168,11 +168,11 @@ async fn poll_client_applies_each_pipelined_write_once_while_its_only_seed_is_pa
                 reply => panic!("{reply:?}"),
             }
             if finished_count == WRITE_COUNT / 4 {
-                cluster.pause(0);
+                cluster.pause_server(0);
             }
         }
     }
-    cluster.resume(0);
+    cluster.resume_server(0);
     assert_eq!(read_counter(&cluster.connect().await, "total").await, Ok(WRITE_COUNT as i64));
 }
 
@@ -180,7 +180,7 @@ async fn poll_client_applies_each_pipelined_write_once_while_its_only_seed_is_pa
 async fn partition_without_a_quorum_refuses_within_the_timeout() {
     let mut cluster = TestCluster::start().await;
     let client = cluster.connect().await;
-    (0..2).for_each(|index| cluster.kill(index));
+    (0..2).for_each(|index| cluster.kill_server(index));
     let options = TransactionOptions::default().with_timeout(Duration::from_millis(500));
     // The survivor may accept a write before it notices that it has no quorum.
     let increment = create_increment("key");

@@ -117,6 +117,7 @@ async fn import_keeps_the_last_row_of_each_key_and_checks_a_file_first() {
 
     std::fs::write(&path, format!("{csv}sku-8;1;many\r\n")).unwrap();
     run_line(&cluster, &import).await.assert_failure(2, "line 30002: \"many\"");
+    run_line(&cluster, &format!("import {}", path.display())).await.assert_failure(2, "--table");
     assert_eq!(run_line(&cluster, "scan stock sku-7").await.into_stdout(), "");
 
     std::fs::write(&path, csv).unwrap();

@@ -38,15 +38,15 @@ async fn check_rejoin(damage: impl FnOnce(&Path, &Path)) {
     let (directory, old) =
         (cluster.get_servers()[0].data_dir.clone(), tempfile::tempdir().unwrap());
     load.wait_for_progress().await;
-    cluster.kill(0);
+    cluster.kill_server(0);
     replace_directory(old.path(), &directory);
     cluster.restart_and_wait(0).await;
     load.wait_for_progress().await;
 
-    cluster.kill(0);
+    cluster.kill_server(0);
     damage(&directory, old.path());
     cluster.restart_and_wait(0).await;
-    cluster.kill(1);
+    cluster.kill_server(1);
     load.stop_and_audit().await;
 }
 
@@ -87,7 +87,7 @@ async fn partitions_refuse_work_after_losing_two_disks() {
         if index > 0 {
             fs::remove_dir_all(&cluster.get_servers()[index].data_dir).unwrap();
         }
-        cluster.restart(index).unwrap();
+        cluster.restart_server(index).unwrap();
     }
     for index in 0..3 {
         let has_started = async || cluster.fetch_path(index, "/healthz").await.is_ok();
@@ -110,7 +110,7 @@ async fn locked_and_foreign_directories_are_refused() {
     other.connect().await.execute(&create_increment("foreign")).await.unwrap();
     other.shut_down().await;
     let load = CounterLoad::start(cluster.connect().await);
-    cluster.kill(0);
+    cluster.kill_server(0);
     replace_directory(&server.data_dir, &other.get_servers()[1].data_dir);
     assert_command_fails(&server.command[1..], "belongs to server 2").await;
     replace_directory(&server.data_dir, &other.get_servers()[0].data_dir);
@@ -126,9 +126,9 @@ async fn pause_during_a_sync_is_not_a_stalled_disk() {
     let load = CounterLoad::start(cluster.connect().await);
     for _ in 0..2 {
         load.wait_for_progress().await;
-        (0..3).for_each(|index| cluster.pause(index));
+        (0..3).for_each(|index| cluster.pause_server(index));
         tokio::time::sleep(std::time::Duration::from_millis(2100)).await;
-        (0..3).for_each(|index| cluster.resume(index));
+        (0..3).for_each(|index| cluster.resume_server(index));
     }
     load.stop_and_audit().await;
     assert_eq!([0, 1, 2].map(|index| cluster.get_exit_status(index)), [None; 3]);
@@ -161,7 +161,7 @@ mod full_disk {
 
         set_disk_full(cluster.get_servers()[0].pid, false);
         cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
-        cluster.kill(1);
+        cluster.kill_server(1);
         load.stop_and_audit().await;
     }
 
@@ -171,7 +171,7 @@ mod full_disk {
         let load = CounterLoad::start(cluster.connect().await);
         let mut arguments = cluster.get_servers()[0].command[1..].to_vec();
         arguments.push("--disk-timeout-ms=2000".to_owned());
-        cluster.kill(0);
+        cluster.kill_server(0);
         let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
         command.args(arguments).stderr(std::process::Stdio::piped()).kill_on_drop(true);
         let child = command.spawn().unwrap();

@@ -51,12 +51,12 @@ impl TestCluster {
 
     /// Starts the server `index` again and waits until it has rejoined its partitions.
     pub async fn restart_and_wait(&mut self, index: usize) {
-        self.restart(index).unwrap();
+        self.restart_server(index).unwrap();
         self.wait_until_server_ready(index, TEST_TIMEOUT).await.unwrap();
     }
 
     pub async fn restart_all_and_wait(&mut self) {
-        (0..self.get_servers().len()).for_each(|index| self.restart(index).unwrap());
+        (0..self.get_servers().len()).for_each(|index| self.restart_server(index).unwrap());
         self.wait_until_ready(TEST_TIMEOUT).await.unwrap();
     }
 
@@ -114,6 +114,14 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 /// Runs `stampede` with `arguments` until it exits.
 pub async fn run_command(arguments: &[impl AsRef<std::ffi::OsStr>]) -> Output {
     run_to_exit(Command::new(EXECUTABLE).args(arguments), "").await
+}
+
+/// Runs `stampede` against `cluster`, asserts success and returns the standard output.
+pub async fn run_on_cluster(cluster: &TestCluster, arguments: &[&str]) -> String {
+    let addresses = cluster.get_addresses().join(",");
+    let output = run_command(&[arguments, &["--cluster", &addresses]].concat()).await;
+    assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
 }
 
 /// Runs `command` with `input` on its standard input. If it hangs, panics with its output so far.

@@ -10,9 +10,8 @@ use stampede_protocol::transaction::{Execute, Priority, TransactionRequest, Tran
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::backup::run_on_cluster;
 use crate::bad_input::{encode_frame, open_socket};
-use crate::harness::TestCluster;
+use crate::harness::{TestCluster, run_on_cluster};
 use crate::slots::acquire_all_slots;
 
 const READ_COUNT: usize = 600;

@@ -45,7 +45,7 @@ async fn init_creates_a_cluster_once() {
     cluster.kill_all();
     for index in 0..3 {
         std::fs::remove_dir_all(&cluster.get_servers()[index].data_dir).unwrap();
-        cluster.restart(index).unwrap();
+        cluster.restart_server(index).unwrap();
     }
     let addresses = cluster.get_addresses();
     let (all, two) = (addresses.join(","), addresses[..2].join(","));
@@ -123,7 +123,7 @@ async fn server_is_replaced_by_joining_another_and_draining_it() {
     assert_eq!(status.servers[0].state, ServerState::Drained);
     assert_eq!(status.servers[3].replica_count, u32::from(PARTITION_COUNT));
 
-    assert!(cluster.stop(0).await.success());
+    assert!(cluster.stop_server(0).await.success());
     wait_until("the server is down", async || {
         fetch_status(&cluster).await.servers[0].state == ServerState::Down
     })
@@ -145,7 +145,7 @@ async fn server_is_replaced_by_joining_another_and_draining_it() {
 async fn status_explains_an_outage_without_the_planner() {
     let mut cluster = TestCluster::start().await;
     let ids: Vec<ServerId> = cluster.get_servers().iter().map(|server| server.id).collect();
-    cluster.kill(0);
+    cluster.kill_server(0);
     let expected = format!("server {} is down", ids[0]);
     wait_until("every partition is degraded", async || {
         fetch_status(&cluster).await.iterate_partitions().all(|partition| {
@@ -155,7 +155,7 @@ async fn status_explains_an_outage_without_the_planner() {
     })
     .await;
 
-    cluster.kill(1);
+    cluster.kill_server(1);
     let text = run_on_cluster(&cluster, "status").await;
     assert!(text.contains("planner: unavailable") && text.contains("16 unavailable"), "{text}");
     assert!(text.contains(&format!("server {} is down", ids[1])), "{text}");

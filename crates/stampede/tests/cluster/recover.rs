@@ -3,9 +3,8 @@
 use serde_json::Value;
 use stampede_client::{Client, Status, StatusQuery};
 
-use crate::backup::run_on_cluster;
 use crate::harness::{
-    TestCluster, assert_command_fails, create_increment, read_counter, wait_until,
+    TestCluster, assert_command_fails, create_increment, read_counter, run_on_cluster, wait_until,
 };
 
 /// Enough keys to cover every partition.
@@ -52,7 +51,7 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
     })
     .await;
     cluster.kill_all();
-    (1..3).for_each(|index| cluster.restart(index).unwrap());
+    (1..3).for_each(|index| cluster.restart_server(index).unwrap());
     wait_for_plan(&cluster, "trust_disks", 1).await;
     let output = run_on_cluster(&cluster, &["recover", "--trust-disks", "--dry-run"]).await;
     assert!(output.contains("17 partitions need --trust-disks"), "{output}");
@@ -69,7 +68,7 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
     assert_eq!(client.get_status(StatusQuery::Id(id)).await, Ok(Status::Expired));
 
     cluster.restart_and_wait(0).await;
-    cluster.kill(1);
+    cluster.kill_server(1);
     assert_counters(&client, 2).await;
 }
 
@@ -78,13 +77,13 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
     let mut cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     increment_counters(&client).await;
-    assert!(cluster.stop(0).await.success());
+    assert!(cluster.stop_server(0).await.success());
     let lost_id = client.execute(&create_increment("lost")).await.unwrap().transaction_id.unwrap();
     cluster.kill_all();
     std::fs::remove_dir_all(&cluster.get_servers()[1].data_dir).unwrap();
-    cluster.restart(0).unwrap();
+    cluster.restart_server(0).unwrap();
     wait_for_plan(&cluster, "start_server", 2).await;
-    cluster.restart(1).unwrap();
+    cluster.restart_server(1).unwrap();
     wait_for_plan(&cluster, "accept_data_loss", 1).await;
     let trust_disks =
         ["recover", "--trust-disks", "--yes", "--cluster", &cluster.get_addresses()[0]];
@@ -96,7 +95,7 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
     increment_counters(&client).await;
     // The old generation's longer log must not return with its server.
     cluster.restart_and_wait(2).await;
-    cluster.kill(0);
+    cluster.kill_server(0);
     assert_counters(&client, 2).await;
     assert_eq!(read_counter(&client, "lost").await.unwrap(), 0);
 }

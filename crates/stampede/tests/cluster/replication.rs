@@ -25,7 +25,7 @@ async fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused
 
     let primary = cluster.find_primary(&client, "key").await;
     let backups = [(primary + 1) % 3, (primary + 2) % 3];
-    backups.iter().for_each(|&index| cluster.pause(index));
+    backups.iter().for_each(|&index| cluster.pause_server(index));
     let read_after_write = async {
         tokio::time::sleep(Duration::from_millis(20)).await;
         let mut read = Transaction::new();
@@ -38,7 +38,7 @@ async fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused
     assert!(written.is_err(), "{written:?}");
     assert!(read.is_err(), "{read:?}");
 
-    backups.iter().for_each(|&index| cluster.resume(index));
+    backups.iter().for_each(|&index| cluster.resume_server(index));
     let is_committed = client.get_status(StatusQuery::Id(id)).await.unwrap() == Status::Committed;
     assert!(!is_committed || written.unwrap_err().is_outcome_unknown());
     assert_eq!(read_counter(&client, "key").await, Ok(1 + i64::from(is_committed)));
@@ -49,11 +49,11 @@ async fn commits_continue_while_each_server_is_paused_or_killed() {
     let mut cluster = TestCluster::start().await;
     let load = CounterLoad::start(cluster.connect().await);
     for index in 0..3 {
-        cluster.pause(index);
+        cluster.pause_server(index);
         load.wait_for_progress().await;
-        cluster.resume(index);
+        cluster.resume_server(index);
         load.wait_for_progress().await;
-        cluster.kill(index);
+        cluster.kill_server(index);
         load.wait_for_progress().await;
         cluster.restart_and_wait(index).await;
     }
@@ -79,7 +79,7 @@ async fn rolling_restart_fails_no_request() {
         let load = CounterLoad::start(cluster.connect().await);
         for index in 0..3 {
             load.wait_for_progress().await;
-            assert!(cluster.stop(index).await.success());
+            assert!(cluster.stop_server(index).await.success());
             assert!(!cluster.read_log_tail(index).contains("lack two other current members"));
             cluster.restart_and_wait(index).await;
         }
@@ -105,7 +105,7 @@ async fn server_with_another_durability_is_refused_and_keeps_its_data() {
     let mut cluster = TestCluster::start().await;
     let load = CounterLoad::start(cluster.connect().await);
     load.wait_for_progress().await;
-    cluster.kill(0);
+    cluster.kill_server(0);
     let mut arguments = cluster.get_servers()[0].command[1..].to_vec();
     arguments.push("--durability=memory".to_owned());
     assert_command_fails(&arguments, "the seeds have --durability disk").await;

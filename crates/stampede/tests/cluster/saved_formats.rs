@@ -7,14 +7,14 @@ use stampede_json::{RowLine, RowView};
 use stampede_protocol::RowRef;
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::split_group;
+use stampede_protocol::operation::{is_reserved_table, split_group};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_wal::{LogOptions, OsFileSystem, Recovery};
 
-use crate::backup::{export_lines, run_on_cluster};
-use crate::harness::TestCluster;
+use crate::backup::export_lines;
+use crate::harness::{TestCluster, run_on_cluster};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 
@@ -71,7 +71,7 @@ fn check_data_directory(format_name: &str) {
             row: RowView(RowRef::from_trusted_bytes(row)),
             ttl_ms: expiry_ms,
         };
-        (!table.starts_with(b"$")).then(|| serde_json::to_string(&line).unwrap())
+        (!is_reserved_table(table)).then(|| serde_json::to_string(&line).unwrap())
     });
     assert_saved_rows(lines.collect());
 }
@@ -80,9 +80,9 @@ fn check_data_directory(format_name: &str) {
 async fn saved_backup_is_restored_while_a_server_fails() {
     let mut cluster = TestCluster::start_with(|options| options.partition_count = 4).await;
     let path = format!("{FIXTURE_DIRECTORY}/format-1/backup");
-    cluster.kill(0);
+    cluster.kill_server(0);
     run_on_cluster(&cluster, &["restore", "--input", &path]).await;
     cluster.restart_and_wait(0).await;
-    cluster.kill(1);
+    cluster.kill_server(1);
     assert_saved_rows(export_lines(&cluster, &[]).await);
 }

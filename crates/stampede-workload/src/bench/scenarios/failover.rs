@@ -100,16 +100,16 @@ pub(super) async fn run_failover(
             "only {} commits were in flight; stalling again",
             in_flight.intent_count
         ));
-        bench.deployment.get_local_cluster()?.resume(get_index(roles.stalled.server));
+        bench.deployment.get_local_cluster()?.resume_server(get_index(roles.stalled.server));
         bench.collect_load(load, &mut burst_result).await?;
         tokio::time::sleep(MIN_TIME_AFTER_FAULT).await;
     };
     let cluster = bench.deployment.get_local_cluster()?;
     let fault_time = clock.get_time();
-    cluster.pause(get_index(roles.failing.server));
-    cluster.resume(get_index(roles.stalled.server));
+    cluster.pause_server(get_index(roles.failing.server));
+    cluster.resume_server(get_index(roles.stalled.server));
     if scenario.fault == Fault::Kill {
-        cluster.kill(get_index(roles.failing.server));
+        cluster.kill_server(get_index(roles.failing.server));
     }
 
     bench.collect_load(burst, &mut burst_result).await?;
@@ -232,7 +232,7 @@ fn stall_and_send(
         ClientOptions { addresses: vec![seed], ..deployment.client_options.clone() };
     let workload = SaleWorkload::new(data_set, CheckoutStyle::OneShot, burst);
     let session = ClientSession::new(&client_options, workload)?;
-    deployment.get_local_cluster()?.pause(get_index(roles.stalled.server));
+    deployment.get_local_cluster()?.pause_server(get_index(roles.stalled.server));
     // The lead time lets the stop time be set before the first arrival.
     let start_time = options.clock.get_time() + Duration::from_millis(1);
     let options =

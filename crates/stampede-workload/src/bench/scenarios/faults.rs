@@ -172,14 +172,14 @@ async fn start_fault(
         )));
     }
     match fault {
-        Fault::Kill => cluster.kill(index),
+        Fault::Kill => cluster.kill_server(index),
         Fault::KillAndWipe => {
-            cluster.kill(index);
+            cluster.kill_server(index);
             std::fs::remove_dir_all(&cluster.get_servers()[index].data_dir)?;
         }
-        Fault::Pause => cluster.pause(index),
+        Fault::Pause => cluster.pause_server(index),
         Fault::Stop => {
-            let status = cluster.stop(index).await;
+            let status = cluster.stop_server(index).await;
             if !status.success() {
                 return Err(BenchError::Scenario(format!(
                     "server {} stopped with {status}",
@@ -193,8 +193,8 @@ async fn start_fault(
 
 fn end_fault(cluster: &mut LocalCluster, index: usize, fault: Fault) -> Result<(), BenchError> {
     match fault {
-        Fault::Pause => cluster.resume(index),
-        Fault::Kill | Fault::KillAndWipe | Fault::Stop => cluster.restart(index)?,
+        Fault::Pause => cluster.resume_server(index),
+        Fault::Kill | Fault::KillAndWipe | Fault::Stop => cluster.restart_server(index)?,
     }
     Ok(())
 }

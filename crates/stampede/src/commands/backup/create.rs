@@ -8,7 +8,8 @@ use clap::Args;
 use serde_json::json;
 use stampede_backup::{Backup, capture_backup};
 
-use super::{OutputFile, create_progress_reporter, run_until_interrupted};
+use super::create_progress_reporter;
+use super::output_file::{OutputFile, run_until_interrupted};
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
 

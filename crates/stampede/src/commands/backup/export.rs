@@ -7,7 +7,8 @@ use anyhow::Context;
 use clap::Args;
 use stampede_backup::{Backup, BackupError, ReportProgress, capture_backup, export_rows};
 
-use super::{OutputFile, create_progress_reporter, open_backup, run_until_interrupted};
+use super::output_file::{OutputFile, run_until_interrupted};
+use super::{create_progress_reporter, open_backup};
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{convert_output_error, print_line};
 

@@ -17,6 +17,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
+use crate::exit::UsageError;
 use crate::output::{create_progress_bar, print_json, print_line};
 
 /// Rows pass from the parsing thread to the loader in chunks of this size.
@@ -152,9 +153,11 @@ impl Arguments {
         let table = match (is_csv, &self.table) {
             (false, None) => return Ok(Box::new(JsonLinesReader::new(input))),
             (false, Some(_)) => {
-                bail!("--table applies to CSV; in JSON Lines each line has a table")
+                bail!(UsageError("--table applies to CSV; in JSON Lines each line has a table"))
             }
-            (true, None) => bail!("CSV requires --table, and --key-column unless that is `key`"),
+            (true, None) => {
+                bail!(UsageError("CSV requires --table, and --key-column unless that is `key`"))
+            }
             (true, Some(table)) => table.clone(),
         };
         let options = CsvOptions {

@@ -60,16 +60,20 @@ impl RequestArguments {
     }
 
     /// Runs a transaction that cannot write.
-    async fn read(&self, client: &Client, transaction: &Transaction) -> anyhow::Result<Outcome> {
+    async fn run_read(
+        &self,
+        client: &Client,
+        transaction: &Transaction,
+    ) -> anyhow::Result<Outcome> {
         let options = TransactionOptions { timeout: self.get_timeout(), idempotency_key: None };
-        execute(client, transaction, &options)
+        execute_transaction(client, transaction, &options)
             .await
             .map_err(|error| self.report_failure(error, None))
     }
 
     /// Runs a transaction, under a generated key if it can write and has none, and prints the
     /// response if `--json` is given.
-    async fn execute(
+    async fn run_transaction(
         &self,
         transaction: &Transaction,
         idempotency_key: Option<String>,
@@ -81,7 +85,8 @@ impl RequestArguments {
             timeout: self.get_timeout().or(default_timeout),
             idempotency_key: key.clone().map(String::into_bytes),
         };
-        let outcome = execute(&self.cluster.create_client()?, transaction, &options).await;
+        let outcome =
+            execute_transaction(&self.cluster.create_client()?, transaction, &options).await;
         let idempotency_key = key.as_deref();
         let outcome = outcome.map_err(|error| self.report_failure(error, idempotency_key))?;
         if self.json {
@@ -109,7 +114,7 @@ impl RequestArguments {
     }
 }
 
-async fn execute(
+async fn execute_transaction(
     client: &Client,
     transaction: &Transaction,
     options: &TransactionOptions,

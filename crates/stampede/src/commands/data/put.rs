@@ -35,7 +35,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let row = if row == "-" { read_text(Path::new(row))? } else { row.clone().into_bytes() };
     let transaction =
         build_put(&arguments, &row).map_err(|error| request.report_failure(error, None))?;
-    let outcome = request.execute(&transaction, arguments.idempotency_key.clone(), None).await?;
+    let outcome =
+        request.run_transaction(&transaction, arguments.idempotency_key.clone(), None).await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

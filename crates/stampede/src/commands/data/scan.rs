@@ -49,7 +49,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         scan.limit = u32::try_from(remaining_count).unwrap_or(u32::MAX);
         let mut transaction = Transaction::new();
         transaction.scan(&arguments.table, arguments.key.as_encoded_bytes(), &scan);
-        let mut outcome = request.read(&client, &transaction).await?;
+        let mut outcome = request.run_read(&client, &transaction).await?;
         let Some(OperationResult::Scan(page)) = outcome.results.pop() else {
             unreachable!("the result of a scan is a page");
         };

@@ -34,7 +34,8 @@ pub async fn run(Arguments { file, idempotency_key, request }: Arguments) -> any
     };
     let (transaction, timeout, body_key) =
         parse_request().map_err(|error| request.report_failure(error, None))?;
-    let outcome = request.execute(&transaction, idempotency_key.or(body_key), timeout).await?;
+    let outcome =
+        request.run_transaction(&transaction, idempotency_key.or(body_key), timeout).await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

@@ -54,7 +54,7 @@ impl Browser {
         body["value"].take()
     }
 
-    async fn evaluate(&self, expression: &str) -> Value {
+    async fn evaluate_script(&self, expression: &str) -> Value {
         let script = format!("return {expression}");
         self.send_command("/execute/sync", json!({"script": script, "args": []})).await
     }
@@ -62,7 +62,7 @@ impl Browser {
     async fn wait_for_text(&self, id: &str, expected: &str) {
         let expression = format!("document.getElementById('{id}').innerText");
         wait_until(&format!("#{id} shows {expected:?}"), async || {
-            self.evaluate(&expression).await.as_str().unwrap().contains(expected)
+            self.evaluate_script(&expression).await.as_str().unwrap().contains(expected)
         })
         .await;
     }
@@ -104,19 +104,22 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     browser.wait_for_text("partition-count", "16 / 16").await;
     browser.wait_for_text("latency", " ms").await;
     browser.wait_for_text("hot-rows", MARKUP_KEY).await;
-    assert_eq!(browser.evaluate("document.querySelectorAll('#hot-rows td *').length").await, 0);
-    assert_eq!(browser.evaluate("document.title").await, "Stampede");
+    assert_eq!(
+        browser.evaluate_script("document.querySelectorAll('#hot-rows td *').length").await,
+        0
+    );
+    assert_eq!(browser.evaluate_script("document.title").await, "Stampede");
     let resources = "performance.getEntriesByType('resource').map((entry) => entry.name)";
-    let resources = browser.evaluate(resources).await;
+    let resources = browser.evaluate_script(resources).await;
     assert!(
         resources.as_array().unwrap().iter().all(|name| name.as_str().unwrap().starts_with(&url))
     );
 
-    cluster.kill(2);
+    cluster.kill_server(2);
     let id = cluster.get_servers()[2].id;
     browser.wait_for_text("events", &format!("Server {id} is down")).await;
     browser.wait_for_text("events", &format!("failed over from server {id}")).await;
     browser.wait_for_text("health", "degraded").await;
-    cluster.kill(0);
+    cluster.kill_server(0);
     browser.wait_for_text("health", "disconnected").await;
 }

@@ -104,8 +104,8 @@ async fn lost_quorum_never_looks_like_an_outcome() {
     let http = HttpClient::connect(&cluster, 0).await;
     let get = json!([{"op": "get", "table": "t", "key": "k"}]);
     http.commit(get.clone()).await;
-    cluster.kill(1);
-    cluster.kill(2);
+    cluster.kill_server(1);
+    cluster.kill_server(2);
     let (status, body) =
         http.post(TRANSACTIONS, json!({"timeout_ms": 200, "operations": get})).await;
     assert_eq!((status, &body["error"]["retryable"]), (503, &json!(true)), "{body}");
