@@ -35,7 +35,7 @@ also has a faster core.
 | `flash-sale --workers 3`, 20 s: checkout p99, ms | 208, 209, 241, with 2 to 10% shed | 31, 17, 13, with none shed |
 | `hot-rows --style interactive --rate 25000`, 6 s: p99.9, ms | 754, 258, 116 | 38, 34, 37 |
 
-## The limit that remains: the shared disk
+## The shared disk
 
 Every run of 60 s collapsed after 29 to 46 s, to a p99 of 400 to 500 ms and 2 to 8% shed: four keyed runs and one
 plain. In the two that sampled `/sys/block/vda/stat`, the device's mean write latency rose from 0.1 to 3 ms at that moment
@@ -43,9 +43,8 @@ and its throughput fell to about 430 MB/s, while the workers' CPU use fell. Touc
 nothing. The three servers together write 600 MB/s, or 700 keyed, of which 400 to 450 is the log without checkpoints.
 
 The likely cause is that the host absorbs some 12 GB in its page cache, and then throttles to its own disk's rate;
-the guest cannot confirm that. Slower checkpoints cannot get below 430 MB/s. That needs a disk for each server, or a
-smaller log: a multi-partition write is logged twice, as an intent and as an after-image. Not tried: compression,
-and pausing checkpoints while the device is saturated, which would shed less but leave the log unbounded.
+the guest cannot confirm that. Slower checkpoints cannot get below 430 MB/s. That needed a
+[smaller log](disk-bandwidth.md). Not tried: pausing checkpoints while the device is saturated, which would shed less but leave the log unbounded.
 
 ## The ring
 
@@ -89,3 +88,4 @@ worker, and that the cost falls on whichever worker has time.
 
 A cycle now logs three times the data instead of two, so the log peaks at six times the data instead of five, and
 a restart reads three to six times the data. Where space is short, checkpoints run at full speed as before.
+[Freeing segments during a cycle](disk-bandwidth.md) later changed these ratios.

@@ -96,7 +96,11 @@ impl<F: FileSystem> Log<F> {
     /// Returns whether the log has more files than it will use up to the end of the next cycle.
     /// Overwriting a file is cheaper to sync than filling a new one, and a removal can stall the
     /// whole device while it discards the blocks.
+    /// During a cycle the size of the data is not known, and the freed files are about to be reused.
     fn has_excess_file(&self) -> bool {
+        if self.is_checkpointing() {
+            return false;
+        }
         let checkpoint_count = self.manifest.checkpoint_bytes / self.options.segment_bytes + 1;
         // A cycle logs its checkpoint and the other records of that time.
         let other_factor =
