@@ -12,7 +12,7 @@ scripts/measure_width.py /tmp/width    # with the Python package installed
 
 The figures are from commit `83eba64`, with 4,096 partitions, on one 8-core AMD EPYC virtual machine that ran
 the servers, the callers and at times other tests. Runs differ by up to a factor of four. Each cell is the
-median of three runs on fresh clusters, with the worst or the range in parentheses. TLS was not measured.
+median of three runs on fresh clusters, with the worst or the range in parentheses. [TLS](#with-tls) has its own section.
 
 ## Latency of one caller
 
@@ -76,6 +76,39 @@ other than `scan`:
 Reads of one partition are as fast as above: 377,000 `get`s a second pipelined, and 0.26 ms for a small `scan`. Pipelined
 `put`s fall to 171,000 a second, and 10,000 connections reach 69,000 in Rust and 24,000 over HTTP. No request failed. A read
 of two partitions takes 1.2 to 1.5 ms against 0.36, because its intent is synced like a write's.
+
+## With TLS
+
+Two clusters at commit `a78a31a`, one with `--tls`, took turns on 18 CPUs of a busy 32-core machine. Cells are plain and
+then TLS: the median of five runs' medians, in milliseconds. A small transaction has 2 rows of 100 B.
+
+| Interface | Small `put` | Small `get` | 1 MiB `put` | 1 MiB `get` |
+|---|--:|--:|--:|--:|
+| Rust | 0.45; 0.51 | 0.49; 0.55 | 4.1; 5.6 | 1.7; 2.2 |
+| Python | 0.70; 0.71 | 0.74; 0.87 | 4.9; 6.4 | 1.6; 2.8 |
+| HTTP | 0.88; 0.91 | 0.87; 0.96 | 9.1; 11.8 | 5.9; 7.4 |
+| Command line | 16; 35 | 16; 32 | 38; 55 | 22; 38 |
+
+| Single rows a second, median of three runs of 1 s | Small `put` | Small `get` | 1 MiB `put` | 1 MiB `get` |
+|---|--:|--:|--:|--:|
+| Rust, 512 small or 4 large in flight | 218,000; 208,000 | 159,000; 161,000 | 425; 277 | 999; 663 |
+| HTTP, 64 or 4 connections | 14,400; 11,900 | 18,200; 15,700 | 238; 173 | 299; 230 |
+
+The worst gap was the handshake, of which a command makes two. `rustls` and `rcgen` both default to P-384, and `ring` has no
+optimized code for it. A server also does all handshakes of its binary port on one thread, those of peers included.
+
+| Milliseconds, three alternating runs | `stampede get` | HTTP request on a new connection |
+|---|--:|--:|
+| No TLS | 14.4; 12.6; 12.0 | 0.6; 0.6; 0.7 |
+| P-384 key exchange and certificates | 27.3; 25.6; 25.4 | 9.7; 9.6; 9.8 |
+| X25519 key exchange | 21.9; 22.6; 20.2 | 6.9; 6.8; 7.2 |
+| **And P-256 certificates** | 16.7; 15.6; 14.7 | 4.1; 4.0; 4.3 |
+
+The HTTP client is Python's `ssl`. The first attempt only moved P-384 to the end of the list. The server chooses it whatever
+the order, so that added a round trip; a test of the negotiated group showed it. The cost is a security level of 128 bits
+instead of 192, and a client that offers only P-384 is refused. Certificates of P-384 keys still work.
+
+Large rows remain 1.3 to 1.8 times slower. In their profile AES takes 11 to 16% and copying 18 to 32%.
 
 ## Gaps that were narrowed
 
