@@ -37,5 +37,26 @@ Three servers of two workers, the test profile, a busy machine, and one row of 1
 A scan was first charged 32 bytes for each written row. That admitted 160 to 215 ms of sorting, so it is 256.
 Examined bytes also count against the pacing of large results, so pipelined transactions run in separate turns.
 
-Not tried: suspending an execution between turns, which would need a snapshot of the partition. So the bound is per
-partition, and a transaction that reaches it in many partitions of one worker at once can still cause an election.
+Not tried: suspending an execution between turns, which would need a snapshot of the partition.
+
+## The work of one turn
+
+That bound is per partition. The `Prepare`s of one transaction reach all partitions of a worker in one turn, and so do its
+`Commit`s, which execute again. After the election that this causes, each new primary executes the intents once more.
+
+| Option | |
+|---|---|
+| One limit for the whole transaction | It refuses transactions that work today, and the participants have run before the home can add up |
+| Keep the rest of the inbox for the next turn | Small transactions wait behind it, and homes time out and send their `Prepare`s again |
+| **A budget of 8 MiB per turn** | Beyond it an execution may examine 16 KiB. A larger one joins its partition's wait queue, which already informs the home and handles aborts. A large `Commit` and a recovery wait too |
+
+In the simulator, a transaction that costs 100 ms in each of 24 partitions on three workers:
+
+| Version | Longest pause of small transactions | Elections |
+|---|---|---|
+| No budget | 1,653 ms | not counted |
+| The budget | 1,157 ms, since each of their hops still met a turn of 100 ms | not counted |
+| **And no large execution for 50 ms after a long turn** | 397 to 418 ms in 12 seeds; the large one commits in 1.5 to 1.8 s | 0 |
+
+Random seeds have no large rows, so 2,000 of them were run once with thresholds of 8 and 30 bytes. All passed; 204 deferred a
+`Commit` and 17 a recovery.

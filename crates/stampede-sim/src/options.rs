@@ -21,6 +21,8 @@ pub struct CpuOptions {
     pub sent_kilobyte_cost: Duration,
     /// The cost of each transaction that commits, to the worker that owns its home.
     pub commit_cost: Duration,
+    /// The cost of each MiB of rows that large executions examine.
+    pub examined_megabyte_cost: Duration,
     /// Whether a turn handles and passes on frames before its end, as the server does.
     pub makes_optional_calls: bool,
 }
@@ -78,6 +80,7 @@ impl Options {
                 kilobyte_cost: Duration::from_micros(10),
                 sent_kilobyte_cost: Duration::ZERO,
                 commit_cost: Duration::ZERO,
+                examined_megabyte_cost: Duration::ZERO,
                 makes_optional_calls: true,
             },
         }

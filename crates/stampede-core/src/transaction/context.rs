@@ -19,6 +19,7 @@ use super::rank::{ClientClock, PeriodEstimator};
 use super::reservations::LeaseExtension;
 use super::retry::TimeoutEstimator;
 use super::task::TaskPool;
+use super::work_budget::WorkBudget;
 use crate::{ClientHandle, Destination, Environment, Replica};
 
 /// The surroundings of one call to a [`Coordinator`](super::Coordinator).
@@ -40,6 +41,7 @@ pub struct Shared {
     /// The receivers and sizes of the large results that the worker has yet to account for.
     pub(crate) large_results: Vec<(ClientHandle, usize)>,
     pub(super) execution: Execution,
+    pub(crate) budget: WorkBudget,
     pub(super) client_clock: ClientClock,
     pub(super) period: PeriodEstimator,
     pub(super) timeouts: TimeoutEstimator,
@@ -84,6 +86,8 @@ pub struct Counters {
     pub reservation_count: u64,
     /// Rows deleted by expiry.
     pub expired_row_count: u64,
+    /// The bytes of rows that large executions have examined.
+    pub examined_bytes: u64,
 }
 
 impl Counters {

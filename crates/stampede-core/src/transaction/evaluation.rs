@@ -41,12 +41,19 @@ impl Coordinator {
                 write_version: context.replica.get_next_index(),
                 clock_ms: self.expiry.get_clock_ms(context.environment.now),
                 is_intent: false,
+                max_examined_bytes: context.shared.budget.get_execution_limit(),
                 needs_modes: requester.keeps_locks
                     || !self.locks.is_empty()
                     || context.environment.find_reached_limit(context.replica).is_some(),
             };
+            let result = context.shared.execution.run(source, operations);
+            if context.shared.execution.is_large() && context.shared.budget.is_spent() {
+                context.environment.probes.mark("large execution deferred");
+                context.shared.execution.discard_outcome();
+                return Evaluation::Blocked { is_stalled: false };
+            }
+            context.shared.charge_execution();
             let execution = &mut context.shared.execution;
-            let result = execution.run(source, operations);
             let verdict = if !execution.overdue_rows.is_empty() {
                 match self.delete_overdue_rows(context, requester) {
                     Verdict::Free => continue,

@@ -7,7 +7,7 @@ use std::cmp::Ordering;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::limits::{MAX_EXAMINED_BYTES, MAX_ROW_BYTES};
+use stampede_protocol::limits::MAX_ROW_BYTES;
 use stampede_protocol::operation::{Change, Effect, ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result, write_scan_result};
 use stampede_protocol::transaction::StoredRow;
@@ -16,6 +16,7 @@ use stampede_store::{Key, Record, Store};
 
 use super::escrow::FieldClaim;
 use super::target::{Mode, Target};
+use super::work_budget::MAX_SMALL_BYTES;
 
 /// Bounds the after-images of one transaction in one partition, which must fit one log entry.
 const MAX_STAGED_BYTES: usize = 16 << 20;
@@ -138,6 +139,8 @@ pub(super) struct Source<'a> {
     pub is_intent: bool,
     /// Whether the caller needs the modes and field claims of the accesses, to test or take locks.
     pub needs_modes: bool,
+    /// The work at which the execution fails, unless it is that of an intent.
+    pub max_examined_bytes: usize,
 }
 
 impl Source<'_> {
@@ -149,10 +152,10 @@ impl Source<'_> {
     /// Refuses an operation that would bring the work of the execution to `examined_bytes`.
     #[inline]
     fn check_examined_bytes(&self, examined_bytes: usize) -> Result<(), Error> {
-        if examined_bytes <= MAX_EXAMINED_BYTES || self.is_intent {
+        if examined_bytes <= self.max_examined_bytes || self.is_intent {
             return Ok(());
         }
-        Err(create_limit_error("examined", examined_bytes, MAX_EXAMINED_BYTES))
+        Err(create_limit_error("examined", examined_bytes, self.max_examined_bytes))
     }
 }
 
@@ -165,7 +168,7 @@ pub(super) struct Execution {
     /// The access of the operation that runs, or that failed.
     current_index: usize,
     staged_bytes: usize,
-    /// The work so far, which [`MAX_EXAMINED_BYTES`] bounds.
+    /// The work so far, which [`Source::max_examined_bytes`] bounds.
     pub examined_bytes: usize,
     has_large_buffers: bool,
     has_failed: bool,
@@ -208,6 +211,17 @@ impl Execution {
     /// Returns whether the last execution failed.
     pub fn has_failed(&self) -> bool {
         self.has_failed
+    }
+
+    /// Returns whether the last execution counts against the budget of its turn.
+    #[inline]
+    pub fn is_large(&self) -> bool {
+        self.examined_bytes > MAX_SMALL_BYTES
+    }
+
+    /// Voids the last execution. Its caller then waits for no lock.
+    pub fn discard_outcome(&mut self) {
+        self.reset();
     }
 
     /// Changes the mode of every access.

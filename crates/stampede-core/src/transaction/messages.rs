@@ -73,8 +73,10 @@ impl Coordinator {
                 self.handle_prepare(context, id, sender.server, prepare)
             }
             CommitBody::Commit(intent_index) => {
-                self.handle_commit(context, id, intent_index);
-                if let Some(home) = Address::from(sender).select_destination(context.environment) {
+                if self.handle_commit(context, id, intent_index)
+                    && let Some(home) =
+                        Address::from(sender).select_destination(context.environment)
+                {
                     let message = self.create_message(context, attempt, CommitBody::Acknowledge);
                     context.replica.hold_deferred(home, sender.partition, &message);
                 }

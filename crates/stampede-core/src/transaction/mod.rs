@@ -34,6 +34,7 @@ mod small_map;
 mod snapshot;
 mod target;
 mod task;
+mod work_budget;
 
 use std::time::Duration;
 

@@ -59,6 +59,9 @@ struct Intent {
     timer: RetryTimer,
     unanswered_count: u32,
     is_wounded: bool,
+    /// Whether applying it needs the budget of a turn, and whether its `Commit` waits for one.
+    is_large: bool,
+    is_commit_deferred: bool,
 }
 
 /// A `Prepare` in the wait queue.
@@ -191,6 +194,8 @@ impl Coordinator {
             timer: RetryTimer::new(context.environment.now),
             unanswered_count: 0,
             is_wounded: false,
+            is_large: context.shared.execution.is_large(),
+            is_commit_deferred: false,
         };
         self.intents.installed.insert(id, intent);
     }
@@ -231,29 +236,39 @@ impl Coordinator {
             clock_ms: self.expiry.get_clock_ms(context.environment.now),
             is_intent: true,
             needs_modes,
+            max_examined_bytes: usize::MAX,
         };
         let result = context.shared.execution.run(source, prepare.operations);
         result.expect("the locks of an intent keep its conditions true");
+        context.shared.charge_execution();
         (record.version, prepare.order)
     }
 
-    /// Applies the intent at `intent_index`. Any other intent of the attempt stays (R9).
+    /// Applies the intent at `intent_index`. Any other intent of the attempt stays (R9). Returns
+    /// false if that is left to a later turn, so that the `Commit` must not be acknowledged yet.
     pub(super) fn handle_commit(
         &mut self,
         context: &mut Context,
         id: IntentId,
         intent_index: LogIndex,
-    ) {
-        let intent = self.intents.installed.get(&id);
+    ) -> bool {
+        let intent = self.intents.installed.get_mut(&id);
         let Some(intent) = intent.filter(|intent| intent.index == intent_index) else {
-            return context.environment.probes.mark("duplicate commit ignored");
+            context.environment.probes.mark("duplicate commit ignored");
+            return true;
         };
+        if intent.is_large && context.shared.budget.is_spent() {
+            context.environment.probes.mark("large commit deferred");
+            intent.is_commit_deferred = true;
+            return false;
+        }
         let lifetime = intent.timer.get_age(context.environment.now);
         context.shared.period.record_lifetime(lifetime);
         context.shared.timeouts.record_intent_lifetime(lifetime);
         self.replay_intent(context, id, false);
         self.expiry.write_changes(context);
         self.remove_intent(context, id);
+        true
     }
 
     pub(super) fn handle_abort(&mut self, context: &mut Context, id: IntentId) {
@@ -306,12 +321,17 @@ impl Coordinator {
         }
     }
 
-    /// Asks about old intents (R10), and tells homes that their `Prepare`s or votes still wait.
+    /// Applies deferred commits, asks about old intents (R10), and tells homes that their `Prepare`s
+    /// or votes still wait.
     pub(super) fn check_intents(&mut self, context: &mut Context) {
         let now = context.environment.now;
         let retry_interval = context.shared.timeouts.get_retry_interval();
-        let (mut inquiries, mut late_votes) = (Vec::new(), Vec::new());
+        let (mut commits, mut inquiries, mut late_votes) = (Vec::new(), Vec::new(), Vec::new());
         for (&id, intent) in self.intents.installed.iter_mut() {
+            if intent.is_commit_deferred {
+                commits.push((id, intent.index));
+                continue;
+            }
             if !intent.timer.poll_due(now, retry_interval) {
                 continue;
             }
@@ -327,6 +347,9 @@ impl Coordinator {
                 // A wound may have been lost, so the next pass over the queue repeats it.
                 intent.is_wounded = false;
             }
+        }
+        for (id, index) in commits {
+            self.handle_commit(context, id, index);
         }
         for id in late_votes {
             context.environment.probes.mark("vote waits for a slow backup");

@@ -158,6 +158,7 @@ impl Snapshot {
                     clock_ms,
                     is_intent: true,
                     needs_modes: false,
+                    max_examined_bytes: usize::MAX,
                 };
                 let Prepare { operations, .. } = decode(&value)?;
                 validate_operations(operations)?;

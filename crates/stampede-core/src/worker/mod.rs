@@ -129,6 +129,7 @@ impl Worker {
     /// Sets the time for this turn.
     pub fn begin_turn(&mut self, now: Timestamp) {
         self.environment.now = now;
+        self.shared.budget.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();
         }

@@ -8,6 +8,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::membership::Member;
+use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
@@ -224,8 +225,13 @@ impl Partition {
         if self.parked.is_some() {
             self.release_parked(environment);
         }
-        // The replica may have begun a handover, which must suspend the service before it goes on.
-        has_work || self.service.is_some() && self.is_suspended == self.replica.is_serving()
+        // A new primary may still lack its service. A handover that has begun must suspend the service
+        // before it goes on.
+        has_work
+            || match self.service {
+                None => self.replica.is_primary(),
+                Some(_) => self.is_suspended == self.replica.is_serving(),
+            }
     }
 
     #[inline]
@@ -289,6 +295,11 @@ impl Partition {
             self.is_suspended = false;
         }
         let Some(epoch) = primary_epoch else { return };
+        // A new coordinator executes its intents again, and they may be large.
+        let has_intents = !context.replica.get_store(Space::Intents).is_empty();
+        if self.service.is_none() && has_intents && context.shared.budget.is_spent() {
+            return context.environment.probes.mark("recovery deferred");
+        }
         let (service, _) = self.service.get_or_insert_with(|| match id {
             PartitionId::SYSTEM => (Service::Planner(Box::new(Planner::new(context))), epoch),
             _ => (Service::Coordinator(Box::new(Coordinator::new(context))), epoch),

@@ -135,7 +135,7 @@ impl WorkerThread {
     pub fn run_turn(&mut self, origin: Timestamp, cpu: &CpuOptions, io: &mut Io) -> Timestamp {
         let now = io.scheduler.now;
         self.worker.begin_turn(Timestamp(now.0 - origin.0));
-        let initial_commit_cost = self.compute_commit_cost(cpu);
+        let initial_execution_cost = self.compute_execution_cost(cpu);
         let arrivals = self.inputs.front().into_iter().chain(self.client_inputs.front());
         let longest_delay = arrivals.map(|input| now - input.0).max().unwrap_or_default();
         let mut byte_count = 0;
@@ -160,7 +160,7 @@ impl WorkerThread {
         }
         self.set_pressure(longest_delay);
         let deadline = self.worker.finish_turn();
-        request_cost += self.compute_commit_cost(cpu) - initial_commit_cost;
+        request_cost += self.compute_execution_cost(cpu) - initial_execution_cost;
         self.start_load_period(now);
         self.busy_until = now;
         self.spend_time(cpu.turn_cost + compute_cost(byte_count) + request_cost);
@@ -175,12 +175,14 @@ impl WorkerThread {
         self.worker.drain_local_frames(|index, batch| self.local_batches.push((index, batch)));
     }
 
-    /// Returns the cost of all commits of this worker so far.
-    fn compute_commit_cost(&self, cpu: &CpuOptions) -> Duration {
-        match cpu.commit_cost {
-            Duration::ZERO => Duration::ZERO,
-            cost => cost * self.worker.get_metrics().transactions.committed_count as u32,
+    /// Returns the cost of all transactions of this worker so far.
+    fn compute_execution_cost(&self, cpu: &CpuOptions) -> Duration {
+        if cpu.commit_cost.is_zero() && cpu.examined_megabyte_cost.is_zero() {
+            return Duration::ZERO;
         }
+        let counters = self.worker.get_metrics().transactions;
+        cpu.commit_cost * counters.committed_count as u32
+            + cpu.examined_megabyte_cost * (counters.examined_bytes >> 20) as u32
     }
 
     fn set_pressure(&mut self, queue_delay: Duration) {

@@ -1,9 +1,10 @@
 //! Small requests that would keep a worker busy for longer than the failure timeout.
 
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::limits::{MAX_CONDITION_COUNT, MAX_OPERATION_COUNT};
 use stampede_protocol::{Comparison, Row, Scan, Transaction};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::{Options, Simulation, Verdict};
 
 use crate::support::*;
 
@@ -64,4 +65,58 @@ fn pipelined_expensive_transactions_run_in_separate_turns() {
         simulation.wait_for_transaction(ticket).unwrap();
     }
     assert!(simulation.count_marks("request deferred for a slow client") >= 7);
+}
+
+/// Returns a cluster whose workers each lead 8 partitions, and a transaction that adds 1 to an account
+/// in all of them, and keeps a worker busy for 100 ms in each.
+fn create_wide_transaction() -> (Simulation, Transaction) {
+    let mut options =
+        Options { partition_count: 24, worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    options.cpu.examined_megabyte_cost = to_millis(100) / 32;
+    let mut simulation = create_cluster(options);
+    let row = Row::new().with(FIELD, 0).with("padding", vec![0_u8; 32_000]);
+    let mut transaction = Transaction::new();
+    for partition in simulation.list_partitions() {
+        let (key, mut write) = (simulation.find_key(partition), Transaction::new());
+        write.put((TABLE, &key), &row);
+        simulation.execute(0, &write).unwrap();
+        let mut update = transaction.update((TABLE, &key));
+        for _ in 0..MAX_CONDITION_COUNT {
+            update.if_field(FIELD, Comparison::Gte, 0);
+        }
+        update.add(FIELD, 1);
+    }
+    (simulation, transaction)
+}
+
+#[test]
+fn transaction_at_the_limit_in_many_partitions_causes_no_election() {
+    let (mut simulation, transaction) = create_wide_transaction();
+    let election_count = simulation.count_marks("primary elected");
+    let ticket = simulation.start_transaction(1, &transaction);
+    assert_commits_continue(&mut simulation, 0);
+    simulation.wait_for_transaction(ticket).unwrap();
+    assert_eq!(read_balances(&mut simulation), [1, 1]);
+    assert_eq!(simulation.count_marks("primary elected"), election_count);
+    assert!(simulation.count_marks("large commit deferred") > 0);
+    simulation.audit();
+}
+
+#[test]
+fn large_intents_in_many_partitions_are_recovered_in_one_election_each() {
+    let (mut simulation, transaction) = create_wide_transaction();
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    simulation.execute(1, &transaction).unwrap();
+    let crashed = simulation.find_primary(PARTICIPANT).unwrap();
+    let expected_count = simulation.count_marks("primary elected")
+        + list_primaries(&simulation, crashed).len() as u64;
+    simulation.kill_server(crashed);
+    simulation.clear_filter();
+    assert_eq!(read_balances(&mut simulation), [1, 1]);
+    simulation.run_for(to_millis(2000));
+    assert_eq!(simulation.count_marks("primary elected"), expected_count);
+    assert!(simulation.count_marks("recovery deferred") > 0);
+    simulation.audit();
 }
