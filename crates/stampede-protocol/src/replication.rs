@@ -28,12 +28,17 @@ pub enum ReplicationMessage<'a> {
     },
     /// Asks for a vote.
     RequestVote(VoteRequest),
-    /// Answers a [`Self::RequestVote`].
+    /// Answers a [`Self::RequestVote`] or a [`Self::TakeOver`].
     Vote(Vote),
-    /// Tells a caught-up member to start an election at once, in a planned handover.
+    /// Follows the last entry of a primary that hands the role over. The successor becomes a
+    /// candidate for the next epoch, and every other member sends it a [`Self::Vote`].
     TakeOver {
         /// The epoch of the primary.
         epoch: Epoch,
+        /// The member that takes the role.
+        successor: Member,
+        /// The last entry of the primary.
+        last: LogPosition,
     },
     /// Asks the primary whether the sending server still has a role in the partition.
     QueryMembership,
@@ -134,6 +139,8 @@ pub struct Vote {
     pub requested_epoch: Epoch,
     /// The epoch of the voter.
     pub epoch: Epoch,
+    /// The last entry of the voter. The vote counts only for a candidate whose log reaches it.
+    pub last: LogPosition,
     /// Whether the request was a pre-vote.
     pub is_pre_vote: bool,
     /// Whether the vote is granted.

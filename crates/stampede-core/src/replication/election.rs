@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::Epoch;
+use stampede_protocol::id::{Epoch, LogPosition};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::peer::PeerMessage;
@@ -40,6 +40,9 @@ pub struct Election {
     kind: ElectionKind,
     /// The processes that granted their vote, each with whether it is no-state.
     grants: SmallVec<[(Member, bool); 4]>,
+    /// In a handover, the old primary until it has voted. A request for votes could depose it while
+    /// it still holds outputs, so the candidate sends none before then.
+    predecessor: Option<Member>,
 }
 
 impl Election {
@@ -110,12 +113,46 @@ impl Replica {
         self.request_votes(self.epoch.to_next(), ElectionKind::PreVote, environment);
     }
 
-    pub(super) fn start_election(&mut self, kind: ElectionKind, environment: &mut Environment) {
+    /// Becomes the candidate that `predecessor` has told the members to vote for.
+    pub(super) fn start_succession(&mut self, predecessor: Member, environment: &mut Environment) {
+        self.start_next_epoch(environment);
+        let (epoch, kind) = (self.epoch, ElectionKind::Ordinary);
+        let predecessor = Some(predecessor);
+        let election = Election { epoch, kind, grants: SmallVec::new(), predecessor };
+        self.role = Role::Candidate(Box::new(election));
+        self.vote_unasked(environment.member, (epoch, self.log.get_last_position()), environment);
+    }
+
+    /// Votes for the `successor` of the current epoch's primary, whose log ends at `last`.
+    pub(super) fn vote_for_successor(
+        &mut self,
+        successor: Member,
+        last: LogPosition,
+        environment: &mut Environment,
+    ) {
+        self.vote_unasked(successor, (self.epoch.to_next(), last), environment);
+    }
+
+    fn vote_unasked(
+        &mut self,
+        candidate: Member,
+        (epoch, last): (Epoch, LogPosition),
+        environment: &mut Environment,
+    ) {
+        let request = VoteRequest { epoch, last, kind: ElectionKind::Ordinary, is_slow: false };
+        self.handle_vote_request(candidate, &request, environment);
+    }
+
+    fn start_election(&mut self, kind: ElectionKind, environment: &mut Environment) {
+        self.start_next_epoch(environment);
+        self.request_votes(self.epoch, kind, environment);
+    }
+
+    fn start_next_epoch(&mut self, environment: &mut Environment) {
         self.epoch = self.epoch.to_next();
         self.vote = Some(environment.member);
         self.persist_election_state(environment);
         self.defer_campaign(environment);
-        self.request_votes(self.epoch, kind, environment);
     }
 
     pub(super) fn handle_vote_request(
@@ -134,6 +171,7 @@ impl Replica {
             candidate,
             requested_epoch: request.epoch,
             epoch: self.epoch,
+            last: self.log.get_last_position(),
             is_pre_vote,
             is_granted,
             is_no_state: self.is_no_state,
@@ -147,6 +185,11 @@ impl Replica {
         vote: &Vote,
         environment: &mut Environment,
     ) {
+        // A vote of a handover has overtaken the primary's last entries, which this replica would
+        // reject in the new epoch. It asks for the vote again if it needs it.
+        if vote.is_granted && !vote.is_pre_vote && vote.epoch > self.epoch {
+            return environment.probes.mark("vote overtook the handover");
+        }
         // A voter that refuses because it has a primary is in that primary's epoch, so adopting the
         // epoch disturbs nobody.
         self.observe_epoch(vote.epoch, environment);
@@ -160,7 +203,8 @@ impl Replica {
             return;
         }
         election.grants.retain(|(other, _)| other.server != voter.server);
-        if vote.is_granted {
+        // In a handover the voter has compared its log with the old primary's, not with this one.
+        if vote.is_granted && vote.last <= self.log.get_last_position() {
             election.grants.push((voter, vote.is_no_state));
         }
         let has_quorum = configuration.has_quorum(|member| election.has_grant(member));
@@ -178,6 +222,10 @@ impl Replica {
                 environment.probes.mark("restart election won");
                 let configuration = election.rename_members(configuration, environment.member);
                 self.become_primary(configuration, environment);
+            }
+            ElectionKind::Ordinary if election.predecessor == Some(voter) => {
+                election.predecessor = None;
+                self.request_votes(self.epoch, ElectionKind::Ordinary, environment);
             }
             _ => {}
         }
@@ -234,7 +282,7 @@ impl Replica {
             &self.role, Role::Candidate(election) if election.epoch == epoch && election.kind == kind
         );
         if !is_repeat {
-            let election = Election { epoch, kind: kind.clone(), grants: SmallVec::new() };
+            let election = Election { epoch, kind: kind.clone(), grants: SmallVec::new(), predecessor: None };
             self.role = Role::Candidate(Box::new(election));
         }
         // The candidate asks itself too, so that its own vote counts only once it is durable.

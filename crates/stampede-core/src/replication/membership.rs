@@ -125,6 +125,7 @@ impl Replica {
             && let Some(replacement) = &mut primary.replacement
         {
             replacement.is_cancelled = true;
+            primary.handover.take_if(|handover| !handover.is_paused());
             primary.is_round_due = true;
         }
     }
@@ -333,8 +334,9 @@ impl Replica {
                 final_voters = voters;
                 failure =
                     (!is_cancelled).then(|| format!("server {} is unresponsive", added.server));
-            } else if removed == environment.member {
-                // If the target lags, the next acknowledgement tries again.
+            } else if removed == environment.member && primary.replacement.is_some() {
+                // If the target lags, the next acknowledgement tries again. A primary that inherits
+                // the configuration may be back from a failed cutover, so it leaves first instead.
                 let _ = self.start_handover(added.server, environment);
                 return;
             }

@@ -54,6 +54,7 @@ use stampede_store::Store;
 pub(crate) use self::catch_up::CatchUpBudgets;
 use self::copy::Copies;
 use self::election::Election;
+use self::handover::Handover;
 use self::log::Log;
 pub use self::membership::MembershipError;
 pub(crate) use self::persistence::{CheckpointStep, ReplayedImages};
@@ -194,10 +195,10 @@ impl Replica {
         matches!(self.role, Role::Primary(_))
     }
 
-    /// Returns whether the replica is a primary that is not handing the role over.
+    /// Returns whether the replica is a primary that has not paused for a handover.
     #[inline]
     pub fn is_serving(&self) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.handover.is_none())
+        matches!(&self.role, Role::Primary(primary) if !primary.handover.as_ref().is_some_and(Handover::is_paused))
     }
 
     /// Returns the primary that the replica is or follows, unless that primary is unresponsive.
@@ -268,7 +269,10 @@ impl Replica {
                 self.handle_vote_request(sender, request, environment)
             }
             Message::Vote(vote) => self.handle_vote(sender, &vote, environment),
-            Message::TakeOver { epoch } => self.handle_take_over(epoch, environment),
+            Message::TakeOver { epoch, successor, last } if epoch == self.epoch => {
+                self.handle_take_over((sender, successor), last, environment);
+            }
+            Message::TakeOver { .. } => {}
             Message::QueryMembership => self.handle_membership_query(sender, environment),
             Message::Removed { member, position } => {
                 self.handle_removal(member, position, environment);

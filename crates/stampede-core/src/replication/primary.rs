@@ -57,6 +57,11 @@ impl Primary {
         self.followers.iter().find(|follower| follower.get_member() == Some(member))
     }
 
+    /// Returns the last entry that the follower `member` has acknowledged, or 0.
+    pub fn get_match_index(&self, member: Member) -> LogIndex {
+        self.find_follower(member).map_or(0, |follower| follower.match_index)
+    }
+
     /// Returns the highest log index and the highest round that a quorum has acknowledged.
     #[inline]
     fn compute_quorum(&self, configuration: &Configuration, own_member: Member) -> (LogIndex, u64) {
@@ -248,9 +253,6 @@ impl Replica {
 
     #[inline]
     pub(super) fn flush_primary(&mut self, environment: &mut Environment) {
-        // A handover that begins in this call waits for the next one, because the service writes its
-        // last entry in between, and a target without that entry would lose its election.
-        let was_handing_over = !self.is_serving();
         self.finish_entry();
         if std::mem::take(&mut self.role.expect_primary().has_answers) {
             self.commit_entries(environment);
@@ -263,9 +265,8 @@ impl Replica {
         }
         self.send_round(is_due, environment);
         self.update_congestion(environment);
-        if was_handing_over {
-            let is_drained = self.role.expect_primary().held.is_empty();
-            self.advance_handover(is_drained, environment);
+        if self.role.expect_primary().handover.is_some() {
+            self.advance_handover(environment);
         }
     }
 

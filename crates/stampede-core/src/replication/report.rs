@@ -90,7 +90,7 @@ impl Replica {
             route: self.get_route(environment),
             current_members,
             joining_members,
-            is_settled: self.get_settled_configuration().is_some() && self.is_serving(),
+            is_settled: self.get_settled_configuration().is_some() && primary.handover.is_none(),
             replacement,
             failure: primary.failure.clone(),
             byte_count: self.get_byte_count(),

@@ -6,11 +6,12 @@ use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::replication::ReplicationMessage;
-use stampede_sim::{Body, FAILOVER_LIMIT, Message, NetworkOptions, Options, Simulation, Verdict};
+use stampede_sim::{Body, FAILOVER_LIMIT, Message, NetworkOptions, Node, Options, Simulation, Verdict};
 
 use crate::support::{
-    HOME, PARTICIPANT, create_cluster, create_deposit, create_transfer, intercept, to_millis,
+    HOME, PARTICIPANT, create_cluster, create_deposit, create_transfer, get_append, intercept, read_balances, to_millis,
 };
 
 /// Long enough that syncs and turns add only a fraction.
@@ -68,22 +69,22 @@ fn measure_move(
     Pause { max_gap, max_latency }
 }
 
-fn is_take_over(message: &Message) -> bool {
-    matches!(
-        message.body,
-        Body::Peer(PeerMessage::Replication(ReplicationMessage::TakeOver { .. }))
-    )
+/// Returns whether `message` is a `TakeOver` for a server that `is_receiver` accepts.
+fn is_take_over(message: &Message, is_receiver: impl Fn(ServerId) -> bool) -> bool {
+    let Body::Peer(PeerMessage::Replication(body)) = &message.body else { return false };
+    matches!(body, ReplicationMessage::TakeOver { .. })
+        && matches!(message.destination, Node::Server(server) if is_receiver(server))
 }
 
 #[test]
-fn cutover_takes_two_and_a_half_round_trips() {
+fn cutover_takes_one_round_trip() {
     for seed in 0..4 {
         let mut simulation = create_distant_cluster(seed);
         let [source, backup, _] = simulation.get_members(HOME);
         let target = if seed % 2 == 0 { simulation.find_spare_server(HOME) } else { backup };
         let probe = create_deposit(&simulation, &[HOME]);
-        // The client has no connection to the first target, which costs half a round trip more.
-        for (server, gap_limit) in [(target, 3.3), (source, 2.8)] {
+        // The client has no connection to the first target, which costs one more.
+        for (server, gap_limit) in [(target, 2.4), (source, 1.4)] {
             let pause = measure_move(&mut simulation, HOME, server, &probe);
             assert_eq!(simulation.find_primary(HOME), Some(server));
             assert!(pause.max_gap < gap_limit, "seed {seed}: {pause:?}");
@@ -94,7 +95,7 @@ fn cutover_takes_two_and_a_half_round_trips() {
 #[test]
 fn transfers_wait_for_no_timeout_when_their_home_or_participant_moves() {
     // A transfer takes four round trips. An attempt that the home aborts is repeated.
-    for (partition, latency_limit) in [(HOME, 8.0), (PARTICIPANT, 7.0)] {
+    for (partition, latency_limit) in [(HOME, 7.5), (PARTICIPANT, 5.5)] {
         let mut simulation = create_distant_cluster(0);
         let (target, probe) =
             (simulation.find_spare_server(partition), create_transfer(&simulation));
@@ -105,17 +106,73 @@ fn transfers_wait_for_no_timeout_when_their_home_or_participant_moves() {
 }
 
 #[test]
-fn redirected_requests_return_if_the_successor_does_not_take_over() {
+fn primary_serves_until_the_backlog_of_its_successor_is_gone() {
+    let mut simulation = create_distant_cluster(0);
+    let [source, target, _] = simulation.get_members(HOME);
+    let probe = create_deposit(&simulation, &[HOME]);
+    simulation.delay_link(source, target, 10 * ROUND_TRIP);
+    let mut request = None;
+    for probe_count in 0..30 {
+        if probe_count == 10 {
+            request = Some(simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target }));
+        }
+        let ticket = simulation.start_transaction(PROBE_CLIENT_INDEX, &probe);
+        simulation.run_for(ROUND_TRIP * 5 / 2);
+        assert!(probe_count < 10 || simulation.has_reply(ticket), "probe {probe_count} is late");
+    }
+    assert_eq!(simulation.find_primary(HOME), Some(source));
+    simulation.heal_network();
+    simulation.wait_for_planner(request.unwrap()).unwrap();
+    assert_eq!(simulation.find_primary(HOME), Some(target));
+}
+
+#[test]
+fn successor_asks_for_the_votes_that_it_lacks() {
+    let mut simulation = create_distant_cluster(0);
+    let (target, probe) = (simulation.find_spare_server(HOME), create_deposit(&simulation, &[HOME]));
+    let lost_count = intercept(&mut simulation, Verdict::Drop, move |message| {
+        is_take_over(message, |server| server != target)
+    });
+    let pause = measure_move(&mut simulation, HOME, target, &probe);
+    assert_eq!((lost_count.get(), simulation.find_primary(HOME)), (2, Some(target)));
+    assert!(pause.max_gap < 3.0, "{pause:?}");
+}
+
+#[test]
+fn move_ends_through_another_member_if_every_cutover_of_the_source_fails() {
     for partition in [HOME, PARTICIPANT] {
         let mut simulation = create_distant_cluster(0);
-        let source = simulation.find_primary(partition);
-        let (target, probe) =
-            (simulation.find_spare_server(partition), create_transfer(&simulation));
-        let lost_count = intercept(&mut simulation, Verdict::Drop, is_take_over);
+        let [source, ..] = simulation.get_members(partition);
+        let (target, probe) = (simulation.find_spare_server(partition), create_transfer(&simulation));
+        let lost_count = intercept(&mut simulation, Verdict::Drop, move |message| {
+            message.source == source.into() && is_take_over(message, |server| server == target)
+        });
         let pause = measure_move(&mut simulation, partition, target, &probe);
         assert!(lost_count.get() > 0);
-        assert_eq!(simulation.find_primary(partition), source);
+        assert_eq!(simulation.find_primary(partition), Some(target));
         assert!(ROUND_TRIP.mul_f64(pause.max_latency) < FAILOVER_LIMIT, "{pause:?}");
         simulation.audit();
     }
+}
+
+/// The backup compares its log with the primary's. The successor lacks the last committed entry, and
+/// is a candidate for the same epoch when that vote arrives.
+#[test]
+fn vote_of_a_handover_does_not_elect_a_candidate_with_a_shorter_log() {
+    let mut simulation = create_distant_cluster(0);
+    let [source, target, backup] = simulation.get_members(HOME);
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        message.destination == target.into() && get_append(message, HOME).is_some()
+    });
+    simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+    let successor = simulation.get_replica_status(target, HOME).unwrap().member;
+    for server in [target, backup] {
+        let ReplicaStatus { epoch, last, .. } = simulation.get_replica_status(server, HOME).unwrap();
+        let notice = ReplicationMessage::TakeOver { epoch, successor, last };
+        simulation.inject_message((source, server), HOME, &PeerMessage::Replication(notice));
+    }
+    simulation.run_for(3 * ROUND_TRIP);
+    assert_ne!(simulation.find_primary(HOME), Some(target));
+    simulation.clear_filter();
+    assert_eq!(read_balances(&mut simulation), [1, 0]);
 }

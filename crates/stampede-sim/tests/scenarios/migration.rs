@@ -11,7 +11,6 @@ use stampede_protocol::admin::status::{MovePhase, MoveReason};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::MAX_ROW_BYTES;
-use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{
@@ -88,7 +87,7 @@ impl Migration {
                 Step::Copying => matches!(stage, Some(ReplacementStage::Copying(image)) if image.received_bytes > 0),
                 Step::CatchingUp => simulation.get_replica(target, PARTITION).unwrap().0.has_copy(),
                 Step::Joint => stage == Some(ReplacementStage::Joint),
-                Step::HandingOver => get_report(source).is_some_and(|(_, is_serving)| !is_serving),
+                Step::HandingOver => get_report(source).is_none_or(|(_, is_serving)| !is_serving),
                 Step::TargetElected => get_report(target).is_some(),
                 Step::FinalConfiguration => get_report(target).is_some_and(|(report, _)| report.route.replicas.len() == 3),
             }
@@ -139,7 +138,8 @@ fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     migration.run_to_step(step);
 
     let Migration { mut simulation, source, target, planner } = migration;
-    assert!(simulation.count_records(PARTITION, Space::Intents) > 0);
+    let last_primary = simulation.find_primary(PARTITION).unwrap_or(source);
+    assert!(simulation.get_replica_status(last_primary, PARTITION).unwrap().intent_count > 0);
     assert_ne!(image_source.get(), Some(source), "a backup sends the image");
     simulation.clear_filter();
     let server = match failing_role {
