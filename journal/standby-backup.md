@@ -74,3 +74,9 @@ The same setup with memory durability, width 4 and a standby. Two runs each.
 - **The write interval** is about 0.5 ms in this regime. A longer one trades 10 ms of median for a third of the packets, and a shorter
   one leaves the tail as it is. It stays.
 - **Heartbeats** were already suppressed by other traffic, apart from five pings a second that test the direction back.
+
+## Cost on a fast network
+
+`core_cost`, without and with the standby and the [waiting acknowledgements](flush-policy.md#three-more-changes-for-a-slow-network),
+neither of which is active there: 1.0% more instructions, and 6.76 against 6.89, 5.35 against 5.37 and 5.27 against 5.26 us per
+transaction with both builds on one CPU. Three local servers at 100,000 tx/s on a crowded machine took 17.5 to 17.7 us without, and 15.8 to 18.3 with.

@@ -30,6 +30,7 @@ pub(crate) struct PiggybackQueues {
 
 impl PiggybackQueues {
     /// Keeps `frame` for `server`, which is another server.
+    #[cold]
     pub fn push_frame(
         &mut self,
         server: ServerId,

@@ -26,6 +26,8 @@ use crate::{Destination, Environment};
 pub struct Primary {
     /// The last round that was sent.
     pub round: u64,
+    /// The highest round that a quorum has acknowledged.
+    pub completed_round: u64,
     /// Whether to send a round in this turn.
     pub is_round_due: bool,
     /// The number of outputs that wait for the next round.
@@ -44,7 +46,7 @@ pub struct Primary {
     /// For each uncommitted write, its log index and the mutation that reverts it.
     pub undo: ByteQueue<LogIndex>,
     pub followers: SmallVec<[Progress; 2]>,
-    pub standby: Standby,
+    pub standby: Box<Standby>,
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
     /// Why the last replacement was given up.
@@ -295,7 +297,7 @@ impl Replica {
         if index < primary.barrier_index {
             return;
         }
-        primary.standby.completed_round = round;
+        primary.completed_round = round;
         // Clearing does not read the records, which have left the cache.
         match index == self.log.get_last_index() {
             true => primary.undo.clear(),

@@ -59,8 +59,6 @@ pub struct Standby {
     /// When the standby gets the rounds that were withheld, if there are any.
     batch_deadline: Option<Timestamp>,
     timed_round: Option<TimedRound>,
-    /// The highest round that a quorum has acknowledged.
-    pub completed_round: u64,
 }
 
 /// What the standby gets in one flush.
@@ -82,13 +80,18 @@ impl Replica {
         is_due: bool,
         environment: &mut Environment,
     ) -> StandbyAction {
-        let is_network_slow = environment.pressure.is_network_slow();
-        if !is_network_slow && self.standby_deadline == Timestamp::NEVER {
+        if !environment.pressure.is_network_slow() && self.standby_deadline == Timestamp::NEVER {
             return StandbyAction::None;
         }
-        let is_allowed = is_network_slow && self.is_standby_allowed(environment);
+        self.update_standby(is_due, environment)
+    }
+
+    #[cold]
+    fn update_standby(&mut self, is_due: bool, environment: &mut Environment) -> StandbyAction {
+        let is_allowed =
+            environment.pressure.is_network_slow() && self.is_standby_allowed(environment);
         let action = self.advance_standby(is_due, is_allowed, environment);
-        let Standby { batch_deadline, timed_round, .. } = self.role.expect_primary().standby;
+        let Standby { batch_deadline, timed_round, .. } = *self.role.expect_primary().standby;
         let deadlines = batch_deadline.into_iter().chain(timed_round.map(|timed| timed.deadline));
         self.standby_deadline = deadlines.min().unwrap_or(Timestamp::NEVER);
         action
@@ -119,7 +122,7 @@ impl Replica {
         let standby = &mut primary.standby;
         let index = usize::from(!standby.is_first);
         let is_complete =
-            |round, last_index| round <= standby.completed_round && last_index <= self.commit_index;
+            |round, last_index| round <= primary.completed_round && last_index <= self.commit_index;
         if let Some(timed) =
             standby.timed_round.take_if(|timed| is_complete(timed.round, timed.last_index))
         {
