@@ -2,13 +2,13 @@
 //!
 //! The kernel clears a huge page without being preemptible. That takes some 100 us on hardware, but
 //! several milliseconds where a hypervisor must first supply the memory, and it stalls whichever
-//! worker shares the processor. A server that observes this uses small pages while it serves, which
-//! slow lookups down a little (see `journal/row-store.md`).
+//! worker shares the processor. A server that observes this while it serves uses small pages for a
+//! time, although they slow lookups down (see `journal/row-store.md`).
 #![allow(unsafe_code)]
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -30,10 +30,11 @@ const TOUCH_STEP_BYTES: usize = 16 * SMALL_PAGE_BYTES;
 const MIN_FAULT_TIME: Duration = Duration::from_micros(5);
 /// A page fault that takes longer is slow.
 const MAX_FAULT_TIME: Duration = Duration::from_millis(1);
-/// The number of slow faults after which the process gives up huge pages.
-const MAX_SLOW_FAULT_COUNT: usize = 3;
+/// The time without huge pages after a slow fault. It doubles with each one.
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
 
-static SLOW_FAULT_COUNT: AtomicUsize = AtomicUsize::new(0);
+static BACKOFF: Mutex<Backoff> = Mutex::new(Backoff::NEW);
 static IS_AVOIDING_STALLS: AtomicBool = AtomicBool::new(false);
 static PREFAULTED_CHUNKS: Mutex<Option<Receiver<usize>>> = Mutex::new(None);
 static ADDRESS_SPACE: Mutex<AddressSpace> =
@@ -43,6 +44,25 @@ static ADDRESS_SPACE: Mutex<AddressSpace> =
 struct AddressSpace {
     released_chunks: Vec<usize>,
     unused_range: Range<usize>,
+}
+
+/// Limits the rate of slow faults. A host that is slow only at first still gets huge pages.
+struct Backoff {
+    end: Option<Instant>,
+    next_duration: Duration,
+}
+
+impl Backoff {
+    const NEW: Self = Self { end: None, next_duration: MIN_BACKOFF };
+
+    fn record_slow_fault(&mut self, now: Instant) {
+        self.end = Some(now + self.next_duration);
+        self.next_duration = MAX_BACKOFF.min(2 * self.next_duration);
+    }
+
+    fn is_active(&self, now: Instant) -> bool {
+        self.end.is_some_and(|end| now < end)
+    }
 }
 
 /// Starts `thread_count` threads that keep memory resident ahead of the stores of this process.
@@ -63,7 +83,7 @@ pub fn start_prefaulting(thread_count: usize) -> io::Result<()> {
     Ok(())
 }
 
-/// From now on, uses small pages for new memory if the prefaulting threads find huge ones slow.
+/// From now on, uses small pages for new memory after a slow fault of a huge one.
 ///
 /// Call it once latency matters: even slow huge pages are the faster way to load a large store.
 pub fn avoid_page_fault_stalls() {
@@ -74,7 +94,7 @@ pub fn avoid_page_fault_stalls() {
 pub(crate) fn acquire_chunk() -> usize {
     let prefaulted_chunk =
         lock_mutex(&PREFAULTED_CHUNKS).as_ref().and_then(|receiver| receiver.try_recv().ok());
-    prefaulted_chunk.unwrap_or_else(take_address)
+    prefaulted_chunk.unwrap_or_else(map_chunk)
 }
 
 /// Returns the memory of a chunk to the operating system.
@@ -100,19 +120,13 @@ fn supply_chunks(sender: &SyncSender<usize>) {
         libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
     }
     loop {
-        let address = take_address();
-        let touch_page = |page_address| {
-            // SAFETY: the byte is in a mapped chunk that nothing else uses yet.
-            unsafe { ptr::with_exposed_provenance_mut::<u8>(page_address).write_volatile(0) };
-        };
-        let start_time = read_thread_time();
-        touch_page(address);
-        if read_thread_time() - start_time > MAX_FAULT_TIME {
-            SLOW_FAULT_COUNT.fetch_add(1, Ordering::Relaxed);
-        }
+        let address = map_chunk();
         for start in (address..address + CHUNK_BYTES).step_by(TOUCH_STEP_BYTES) {
             let step_start = Instant::now();
-            (start..start + TOUCH_STEP_BYTES).step_by(SMALL_PAGE_BYTES).for_each(touch_page);
+            for page_address in (start..start + TOUCH_STEP_BYTES).step_by(SMALL_PAGE_BYTES) {
+                // SAFETY: the page is in a mapped chunk that nothing else uses yet.
+                unsafe { touch_page(page_address) };
+            }
             // Even an idle-priority thread is sometimes chosen over a busy worker, and would then
             // keep the processor until the next timer tick.
             if step_start.elapsed() > MIN_FAULT_TIME {
@@ -131,18 +145,32 @@ fn read_thread_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-/// Returns a chunk that is not resident, with the page size chosen.
-fn take_address() -> usize {
+/// Returns an unused chunk of which the first page, huge or small, is resident.
+fn map_chunk() -> usize {
     let address = lock_mutex(&ADDRESS_SPACE).take_chunk();
+    let is_huge = !IS_AVOIDING_STALLS.load(Ordering::Relaxed)
+        || !lock_mutex(&BACKOFF).is_active(Instant::now());
     #[cfg(target_os = "linux")]
     {
-        let is_slow = IS_AVOIDING_STALLS.load(Ordering::Relaxed)
-            && SLOW_FAULT_COUNT.load(Ordering::Relaxed) > MAX_SLOW_FAULT_COUNT;
-        let advice = if is_slow { libc::MADV_NOHUGEPAGE } else { libc::MADV_HUGEPAGE };
+        let advice = if is_huge { libc::MADV_HUGEPAGE } else { libc::MADV_NOHUGEPAGE };
         // SAFETY: the advice does not change the content of the chunk, which is mapped.
         unsafe { libc::madvise(ptr::with_exposed_provenance_mut(address), CHUNK_BYTES, advice) };
     }
+    let start_time = read_thread_time();
+    // SAFETY: the chunk is mapped, and nothing else uses it yet.
+    unsafe { touch_page(address) };
+    if is_huge && read_thread_time() - start_time > MAX_FAULT_TIME {
+        lock_mutex(&BACKOFF).record_slow_fault(Instant::now());
+    }
     address
+}
+
+/// # Safety
+///
+/// `address` is mapped, and nothing depends on the byte there.
+unsafe fn touch_page(address: usize) {
+    // SAFETY: the caller's guarantee.
+    unsafe { ptr::with_exposed_provenance_mut::<u8>(address).write_volatile(0) };
 }
 
 impl AddressSpace {
@@ -168,4 +196,23 @@ fn map_region() -> Range<usize> {
     }
     let start = mapping.expose_provenance().next_multiple_of(CHUNK_BYTES);
     start..start + REGION_BYTES
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_host_is_probed_often_at_first_and_then_once_a_minute() {
+        let (mut backoff, start) = (Backoff::NEW, Instant::now());
+        let mut fault_counts = [0; 5];
+        for elapsed_ms in 0..300_000 {
+            let now = start + Duration::from_millis(elapsed_ms);
+            if !backoff.is_active(now) {
+                backoff.record_slow_fault(now);
+                fault_counts[elapsed_ms as usize / 60_000] += 1;
+            }
+        }
+        assert_eq!(fault_counts, [12, 1, 1, 1, 1]);
+    }
 }
