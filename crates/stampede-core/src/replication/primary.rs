@@ -36,6 +36,8 @@ pub struct Primary {
     has_answers: bool,
     pub is_congested: bool,
     pub last_round_time: Timestamp,
+    /// When the timer is due if no round is unacknowledged by then.
+    keepalive_deadline: Timestamp,
     /// The first entry of this epoch. Earlier entries commit only through it.
     pub barrier_index: LogIndex,
     /// The last entry that was handed to the disk and the followers. Later ones await a round.
@@ -250,7 +252,24 @@ impl Replica {
             primary.last_round_time = *now;
         }
         primary.has_answers = true;
-        self.deadline = (primary.last_round_time + interval).round_up(TIMER_PERIOD);
+        let get_deadline = |interval| (primary.last_round_time + interval).round_up(TIMER_PERIOD);
+        self.deadline = get_deadline(interval);
+        primary.keepalive_deadline = get_deadline(settings.keepalive_interval);
+    }
+
+    /// Cancels the timer for a retransmission if every follower has acknowledged the last round.
+    #[inline]
+    fn cancel_retransmission(&mut self, now: Timestamp) {
+        let primary = self.role.expect_primary();
+        let is_current = |follower: &Progress| {
+            follower.acknowledged_round == primary.round && follower.image.is_none()
+        };
+        if self.deadline > now
+            && primary.handover.is_none()
+            && primary.followers.iter().all(is_current)
+        {
+            self.deadline = self.deadline.max(primary.keepalive_deadline);
+        }
     }
 
     #[inline]
@@ -260,6 +279,7 @@ impl Replica {
             self.commit_entries(environment);
             self.advance_membership(environment);
             self.update_trim_index(environment);
+            self.cancel_retransmission(environment.now);
         }
         let is_due = self.poll_round(environment.now);
         if is_due {
