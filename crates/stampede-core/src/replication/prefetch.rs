@@ -2,8 +2,9 @@
 
 use stampede_protocol::mutation::Space;
 use stampede_protocol::replication::Append;
-use stampede_store::prefetch::prefetch_value;
+use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
+use super::primary::Primary;
 use super::{Replica, Role};
 use crate::prefetch::Depth;
 
@@ -33,26 +34,32 @@ impl Replica {
     #[inline]
     pub(crate) fn prefetch_role(&self) {
         if let Role::Primary(primary) = &self.role {
-            prefetch_value(&**primary);
+            prefetch_prefix(&**primary, std::mem::offset_of!(Primary, standby));
         }
     }
 
-    /// Makes the pass `depth`, 1 or 2, for work that holds an output and logs `written_bytes`.
-    #[inline]
-    pub(crate) fn prefetch_primary(&self, depth: Depth, written_bytes: usize) {
+    /// Makes the pass `depth`, 1 or 2, for work that holds an output, logs `logged_bytes` and
+    /// overwrites or deletes records of `replaced_bytes`.
+    #[inline(always)]
+    pub(crate) fn prefetch_primary(
+        &self,
+        depth: Depth,
+        logged_bytes: usize,
+        replaced_bytes: usize,
+    ) {
         let Role::Primary(primary) = &self.role else { return };
         if depth == 1 {
-            prefetch_value(&**primary);
-            if written_bytes == 0 {
+            self.prefetch_role();
+            if logged_bytes == 0 {
                 prefetch_value(self.get_store(Space::Rows));
             } else {
-                self.log.prefetch_tail(written_bytes);
+                self.log.prefetch_tail(logged_bytes);
                 self.state.prefetch_stores();
             }
         } else if depth == 2 {
             primary.held.prefetch_back(OUTPUT_BYTES);
-            if written_bytes > 0 {
-                primary.undo.prefetch_back(written_bytes);
+            if replaced_bytes > 0 {
+                primary.undo.prefetch_back(replaced_bytes);
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::{Destination, Environment};
 
 /// The state that a replica has only while it is the primary.
 #[derive(Default)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub struct Primary {
     /// The last round that was sent.
     pub round: u64,
@@ -30,11 +30,11 @@ pub struct Primary {
     pub completed_round: u64,
     /// Whether to send a round in this turn.
     pub is_round_due: bool,
-    /// The number of outputs that wait for the next round.
-    pub deferred_output_count: usize,
     /// Whether a follower answered in this turn.
     has_answers: bool,
     pub is_congested: bool,
+    /// The number of outputs that wait for the next round.
+    pub deferred_output_count: usize,
     pub last_round_time: Timestamp,
     /// When the timer is due if no round is unacknowledged by then.
     keepalive_deadline: Timestamp,
@@ -48,9 +48,10 @@ pub struct Primary {
     /// For each uncommitted write, its log index and the mutation that reverts it.
     pub undo: ByteQueue<LogIndex>,
     pub followers: SmallVec<[Progress; 2]>,
-    pub standby: Box<Standby>,
     pub handover: Option<Handover>,
     pub replacement: Option<Replacement>,
+    /// A round on a fast network reads only the fields before this one.
+    pub standby: Box<Standby>,
     /// Why the last replacement was given up.
     pub failure: Option<String>,
 }

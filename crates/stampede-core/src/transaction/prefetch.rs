@@ -21,6 +21,8 @@ use crate::{Environment, Replica};
 
 /// The size of a typical log entry.
 const ENTRY_BYTES: usize = 256;
+/// The size of the keys and headers of an entry with one record.
+const OVERHEAD_BYTES: usize = 48;
 
 impl Coordinator {
     /// Makes the pass `depth` for `request`. Returns whether it needs another.
@@ -33,8 +35,8 @@ impl Coordinator {
         lookups: &mut Lookups<'a>,
     ) -> bool {
         let TransactionRequest::Execute(execute) = request else { return false };
-        replica.prefetch_primary(depth, if execute.id.is_some() { ENTRY_BYTES } else { 0 });
         if depth == 1 {
+            replica.prefetch_primary(depth, if execute.id.is_some() { ENTRY_BYTES } else { 0 }, 0);
             prefetch_value(self);
             return true;
         }
@@ -50,13 +52,16 @@ impl Coordinator {
                 break;
             }
         }
-        if has_participants {
-            self.tasks.prefetch();
-        }
         if has_participants || !self.running_ids.is_empty() {
             self.running_ids.prefetch();
         }
-        self.prefetch_outcome(replica, execute.id, lookups);
+        if has_participants {
+            // The home neither writes nor answers before the votes.
+            self.tasks.prefetch();
+        } else {
+            replica.prefetch_primary(depth, 0, if execute.id.is_some() { ENTRY_BYTES } else { 0 });
+            self.prefetch_outcome(replica, execute.id, lookups);
+        }
         false
     }
 
@@ -69,8 +74,18 @@ impl Coordinator {
         depth: Depth,
         lookups: &mut Lookups<'a>,
     ) -> bool {
-        let is_acknowledgement = matches!(message.body, CommitBody::Acknowledge);
-        replica.prefetch_primary(depth, if is_acknowledgement { 0 } else { ENTRY_BYTES });
+        match message.body {
+            CommitBody::Acknowledge if depth == 1 => replica.prefetch_role(),
+            CommitBody::Acknowledge => {}
+            CommitBody::Prepare(prepare) => {
+                replica.prefetch_primary(
+                    depth,
+                    prepare.operations.len() + OVERHEAD_BYTES,
+                    OVERHEAD_BYTES,
+                );
+            }
+            _ => replica.prefetch_primary(depth, ENTRY_BYTES, ENTRY_BYTES),
+        }
         let id = IntentId { home: sender.partition, attempt: message.attempt };
         let rows = replica.get_store(Space::Rows);
         match (&message.body, depth) {
