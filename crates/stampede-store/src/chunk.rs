@@ -14,7 +14,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{io, ptr, thread};
 
-use rustix::time::{ClockId, clock_gettime};
+use cpu_time::ThreadTime;
 
 /// The size and alignment of a chunk: one huge page.
 pub(crate) const CHUNK_BYTES: usize = 2 << 20;
@@ -139,12 +139,6 @@ fn supply_chunks(sender: &SyncSender<usize>) {
     }
 }
 
-/// Returns the processor time of this thread, which excludes the time in which it is preempted.
-fn read_thread_time() -> Duration {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
-}
-
 /// Returns an unused chunk of which the first page, huge or small, is resident.
 fn map_chunk() -> usize {
     let address = lock_mutex(&ADDRESS_SPACE).take_chunk();
@@ -156,10 +150,11 @@ fn map_chunk() -> usize {
         // SAFETY: the advice does not change the content of the chunk, which is mapped.
         unsafe { libc::madvise(ptr::with_exposed_provenance_mut(address), CHUNK_BYTES, advice) };
     }
-    let start_time = read_thread_time();
+    // Processor time excludes the time in which the thread is preempted.
+    let start_time = ThreadTime::now();
     // SAFETY: the chunk is mapped, and nothing else uses it yet.
     unsafe { touch_page(address) };
-    if is_huge && read_thread_time() - start_time > MAX_FAULT_TIME {
+    if is_huge && start_time.elapsed() > MAX_FAULT_TIME {
         lock_mutex(&BACKOFF).record_slow_fault(Instant::now());
     }
     address
