@@ -97,9 +97,25 @@ submissions, by a disabled ring, and replace the results of real writes by error
 | Random runs fail several links; the audit requires readiness; the log's power-cut test interleaves ring and maintenance | Stricter |
 | Pipelined large reads get four attempts and a failure timeout of 10 s | Was weaker: it excused a closed connection and a lost primary. It must now pass at once, and no primary may be lost |
 | A write without a quorum is refused eventually, not at the second attempt | Weaker on time only. The simulator's `failover` asserts the refusal of the next write |
-| `migrate`, `drain --remove`, `recover` and `/readyz` are repeated on the answer that an election gives | Weaker on time only. Any other answer fails, and the simulator runs moves and drains without retries |
+| `migrate`, `recover` and `/readyz` are repeated on the answer that an election gives | Weaker on time only. Any other answer fails, and the simulator runs moves and drains without retries |
 | The pipelined client resends `overloaded`; filling a server allows 14 timeouts | As strict on the results: the exact count and the refusal are still asserted |
 | `bench` tests repeat a run without a commit in its window, and one runs for 2 s | Weaker on time only. Every run must pass its audit |
 | `bench` and `demo` repeat a move that the planner gave up | Was weaker, because it hid that. `bench migration` now reports `abandoned_move_count` |
 | The read while both backups are paused has the timeout of 1 s alone | As strict. Only the reads before and after it have more time |
 | Four tests run at once, and commands may take 90 s | These detect hangs, and never asserted speed |
+
+## Following the manual
+
+Four hosts in network namespaces followed the deployment, upgrade, resize, rotation, backup and recovery steps with TLS, under
+a writer, on two cores. The unit passed `systemd-analyze verify`, and its command line ran as its user; systemd itself did not run.
+
+| Found | Fix |
+|---|---|
+| `drain --remove` right after the stop was refused as "still running". The test had hidden that with a retry loop | The command waits until the planner has noticed |
+| No step created the user or installed the binary | Added |
+| A server that was added later had no valid certificate for HTTP, and the authority's key is gone | The manual uses a wildcard |
+| A rolling restart while a fourth server was down stopped half of the partitions, although `/readyz` had answered 200 | The manual requires a healthy cluster first |
+| `SIGTERM` left the partial file of a backup | It is handled like `SIGINT` |
+
+Miri was not available. The store's tests pass under AddressSanitizer, which sees only the chunks of the store's own
+allocator, not the blocks within them.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use stampede_client::Client;
+use stampede_client::{Client, ErrorCode};
 use stampede_protocol::admin::status::ServerState;
 use stampede_protocol::id::ServerId;
 
@@ -14,6 +14,8 @@ use crate::output::{create_progress_bar, print_json, print_line};
 
 /// The time between two updates of the progress bar.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Exceeds the time that the planner, or a new one, needs to notice that a server has stopped.
+const STOP_DETECTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The arguments of `drain`.
 #[derive(Args)]
@@ -43,7 +45,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, server) = (arguments.cluster.connect().await?, arguments.server);
     let state = if arguments.remove {
-        client.remove_server(server).await?;
+        remove_server(&client, server).await?;
         "removed"
     } else if arguments.cancel {
         client.set_server_draining(server, false).await?;
@@ -61,6 +63,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.json {
         true => print_json(&json!({"server": server, "state": state})),
         false => print_line(format!("server {server} is {state}")),
+    }
+}
+
+/// The planner refuses to remove a server that it believes to be running, so the request is repeated
+/// while the server holds no copy.
+async fn remove_server(client: &Client, id: ServerId) -> anyhow::Result<()> {
+    let deadline = Instant::now() + STOP_DETECTION_TIMEOUT;
+    loop {
+        let Err(error) = client.remove_server(id).await else { return Ok(()) };
+        if error.code != ErrorCode::InvalidRequest || Instant::now() >= deadline {
+            return Err(error.into());
+        }
+        let servers = client.get_cluster_status().await?.servers;
+        if !servers.iter().any(|server| server.id == id && server.replica_count == 0) {
+            return Err(error.into());
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -4,7 +4,9 @@ use serde_json::Value;
 use stampede_protocol::admin::status::{ClusterStatus, PartitionState, ServerState};
 use stampede_protocol::id::ServerId;
 
-use crate::harness::{PARTITION_COUNT, TestCluster, assert_command_fails, run_command, wait_until};
+use crate::harness::{
+    PARTITION_COUNT, TestCluster, assert_command_fails, run_command, run_on_cluster, wait_until,
+};
 use crate::load::CounterLoad;
 
 fn add_cluster_flag(cluster: &TestCluster, command: &str) -> Vec<String> {
@@ -12,15 +14,8 @@ fn add_cluster_flag(cluster: &TestCluster, command: &str) -> Vec<String> {
     command.split(' ').map(str::to_owned).chain([flag]).collect()
 }
 
-/// Runs `command`, which must succeed, and returns its output.
-async fn run_on_cluster(cluster: &TestCluster, command: &str) -> String {
-    let output = run_command(&add_cluster_flag(cluster, command)).await;
-    assert!(output.status.success(), "{command}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
-
 async fn fetch_status(cluster: &TestCluster) -> ClusterStatus {
-    serde_json::from_str(&run_on_cluster(cluster, "status --json").await).unwrap()
+    serde_json::from_str(&run_on_cluster(cluster, &["status", "--json"]).await).unwrap()
 }
 
 /// Moves partition 3 to `target`. A stall can make the planner give up, or start an election.
@@ -73,7 +68,7 @@ async fn init_creates_a_cluster_once() {
 async fn migrate_moves_a_partition_under_load_and_rejects_bad_arguments() {
     let cluster = TestCluster::start_with(|options| options.server_count = 4).await;
     let load = CounterLoad::start(cluster.connect().await);
-    run_on_cluster(&cluster, "balance pause").await;
+    run_on_cluster(&cluster, &["balance", "pause"]).await;
     wait_until("the cluster is healthy", async || fetch_status(&cluster).await.is_healthy()).await;
     let status = fetch_status(&cluster).await;
     assert!(status.is_balancing_paused);
@@ -83,13 +78,16 @@ async fn migrate_moves_a_partition_under_load_and_rejects_bad_arguments() {
         migrate_partition(&cluster, target).await;
         load.wait_for_progress().await;
     }
-    assert!(run_on_cluster(&cluster, "status").await.contains("PINNED PARTITION"));
-    run_on_cluster(&cluster, "balance unpin 3").await;
+    assert!(run_on_cluster(&cluster, &["status"]).await.contains("PINNED PARTITION"));
+    run_on_cluster(&cluster, &["balance", "unpin", "3"]).await;
     assert!(!fetch_status(&cluster).await.partitions[3].is_pinned);
     for command in ["migrate 3 --watch", "migrate 3 --cancel"] {
         let expected = format!("is server {}", replicas[1]);
-        wait_until(command, async || run_on_cluster(&cluster, command).await.contains(&expected))
-            .await;
+        let arguments: Vec<_> = command.split(' ').collect();
+        wait_until(command, async || {
+            run_on_cluster(&cluster, &arguments).await.contains(&expected)
+        })
+        .await;
     }
 
     for (command, expected) in [
@@ -118,25 +116,13 @@ async fn server_is_replaced_by_joining_another_and_draining_it() {
         fetch_status(&cluster).await.servers.get(3).is_some_and(|server| server.replica_count > 0)
     })
     .await;
-    run_on_cluster(&cluster, &format!("drain {old}")).await;
+    run_on_cluster(&cluster, &["drain", &old.to_string()]).await;
     let status = fetch_status(&cluster).await;
     assert_eq!(status.servers[0].state, ServerState::Drained);
     assert_eq!(status.servers[3].replica_count, u32::from(PARTITION_COUNT));
 
     assert!(cluster.stop_server(0).await.success());
-    wait_until("the server is down", async || {
-        fetch_status(&cluster).await.servers[0].state == ServerState::Down
-    })
-    .await;
-    // A new planner does not know yet that the server is down.
-    let remove = add_cluster_flag(&cluster, &format!("drain {old} --remove"));
-    wait_until("the server is removed", async || {
-        let output = run_command(&remove).await;
-        let is_refused = String::from_utf8_lossy(&output.stderr).contains("still running");
-        assert!(output.status.success() || is_refused, "{output:?}");
-        !is_refused
-    })
-    .await;
+    run_on_cluster(&cluster, &["drain", &old.to_string(), "--remove"]).await;
     assert!(fetch_status(&cluster).await.servers.iter().all(|server| server.id != old));
     load.stop_and_audit().await;
 }
@@ -156,7 +142,7 @@ async fn status_explains_an_outage_without_the_planner() {
     .await;
 
     cluster.kill_server(1);
-    let text = run_on_cluster(&cluster, "status").await;
+    let text = run_on_cluster(&cluster, &["status"]).await;
     assert!(text.contains("planner: unavailable") && text.contains("16 unavailable"), "{text}");
     assert!(text.contains(&format!("server {} is down", ids[1])), "{text}");
 }
