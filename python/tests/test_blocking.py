@@ -148,6 +148,11 @@ def test_unreachable_cluster_is_retryable():
             client.execute(Transaction().delete("table", "key"))
 
 
+def test_address_without_a_port_is_invalid_and_not_retryable():
+    with pytest.raises(stampede.InvalidRequestError, match='"localhost" is not HOST:PORT'):
+        stampede.Client("localhost")
+
+
 def pause_process(process_id):
     """Send SIGSTOP, and wait until it has reached every thread."""
     os.kill(process_id, signal.SIGSTOP)

@@ -45,7 +45,7 @@ pub use asynchronous::{
 };
 pub use connection::Connection;
 pub use loader::Loader;
-pub use options::{ClientOptions, Settings, TransactionOptions};
+pub use options::{ClientOptions, Settings, TransactionOptions, validate_address};
 pub use outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
 pub use poll::PollClient;
 pub use stampede_protocol::error::{Error, ErrorCode};

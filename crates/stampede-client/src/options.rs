@@ -4,6 +4,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stampede_protocol::error::{Error, ErrorCode};
+
 /// How to reach a cluster.
 #[derive(Clone, Default)]
 pub struct ClientOptions {
@@ -21,6 +23,18 @@ impl ClientOptions {
     /// Creates the default options for the servers at `addresses`.
     pub fn new(addresses: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { addresses: addresses.into_iter().map(Into::into).collect(), ..Self::default() }
+    }
+}
+
+/// Rejects an `address` without a host or a port, which would otherwise look like a server that is
+/// down.
+pub fn validate_address(address: &str) -> Result<(), Error> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => {
+            let message = format!("address {address:?} is not HOST:PORT, such as 127.0.0.1:7400");
+            Err(Error::new(ErrorCode::InvalidRequest, message))
+        }
     }
 }
 

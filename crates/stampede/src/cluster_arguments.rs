@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use stampede_client::{Client, ClientOptions};
+use stampede_client::{Client, ClientOptions, validate_address};
 use stampede_credentials::create_client_tls_config;
 
 use crate::exit::UsageError;
@@ -40,7 +40,7 @@ impl ClusterArguments {
             !self.cluster.is_empty(),
             UsageError("pass --cluster HOST:PORT or set STAMPEDE_CLUSTER")
         );
-        let mut options = ClientOptions::new(self.cluster.iter().map(|address| address.trim()));
+        let mut options = ClientOptions::new(&self.cluster);
         options.token = self.read_token()?.unwrap_or_default();
         if let Some(path) = &self.ca_file {
             let describe_file = || format!("cannot use --ca-file {}", path.display());
@@ -70,10 +70,7 @@ impl ClusterArguments {
     }
 }
 
-/// Rejects an address without a port, which would otherwise look like an unavailable server.
-fn parse_address(address: &str) -> Result<String, &'static str> {
-    match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address.into()),
-        _ => Err("expected HOST:PORT, such as 127.0.0.1:7400"),
-    }
+fn parse_address(text: &str) -> Result<String, String> {
+    let address = text.trim();
+    validate_address(address).map(|()| address.to_owned()).map_err(|error| error.message)
 }

@@ -409,8 +409,8 @@ impl Router {
         };
         let replicas: Vec<_> = route.replicas.iter().map(|server| server.0).collect();
         format!(
-            "partition {partition} has no reachable primary: it needs two of its copies on servers \
-             {replicas:?}"
+            "partition {partition} has no reachable primary: it needs two current copies among \
+             servers {replicas:?}; if those are running, see `stampede recover`"
         )
     }
 }

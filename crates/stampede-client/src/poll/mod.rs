@@ -12,7 +12,7 @@ use stampede_protocol::time::Timestamp;
 
 use self::sockets::Sockets;
 use crate::machine::{ClientMachine, MachineOptions, Reply};
-use crate::options::ClientOptions;
+use crate::options::{ClientOptions, validate_address};
 
 const EVENT_CAPACITY: usize = 1024;
 
@@ -47,6 +47,8 @@ impl<T> PollClient<T> {
             let message = "addresses is empty: at least 1 is required";
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        (options.addresses.iter().try_for_each(|address| validate_address(address)))
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let machine_options = MachineOptions {
             addresses: options.addresses.clone(),
