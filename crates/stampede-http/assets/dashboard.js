@@ -52,8 +52,9 @@ function renderSummary({ servers, partitions, system_partition }) {
   Object.entries(figures).forEach(([id, text]) => (getElement(id).textContent = text));
   const allPartitions = [...partitions, system_partition];
   const state = ["unavailable", "degraded"].find((state) => countState(allPartitions, state));
-  if (state) renderHealth(state, `${formatCount(countState(allPartitions, state), "partition")} ${state}`);
-  else renderHealth("healthy", "healthy");
+  if (!state) return renderHealth("healthy", "healthy");
+  const count = countState(partitions, state);
+  renderHealth(state, `${count ? formatCount(count, "partition") : "system partition"} ${state}`);
 }
 
 function createServerTile(server, isDense) {

@@ -29,7 +29,7 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Clone, Debug, Serialize)]
 pub struct RecoveryPlan {
     /// The number of partitions, the system partition included.
-    pub partition_total: usize,
+    pub partition_count: usize,
     /// The known servers that do not answer.
     pub unreachable_servers: Vec<ServerId>,
     /// The partitions without a primary.
@@ -42,8 +42,8 @@ pub async fn plan_recovery(
     report: ReportProgress<'_>,
 ) -> Result<RecoveryPlan, BackupError> {
     let routing = &client.get_routing().await?;
-    let partition_total = routing.routes.len();
-    if partition_total == 0 {
+    let partition_count = routing.routes.len();
+    if partition_count == 0 {
         return Err(create_unavailable_error("the server has not joined a cluster").into());
     }
     let all_servers = routing.servers.keys().copied();
@@ -52,19 +52,19 @@ pub async fn plan_recovery(
         all_servers.filter(|server| !reachable.contains_key(server)).collect();
     let reachable_servers = &Vec::from_iter(reachable.into_keys());
 
-    let mut diagnoses = stream::iter((0..partition_total).map(PartitionId::from_index))
+    let mut diagnoses = stream::iter((0..partition_count).map(PartitionId::from_index))
         .map(|partition| diagnose_partition(client, routing, reachable_servers, partition))
         .buffered(REQUEST_CONCURRENCY.div_ceil(reachable_servers.len().max(1)))
         .enumerate();
     let mut partitions = Vec::<PartitionPlan>::new();
     while let Some((index, plan)) = diagnoses.next().await {
-        report("inspecting", index as u64, partition_total as u64);
+        report("inspecting", index as u64, partition_count as u64);
         partitions.extend(plan);
     }
     // A configuration can name a server that the cached routing table lacks.
     unreachable_servers.extend(partitions.iter().flat_map(|plan| &plan.unreachable_servers));
     let unreachable_servers = unreachable_servers.into_iter().collect();
-    Ok(RecoveryPlan { partition_total, unreachable_servers, partitions })
+    Ok(RecoveryPlan { partition_count, unreachable_servers, partitions })
 }
 
 async fn diagnose_partition(

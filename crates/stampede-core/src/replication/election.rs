@@ -282,7 +282,8 @@ impl Replica {
             &self.role, Role::Candidate(election) if election.epoch == epoch && election.kind == kind
         );
         if !is_repeat {
-            let election = Election { epoch, kind: kind.clone(), grants: SmallVec::new(), predecessor: None };
+            let election =
+                Election { epoch, kind: kind.clone(), grants: SmallVec::new(), predecessor: None };
             self.role = Role::Candidate(Box::new(election));
         }
         // The candidate asks itself too, so that its own vote counts only once it is durable.

@@ -48,7 +48,12 @@ impl Handover {
     }
 
     /// Pauses if the successor, which holds the log up to `match_index`, has a tolerable lag.
-    fn check_lag(&mut self, match_index: LogIndex, commit_index: LogIndex, environment: &Environment) {
+    fn check_lag(
+        &mut self,
+        match_index: LogIndex,
+        commit_index: LogIndex,
+        environment: &Environment,
+    ) {
         let Stage::Preparing { sample_index, sample_time } = self.stage else { return };
         let Environment { now, ref settings, ref peers, .. } = *environment;
         if match_index < sample_index {
@@ -57,7 +62,8 @@ impl Handover {
         let tolerated_lag = (now - self.start_time) / LAG_TOLERANCE_DIVISOR;
         if match_index >= commit_index || now - sample_time <= tolerated_lag {
             // The log's tail and the election each need a round trip.
-            let round_trip = peers.compute_round_trip(self.successor.server).min(settings.failure_timeout);
+            let round_trip =
+                peers.compute_round_trip(self.successor.server).min(settings.failure_timeout);
             self.deadline = now + settings.handover_timeout + 2 * round_trip;
             self.stage = Stage::Paused;
         } else {
@@ -141,7 +147,8 @@ impl Replica {
             return handover.check_lag(match_index, self.commit_index, environment);
         }
         let is_drained = primary.held.is_empty();
-        let is_announced = stage == Stage::Announced || self.announce_successor(successor, environment);
+        let is_announced =
+            stage == Stage::Announced || self.announce_successor(successor, environment);
         if is_announced && is_drained {
             self.vote_for_successor(successor, self.log.get_last_position(), environment);
         }
@@ -152,7 +159,8 @@ impl Replica {
     fn announce_successor(&mut self, successor: Member, environment: &mut Environment) -> bool {
         let Role::Primary(primary) = &self.role else { return false };
         let last = self.log.get_last_position();
-        let receivers = primary.followers.iter().filter(|follower| follower.sent_index == last.index);
+        let receivers =
+            primary.followers.iter().filter(|follower| follower.sent_index == last.index);
         let has_log = |member| {
             member == environment.member
                 || receivers.clone().any(|follower| follower.get_member() == Some(member))
@@ -162,7 +170,8 @@ impl Replica {
             return false;
         }
         let notice = ReplicationMessage::TakeOver { epoch: self.epoch, successor, last };
-        receivers.for_each(|follower| self.send_message(follower.server, notice.clone(), environment));
+        receivers
+            .for_each(|follower| self.send_message(follower.server, notice.clone(), environment));
         let handover = &mut self.role.expect_primary().handover;
         handover.iter_mut().for_each(|handover| handover.stage = Stage::Announced);
         true
@@ -181,7 +190,8 @@ impl Replica {
             && replacement.added == successor.server
         {
             replacement.is_cancelled = true;
-            primary.failure = Some(format!("server {} did not take over in time", successor.server));
+            primary.failure =
+                Some(format!("server {} did not take over in time", successor.server));
         }
     }
 

@@ -8,10 +8,13 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::replication::ReplicationMessage;
-use stampede_sim::{Body, FAILOVER_LIMIT, Message, NetworkOptions, Node, Options, Simulation, Verdict};
+use stampede_sim::{
+    Body, FAILOVER_LIMIT, Message, NetworkOptions, Node, Options, Simulation, Verdict,
+};
 
 use crate::support::{
-    HOME, PARTICIPANT, create_cluster, create_deposit, create_transfer, get_append, intercept, read_balances, to_millis,
+    HOME, PARTICIPANT, create_cluster, create_deposit, create_transfer, get_append, intercept,
+    read_balances, to_millis,
 };
 
 /// Long enough that syncs and turns add only a fraction.
@@ -114,7 +117,10 @@ fn primary_serves_until_the_backlog_of_its_successor_is_gone() {
     let mut request = None;
     for probe_count in 0..30 {
         if probe_count == 10 {
-            request = Some(simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target }));
+            request = Some(
+                simulation
+                    .start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target }),
+            );
         }
         let ticket = simulation.start_transaction(PROBE_CLIENT_INDEX, &probe);
         simulation.run_for(ROUND_TRIP * 5 / 2);
@@ -129,7 +135,8 @@ fn primary_serves_until_the_backlog_of_its_successor_is_gone() {
 #[test]
 fn successor_asks_for_the_votes_that_it_lacks() {
     let mut simulation = create_distant_cluster(0);
-    let (target, probe) = (simulation.find_spare_server(HOME), create_deposit(&simulation, &[HOME]));
+    let (target, probe) =
+        (simulation.find_spare_server(HOME), create_deposit(&simulation, &[HOME]));
     let lost_count = intercept(&mut simulation, Verdict::Drop, move |message| {
         is_take_over(message, |server| server != target)
     });
@@ -143,7 +150,8 @@ fn move_ends_through_another_member_if_every_cutover_of_the_source_fails() {
     for partition in [HOME, PARTICIPANT] {
         let mut simulation = create_distant_cluster(0);
         let [source, ..] = simulation.get_members(partition);
-        let (target, probe) = (simulation.find_spare_server(partition), create_transfer(&simulation));
+        let (target, probe) =
+            (simulation.find_spare_server(partition), create_transfer(&simulation));
         let lost_count = intercept(&mut simulation, Verdict::Drop, move |message| {
             message.source == source.into() && is_take_over(message, |server| server == target)
         });
@@ -167,7 +175,8 @@ fn vote_of_a_handover_does_not_elect_a_candidate_with_a_shorter_log() {
     simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
     let successor = simulation.get_replica_status(target, HOME).unwrap().member;
     for server in [target, backup] {
-        let ReplicaStatus { epoch, last, .. } = simulation.get_replica_status(server, HOME).unwrap();
+        let ReplicaStatus { epoch, last, .. } =
+            simulation.get_replica_status(server, HOME).unwrap();
         let notice = ReplicationMessage::TakeOver { epoch, successor, last };
         simulation.inject_message((source, server), HOME, &PeerMessage::Replication(notice));
     }

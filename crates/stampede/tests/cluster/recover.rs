@@ -30,7 +30,7 @@ async fn wait_for_plan(cluster: &TestCluster, remedy: &str, unreachable_count: u
         let output = run_on_cluster(cluster, &["recover", "--json"]).await;
         let plan = &serde_json::from_str::<Value>(&output).unwrap()["plan"];
         let partitions = plan["partitions"].as_array().unwrap().iter();
-        plan["partition_total"] == partitions.filter(|plan| plan["remedy"] == remedy).count()
+        plan["partition_count"] == partitions.filter(|plan| plan["remedy"] == remedy).count()
             && plan["unreachable_servers"].as_array().unwrap().len() == unreachable_count
     })
     .await;

@@ -92,12 +92,12 @@ async fn confirm_plan(client: &Client, plan: &RecoveryPlan, count: usize) -> any
 
 fn format_plan(plan: &RecoveryPlan) -> String {
     if plan.partitions.is_empty() {
-        return format!("All {} partitions have a primary.", plan.partition_total);
+        return format!("All {} partitions have a primary.", plan.partition_count);
     }
     let mut lines = vec![format!(
         "{} of {} partitions have no primary. Unreachable servers: {}.",
         plan.partitions.len(),
-        plan.partition_total,
+        plan.partition_count,
         format_servers(&plan.unreachable_servers)
     )];
     let mut partitions: Vec<_> = plan.partitions.iter().collect();

@@ -5,33 +5,27 @@
 //! paused server. Their intents at the failing server are then logged on its other backup only.
 //! Before any failure detector fires, that server fails and the paused server continues.
 
+mod burst;
+
 use std::time::{Duration, Instant};
 
-use rand::rngs::SmallRng;
-use stampede_client::{Client, ClientOptions, Target};
+use stampede_client::{Client, Target};
 use stampede_protocol::admin::status::{ClusterStatus, MovePhase, PartitionStatus};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use tokio::task::JoinSet;
 
+use self::burst::{Burst, stall_and_send};
 use crate::bench::options::Fault;
 use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, Deployment, RunResult};
 use crate::error::BenchError;
-use crate::load::{INTERVAL, Load, LoadOptions};
-use crate::sale::rows::{format_item_key, format_shopper_key};
-use crate::sale::{
-    BulkReader, CartId, CheckoutStyle, DataSet, ItemId, OrderLog, RequestSource, SaleRequest,
-    SaleWorkload, ShopperId, find_ids,
-};
-use crate::session::ClientSession;
+use crate::load::INTERVAL;
+use crate::sale::rows::format_item_key;
+use crate::sale::{BulkReader, DataSet, ItemId};
 
 const MIN_IN_FLIGHT_COUNT: u64 = 2000;
-/// Three in four checkouts of the burst leave an intent at the failing server.
-const BURST_CHECKOUT_COUNT: usize = 3200;
-/// One arrival per microsecond.
-const BURST_RATE: u64 = 1_000_000;
 /// The burst uses this many partitions of each of the three servers.
 const BURST_PARTITION_COUNT: usize = 64;
 /// The longest pause of the backup. After it, homes abort the attempts that wait for its vote.
@@ -74,7 +68,7 @@ pub(super) async fn run_failover(
         bench.load_rows(&DataSet { item_count: 0, cart_count: 0, ..data_set.clone() }).await?;
     }
     let burst = Burst::new(&roles, &data_set, bench.deployment.partition_count)?;
-    let burst_items = [burst.failing.items.clone(), burst.surviving.items.clone()].concat();
+    let burst_items = burst.list_items();
 
     let mut probed_partitions = bench.deployment.list_primaries(roles.failing.server).await?;
     probed_partitions.push(moving_partition);
@@ -162,84 +156,6 @@ fn assign_roles(status: &ClusterStatus) -> Option<Roles> {
         stalled: select_partitions(stalled, &|_| true)?,
         surviving: select_partitions(surviving, &|_| true)?,
     })
-}
-
-/// Unpopular items and shoppers whose rows are on one server.
-#[derive(Clone)]
-struct Keys {
-    items: Vec<ItemId>,
-    shoppers: Vec<ShopperId>,
-}
-
-/// Checkouts that each touch all three servers. The home is the shopper's partition.
-#[derive(Clone)]
-struct Burst {
-    failing: Keys,
-    stalled: Keys,
-    surviving: Keys,
-    sent_count: usize,
-}
-
-impl Burst {
-    fn new(roles: &Roles, data_set: &DataSet, partition_count: u16) -> Result<Self, BenchError> {
-        let find_keys = |primary: &Primary| {
-            let find = |candidates, format_key: fn(u32) -> _| -> Vec<_> {
-                let ids = find_ids(candidates, format_key, &primary.partitions, partition_count);
-                ids.take(BURST_CHECKOUT_COUNT).collect()
-            };
-            let items = find(data_set.item_count / 10..data_set.item_count, format_item_key);
-            let shoppers = find(0..data_set.shopper_count, format_shopper_key);
-            if items.is_empty() || shoppers.is_empty() {
-                let message = "failover needs more --stock-rows and --shoppers";
-                return Err(BenchError::InvalidOptions(message.to_owned()));
-            }
-            Ok(Keys { items, shoppers })
-        };
-        Ok(Self {
-            failing: find_keys(&roles.failing)?,
-            stalled: find_keys(&roles.stalled)?,
-            surviving: find_keys(&roles.surviving)?,
-            sent_count: 0,
-        })
-    }
-}
-
-impl RequestSource for Burst {
-    fn draw_request(&mut self, _: &mut SmallRng) -> SaleRequest {
-        self.sent_count += 1;
-        let select_id = |ids: &[u32]| ids[self.sent_count % ids.len()];
-        let (home, participant) = match self.sent_count % 4 {
-            0 => (&self.failing, &self.surviving),
-            _ => (&self.surviving, &self.failing),
-        };
-        let items = [select_id(&participant.items), select_id(&self.stalled.items)];
-        SaleRequest::Checkout(
-            CartId { shopper: select_id(&home.shoppers), slot: 0 },
-            items[..].into(),
-        )
-    }
-}
-
-fn stall_and_send(
-    deployment: &mut Deployment,
-    roles: &Roles,
-    data_set: &DataSet,
-    burst: Burst,
-    options: &LoadOptions,
-) -> Result<Load<OrderLog>, BenchError> {
-    let seed = deployment.client_options.addresses[get_index(roles.surviving.server)].clone();
-    let client_options =
-        ClientOptions { addresses: vec![seed], ..deployment.client_options.clone() };
-    let workload = SaleWorkload::new(data_set, CheckoutStyle::OneShot, burst);
-    let session = ClientSession::new(&client_options, workload)?;
-    deployment.get_local_cluster()?.pause_server(get_index(roles.stalled.server));
-    // The lead time lets the stop time be set before the first arrival.
-    let start_time = options.clock.get_time() + Duration::from_millis(1);
-    let options =
-        LoadOptions { start_time, rate: BURST_RATE, is_periodic: true, ..options.clone() };
-    let load = Load::start(&options, vec![session]);
-    load.stop_at(start_time + Duration::from_micros(BURST_CHECKOUT_COUNT as u64));
-    Ok(load)
 }
 
 async fn inspect_replica(
