@@ -7,8 +7,8 @@ use stampede_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_FRAME_BYTES};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::round::{read_acknowledgement, read_append};
 
+use super::Worker;
 use super::rounds::RoundBatch;
-use super::{Partition, Worker};
 use crate::{Environment, LocalBatch, Origin};
 
 /// The inbox is handled as soon as it is this large, so that it stays in the cache.
@@ -136,11 +136,9 @@ impl Worker {
                 }
             }
             Origin::Peer(sender) if let Some(append) = read_append(frame.get_body()) => {
-                self.partitions.get(frame.partition).map(Partition::prefetch_header);
                 rounds.appends.push((sender, frame.partition, append));
             }
             Origin::Peer(sender) if let Some(message) = read_acknowledgement(frame.get_body()) => {
-                self.partitions.get(frame.partition).map(Partition::prefetch_header);
                 rounds.acknowledgements.push((sender, frame.partition, message));
             }
             Origin::Peer(_) if PeerMessage::is_commit_frame(&frame) => {
@@ -167,9 +165,6 @@ impl Worker {
     /// Passes `frame` on if another worker owns its partition. Returns whether it did.
     #[inline]
     pub(super) fn forward_if_foreign(&mut self, origin: Origin, frame: Frame<'_>) -> bool {
-        if self.partitions.get(frame.partition).is_some() {
-            return false;
-        }
         let Environment { outbox, worker_index, .. } = &mut self.environment;
         let owner = outbox.owners.get_owner(frame.partition).filter(|owner| owner != worker_index);
         owner.map(|owner| outbox.forward_frame(owner, origin, frame)).is_some()

@@ -56,6 +56,13 @@ impl PartitionTable {
         self.slots.get(id.to_index())?.as_deref()
     }
 
+    /// Starts to load the headers of those of `ids` that this worker owns. In a loop without other
+    /// branches, the misses on the table itself overlap too.
+    #[inline]
+    pub(super) fn prefetch_headers(&self, ids: impl Iterator<Item = PartitionId>) {
+        ids.filter_map(|id| self.get(id)).for_each(Partition::prefetch_header);
+    }
+
     /// Returns the partition if this worker owns it, and has it flushed at the end of the turn.
     #[inline]
     pub fn get_mut(&mut self, id: PartitionId) -> Option<&mut Partition> {
@@ -186,9 +193,8 @@ impl PartitionTable {
             }
         }
         for ids in due_ids.chunks(PREFETCH_DISTANCE) {
-            let partitions = ids.iter().filter_map(|&id| self.get(id));
-            partitions.clone().for_each(Partition::prefetch_header);
-            partitions.for_each(Partition::prefetch_roles);
+            self.prefetch_headers(ids.iter().copied());
+            ids.iter().filter_map(|&id| self.get(id)).for_each(Partition::prefetch_roles);
             for &id in ids {
                 if let Some(partition) = self.get_mut(id) {
                     partition.handle_timeout(environment, shared);

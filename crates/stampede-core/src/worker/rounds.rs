@@ -15,7 +15,7 @@ const BATCH_LENGTH: usize = 48;
 /// backups share one flush.
 const MAX_DIRTY_COUNT: usize = 128;
 
-/// Messages whose partitions' headers have been prefetched. Each kind has its own loop, whose branches
+/// Received messages. Each kind has its own loop, whose branches
 /// are predictable. Replication tolerates the reordering.
 #[derive(Default)]
 pub(super) struct RoundBatch<'a> {
@@ -34,6 +34,8 @@ impl Worker {
     /// Handles and removes the messages of `batch`, whose partitions this worker owns.
     pub(super) fn handle_rounds(&mut self, batch: &mut RoundBatch<'_>) {
         let Self { partitions, environment, .. } = self;
+        partitions.prefetch_headers(batch.acknowledgements.iter().map(|&(_, id, _)| id));
+        partitions.prefetch_headers(batch.appends.iter().map(|&(_, id, _)| id));
         for (_, id, _) in &batch.acknowledgements {
             partitions.get(*id).inspect(|partition| partition.replica.prefetch_acknowledgement());
         }

@@ -35,7 +35,6 @@ impl Worker {
     ) {
         let mut window = Window::new();
         for (origin, frame) in frames {
-            self.partitions.get(frame.partition).map(Partition::prefetch_header);
             match origin {
                 Origin::Peer(sender)
                     if let Some((relay, message)) = read_commit_message(frame.get_body()) =>
@@ -118,8 +117,9 @@ impl Worker {
         }
     }
 
-    /// Makes the passes after pass 0, in which each partition's header was asked for.
+    /// Makes all passes. Pass 0 asks for the header of each partition.
     fn prefetch_window(&self, window: &Window<'_>) {
+        self.partitions.prefetch_headers(window.iter().map(|(frame, _)| frame.partition));
         let mut pending = ArrayVec::<_, WINDOW_LENGTH>::new();
         for (frame, message) in window {
             pending
