@@ -47,8 +47,12 @@ impl Replica {
         }
         let acknowledgement = Acknowledgement { epoch: self.epoch, round: append.round, index };
         self.send_after_sync(sender.server, &acknowledgement, environment);
+        let is_apply_due = self.is_apply_due(environment);
+        if is_apply_due {
+            self.log.prefetch_entries();
+        }
         !was_following
-            || self.is_apply_due(environment)
+            || is_apply_due
             || self.is_trim_due()
             || self.copies.has_streams()
     }

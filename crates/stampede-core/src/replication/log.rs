@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
-use stampede_store::prefetch::{prefetch_elements, prefetch_value};
+use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_value};
 
 use super::entry::{Entry, EntryKind};
 
@@ -230,6 +230,12 @@ impl Log {
     pub fn prefetch_tail(&self, added_bytes: usize) {
         prefetch_elements(&self.tail.ends, self.tail.ends.len().saturating_sub(1), 2);
         prefetch_elements(&self.tail.bytes, self.tail.bytes.len(), added_bytes);
+    }
+
+    /// Starts to load the entries of a short log.
+    pub fn prefetch_entries(&self) {
+        prefetch_value(&self.tail.ends[..]);
+        prefetch_all(&self.tail.bytes);
     }
 
     /// Starts to load what trimming a short log reads.
