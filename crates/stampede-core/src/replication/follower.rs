@@ -51,10 +51,7 @@ impl Replica {
         if is_apply_due {
             self.log.prefetch_entries();
         }
-        !was_following
-            || is_apply_due
-            || self.is_trim_due()
-            || self.copies.has_streams()
+        !was_following || is_apply_due || self.is_trim_due() || self.copies.has_streams()
     }
 
     /// Follows `sender` as the primary of `epoch`. Returns false if that epoch is over.

@@ -286,7 +286,9 @@ impl Replica {
         if is_due {
             self.persist_new_entries(environment);
         }
-        self.send_round(is_due, environment);
+        if is_due || self.has_unsent_entries() {
+            self.send_round(is_due, environment);
+        }
         self.update_congestion(environment);
         if self.role.expect_primary().handover.is_some() {
             self.advance_handover(environment);

@@ -39,6 +39,16 @@ impl Replica {
         is_due
     }
 
+    /// Returns whether some follower may be due an append although no round is.
+    #[inline]
+    pub(super) fn has_unsent_entries(&mut self) -> bool {
+        let primary = self.role.expect_primary();
+        self.standby_deadline != Timestamp::NEVER
+            || primary.followers.iter().any(|follower| {
+                follower.sent_index < primary.persisted_index || follower.backlog_bytes.is_some()
+            })
+    }
+
     /// Sends each follower the entries that its window allows, or an empty round if one is due.
     #[inline]
     pub(super) fn send_round(&mut self, is_due: bool, environment: &mut Environment) {
@@ -76,7 +86,7 @@ impl Replica {
             // A follower from before the base rejects this append, and is then told to fetch an image.
             follower.sent_index = follower.sent_index.max(log.get_base().index);
             let mut is_round_sent = !is_due;
-            loop {
+            while !is_round_sent || follower.sent_index < last_index {
                 let previous = log.get_position(follower.sent_index);
                 let run = if previous.index < last_index
                     && follower.has_window(log, self.commit_index, &environment.settings)

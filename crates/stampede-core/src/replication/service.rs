@@ -71,7 +71,7 @@ impl Replica {
         self.push_output(destination, partition, message, true);
     }
 
-    #[inline]
+    #[inline(always)]
     fn push_output(
         &mut self,
         destination: Destination,

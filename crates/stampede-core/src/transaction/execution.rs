@@ -182,17 +182,21 @@ pub(super) struct Execution {
 impl Execution {
     /// Runs validated `operations`. After a failure, the only access is the one that the failure
     /// depends on, in a mode that only reads.
+    #[expect(clippy::explicit_counter_loop, reason = "see the comment on `index`")]
     pub fn run(&mut self, source: Source, operations: &[u8]) -> Result<(), Error> {
         self.reset();
-        for (index, operation) in iterate_operations(operations).enumerate() {
+        // `enumerate` would not be inlined, and would pass each operation through memory.
+        let mut index = 0;
+        for operation in iterate_operations(operations) {
             let result = match operation.get_scan() {
                 Some(scan) => self.run_range_operation(source, &operation, scan),
                 None => self.run_row_operation(source, &operation),
             };
             if let Err(error) = result.and_then(|()| self.check_sizes(source)) {
                 self.keep_failed_access();
-                return Err(error.with_operation_index(index as u32));
+                return Err(error.with_operation_index(index));
             }
+            index += 1;
             if self.overdue_rows.len() >= MAX_OVERDUE_ROW_COUNT {
                 break;
             }

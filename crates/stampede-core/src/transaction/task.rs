@@ -112,7 +112,8 @@ impl Task {
     /// Groups `operations` by partition.
     pub fn split_operations(&mut self, operations: &[u8], home: PartitionId, partition_count: u16) {
         let mut entries = SmallVec::<[(PartitionId, u16, bool, &[u8]); 8]>::new();
-        for (index, operation) in iterate_operations(operations).enumerate() {
+        for operation in iterate_operations(operations) {
+            let index = entries.len();
             let partition = PartitionId::from_key(operation.key, partition_count);
             entries.push((partition, index as u16, operation.kind.is_write(), operation.bytes));
             let has_result = operation.kind.has_result();
