@@ -16,7 +16,7 @@ use crate::options::ServerOptions;
 
 const ID_FILE: &str = "server-id";
 /// The segments that are read ahead of the slowest worker.
-const REPLAY_QUEUE_LENGTH: usize = 2;
+const REPLAY_QUEUE_LENGTH: usize = 1;
 
 /// Locks the data directory. Returns it with the id of its server.
 pub(crate) fn open_data_directory(
@@ -105,7 +105,8 @@ pub(crate) fn load_workers(
     create_workers()
 }
 
-/// Reads each segment once, on this thread, while one thread per worker applies its share.
+/// Reads each segment once, on this thread, while another decompresses the previous one and one
+/// thread per worker applies its share.
 fn replay_in_parallel(
     recovery: &mut Recovery<OsFileSystem>,
     workers: &mut [Worker],
@@ -120,11 +121,15 @@ fn replay_in_parallel(
                 (sender, scope.spawn(move || segments.iter().try_for_each(apply_segment)))
             })
             .unzip();
-        let read_result = recovery.replay(|segment| {
-            // A thread that has stopped reports its error below.
-            senders.iter().for_each(|sender| drop(sender.send(Arc::clone(&segment))));
+        let (segment_sender, segments) = mpsc::sync_channel::<Arc<Segment>>(0);
+        scope.spawn(move || {
+            for segment in segments {
+                segment.decompress_records();
+                // A thread that has stopped reports its error below.
+                senders.iter().for_each(|sender| drop(sender.send(Arc::clone(&segment))));
+            }
         });
-        drop(senders);
+        let read_result = recovery.replay(move |segment| drop(segment_sender.send(segment)));
         let mut results = threads.into_iter().map(|thread| thread.join());
         (read_result, results.try_for_each(|result| result.expect("a panic aborts the process")))
     })

@@ -10,8 +10,9 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Mutex, OnceLock};
 
-use lz4_flex::block::{DecompressError, decompress_into, uncompressed_size};
+use lz4_flex::block::{decompress_into, uncompressed_size};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::batch::DiskBatch;
@@ -134,10 +135,11 @@ impl<W: FileWriter> SegmentWriter<W> {
 #[derive(Default)]
 pub struct Segment {
     content: Vec<u8>,
-    /// The records of the compressed frames.
-    decompressed: Vec<u8>,
-    /// For each batch, whether it is in `decompressed` instead of `content`, and its position.
-    record_ranges: Vec<(bool, Range<usize>)>,
+    /// The frames that hold batches.
+    frames: Vec<Frame>,
+    decompressed: OnceLock<Vec<u8>>,
+    /// The `decompressed` of the previous content, for reuse.
+    spare_buffer: Mutex<Vec<u8>>,
     /// The length of the previous segment, according to the first frame.
     pub(crate) previous_length: u64,
 }
@@ -149,12 +151,38 @@ struct Frame {
     is_compressed: bool,
 }
 
+/// Returns the uncompressed size and the LZ4 block of a compressed frame.
+fn split_block(stored: &[u8]) -> (usize, &[u8]) {
+    uncompressed_size(stored).expect("the frame has passed its checksum")
+}
+
 impl Segment {
     /// Iterates over the [`records`](crate::DiskBatch::records) of the batches, in log order.
     pub fn iterate_records(&self) -> impl Iterator<Item = &[u8]> {
-        self.record_ranges.iter().map(|(is_decompressed, range)| match is_decompressed {
-            true => &self.decompressed[range.clone()],
-            false => &self.content[range.clone()],
+        let mut decompressed = self.decompress_records();
+        self.frames.iter().map(move |frame| {
+            let stored = &self.content[frame.record_range.clone()];
+            match frame.is_compressed {
+                true => decompressed.split_off(..split_block(stored).0).expect("the sizes add up"),
+                false => stored,
+            }
+        })
+    }
+
+    /// Returns the records of the compressed frames. Only the first call does the work, so a thread
+    /// can make it ahead of those that iterate.
+    pub fn decompress_records(&self) -> &[u8] {
+        self.decompressed.get_or_init(|| {
+            let mut buffer =
+                std::mem::take(&mut *self.spare_buffer.lock().expect("no holder panics"));
+            let mut offset = 0;
+            for frame in self.frames.iter().filter(|frame| frame.is_compressed) {
+                let (length, block) = split_block(&self.content[frame.record_range.clone()]);
+                buffer.resize(buffer.len().max(offset + length), 0);
+                offset += decompress_into(block, &mut buffer[offset..offset + length])
+                    .expect("the frame has passed its checksum");
+            }
+            buffer
         })
     }
 
@@ -178,22 +206,16 @@ impl Segment {
             return report_damage(format!("it has {file_length} of {} bytes", entry.length));
         }
 
-        self.record_ranges.clear();
-        let (mut valid_length, mut decompressed_length) = (0, 0);
+        self.frames.clear();
+        self.spare_buffer = Mutex::new(self.decompressed.take().unwrap_or_default());
+        let mut valid_length = 0;
         while let Some(frame) = self.decode_frame(entry.marker, valid_length) {
             if valid_length == 0 {
                 self.previous_length = frame.synced_length;
             }
             valid_length = frame.record_range.end;
-            if frame.is_compressed {
-                let start = decompressed_length;
-                match self.decompress_records(frame.record_range, start) {
-                    Ok(length) => decompressed_length += length,
-                    Err(error) => return report_damage(format!("a frame is invalid: {error}")),
-                }
-                self.record_ranges.push((true, start..decompressed_length));
-            } else if !frame.is_padding {
-                self.record_ranges.push((false, frame.record_range));
+            if !frame.is_padding {
+                self.frames.push(frame);
             }
         }
         if valid_length < file_length && (is_sealed || self.was_synced(entry.marker, valid_length))
@@ -201,17 +223,6 @@ impl Segment {
             return report_damage(format!("the frame at offset {valid_length} fails its checksum"));
         }
         Ok(valid_length as u64)
-    }
-
-    /// Decompresses `range` of the content to `offset` in `decompressed`, and returns the length.
-    fn decompress_records(
-        &mut self,
-        range: Range<usize>,
-        offset: usize,
-    ) -> Result<usize, DecompressError> {
-        let (length, block) = uncompressed_size(&self.content[range])?;
-        self.decompressed.resize(self.decompressed.len().max(offset + length), 0);
-        decompress_into(block, &mut self.decompressed[offset..offset + length])
     }
 
     /// Returns whether a later frame declares the byte at `offset` durable.
