@@ -49,15 +49,16 @@ overtook its request, the request then committed, and the status changed from `e
 caller who saw `expired`, found no order and sent it again would have bought twice. The fix records
 `expired` as a fourth outcome, in the one unused code of the run-length encoding. `recover.rs` tests it.
 
-**A stall when a link returns.** This is not fixed. At 40,000 transactions a second per worker, a link that
+**A stall when a link returns.** At 40,000 transactions a second per worker, a link that
 returns after 5 s makes about a thousand replicas catch up at once. The workers at both ends then answer no ping for
 over 200 ms, and all their peers suspect them. In the worst quarter seconds of a profile, 65 to 90% of their time was
 the kernel clearing new huge pages, much of it for growing buffers. The first touch of memory is unusually slow on
-these virtual machines. A budget of catch-up bytes per peer and turn would probably remove the stall; it was not tried.
+these virtual machines. [Partial partitions](partial-partitions.md#when-the-link-returns) describes the fix.
 
 **Demotion is slow to start under jitter.** Jitter of up to 150 ms gave a `network_delay_seconds` of only 7.6 ms,
 near the threshold, and the server was demoted after 22 s. With 30 to 50 ms of delay it took 5 s. A server with 80 ms of
-jitter and a 60 Mbit/s cap was not demoted in 16 s, during which another server failed.
+jitter and a 60 Mbit/s cap was not demoted in 16 s, during which another server failed. [Slow peers](slow-peers.md) describes the fixes
+for this, and for the gap of 1.36 s.
 
 **Network faults that outlasted the second** at `ee0fc7c`. [Partial partitions](partial-partitions.md) describes the fixes.
 

@@ -78,7 +78,7 @@ Refusals thus made commits costlier, which caused refusals, until the block ende
 |---|---|
 | Reuse refused numbers | Not built. With 140 requests in flight, as many gaps exist at any time, so the record stays as large |
 | Shorter blocks | Not built. It changes the stored format, and costs memory without any overload |
-| **The client starts a new block after a refusal**, once it has used 32 numbers | Goodput rose from 48,000 to 62,000 commits a minute, and 48 of 48 seeds pass |
+| **The client starts a new block after a refusal**, once it has used 32 numbers | Goodput rose from 48,000 to 62,000 commits a minute, and 300 of 300 seeds pass |
 
 ## Large results
 

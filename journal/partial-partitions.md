@@ -63,6 +63,47 @@ a ping is unanswered, only its pong now changes the estimate. The estimate also 
 and now halves every 100 ms of them. A server that failed just after a slow response still caused a gap of
 0.92 s, so the interval is now 500 ms at most.
 
+## When the link returns
+
+After 5 s without a link at 200,000 transactions a second, commits paused for 1.1 to 1.5 s. Each partition's window
+allowed 4 MiB, so a thousand primaries wrote their whole backlogs in one turn. The buffers grew by page faults, and pings
+and `Prepare`s waited behind the data.
+
+| Option | Judgement |
+|---|---|
+| A budget per turn | Not built. Turns can be far faster than the link or the receiver, so the queue would only move to the socket |
+| A window per peer, refilled by acknowledgements | Not built. Each lost acknowledgement, election or move between workers would leak some of it |
+| A few partitions at a time, each with its own window | Not built. One that never catches up would block the others |
+| **A batch of 256 KiB per peer, refilled by a ping behind it** | Chosen. Any later pong refills it, so nothing leaks |
+
+Only bytes that shrink a backlog need the budget, so a follower catches up even if its partition writes more than the budget
+allows. A follower that the quorum needs is exempt. The batch grows by 50 MB/s times the shortest round trip. If the first
+ping is itself behind a batch, that minimum is too high: on a simulated link of 10 MB/s the gap was then 374 ms instead of 62.
+Without any budget it was 630 to 657 ms. All three needed 1.1 to 1.2 s to catch up.
+
+`scripts/audit --network-faults --faults cut-peers --background-rate 200000 --workers 1 --processes 1 --sessions 4`, on 18
+cores that other jobs shared. Each row is one run, with the longest gap of each cut in ms:
+
+| Version | Seed | Committed per second | Gaps |
+|---|---|---|---|
+| Before | 1 | 196,000 | 589, 427, 936, 133, 1,161 |
+| | 1 | 196,000 | 511, 283, 862, 252, 977 |
+| | 3 | 193,000 | 1,672, 350, 165, 760 |
+| | 2 | 172,000 | 924, 1,756, 427, 2,163 |
+| | 1 | 119,000 | 1,452, 1,004, 1,746, 532 |
+| After | 1 | 200,000 | 289, 297, 495, 270, 405 |
+| | 1 | 200,000 | 305, 281, 464, 309, 322 |
+| | 2 | 200,000 | 409, 256, 291, 321, 310 |
+| | 2 | 200,000 | 415, 239, 325, 296, 353, 401 |
+| | 3 | 199,000 | 399, 298, 248, 346, 364 |
+| | 2 | 187,000 | 394, 511, 268, 327, **1,769** |
+| | 3 | 185,000 | 758, 796, 314, 628 |
+| | 1 | 128,000 | **1,092**, 805, 980, 872 |
+
+The last three runs missed the rate, on a machine that was busy with tests and simulations. Their records were not kept, so the
+cause of the 1,769 ms is unknown. In the five others, the return of a link made no server suspect another. It still pauses
+some commits for up to 0.4 s, which was not traced.
+
 ## Packet loss
 
 The 1.4 s of the independent check are three retransmission timeouts: 200, 400 and 800 ms. The first equals the

@@ -93,3 +93,16 @@ fraction is near 1 over a wide range of loads. The length of a turn grows as 1 /
 tx/s. Its gain by itself was not isolated, because the hosts of the runs with and without it differed by more than that.
 In the simulator, a worker with two thirds of its capacity taken by one partition and half by cold ones is back within
 10 ms in under 7 s, and nothing moves in the following 15 s.
+
+## Room for a copy
+
+**Problem.** After a zone loss, repairs filled the disks, and 0.3% of requests were refused. On dense servers, 0.2% were refused for memory.
+The planner compared only the size of the data with 85% of the memory limit. It knew nothing of the disk, where the log needs several times
+the data, or of resident memory that is not data.
+
+**Choice.** Each server reports one number, the data size at which it would refuse growth, so the formulas stay where the limits are
+enforced. The planner fills a target to 85% of it. A copy in progress counts twice, as intended data and as resident memory, which errs
+toward waiting. For that reason a running copy is cancelled only when its target actually refuses growth, and not when the estimate falls.
+
+The price is that a partition stays on two copies where a third would barely have fitted. The simulator tests both limits and the
+cancellation, and a process test checks the reported number. The two large runs were not repeated.

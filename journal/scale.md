@@ -94,8 +94,8 @@ The network delay separates the servers well: 17 to 63 ms on the slow ones, 7 ms
 the hottest row. It needs no setting, because each server is compared with the median. The roles return by a timer, because a
 server that has lost them no longer looks slow. A new planner forgets the demotions, and repeats them within seconds.
 
-The comparison assumes similar load. During an audit, which few servers were busy with, it demoted five healthy ones. The limit
-of one in five bounds that error.
+The comparison assumes similar load. During an audit, which few servers were busy with, it demoted five healthy ones.
+[Slow peers](slow-peers.md) describes the exemption that followed.
 
 ## Timeouts
 

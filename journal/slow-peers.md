@@ -1,0 +1,59 @@
+# A failover beside a slow server
+
+## Problem
+
+[The independent check](independent-check.md) found a gap of 1.36 s when one server lost power while another had up to 150 ms
+of jitter. The slow server was demoted only after 22 s, and in another run not at all. On a large cluster, five healthy
+servers were once demoted.
+
+All figures below are from the simulator: five one-worker servers, 40 partitions, and 48 probes of one to three rows, as in the
+audit. The power fails 5 s after the jitter begins. The gap is the longest time between two commits of a probe. Nothing here was
+repeated on real processes, because the kernel at hand had no `netem`.
+
+## Measuring slowness
+
+The network delay comes from TCP's round-trip times, and is scaled down when writes are sparse. Jitter makes them sparse.
+Pings now carry their send time, which the pong returns. A worker keeps the median of five round trips to each peer, less the
+shortest ever. The lowest of those over all its peers is its own delay, since one slow peer cannot raise it.
+
+The planner compares that delay too, with a margin of 30 ms and less the worker's own turns. In one trace it demoted the server
+after 2.2 s. It remains a second signal: the margin of 5 ms that finds overcommitted hosts would be noise for pings.
+
+The five healthy servers were the only busy ones, so the median described idle servers. A server with over ten times the median
+load is now exempt. That this explains the case is an inference; the run was not repeated.
+
+## The failover
+
+Once a server has failed, each round of a partition that it shared with the slow one takes a slow round trip. The detection takes
+200 ms. The pre-vote, the vote, a participant's round and the decision's round then need four of those, so about 750 ms is the floor.
+
+| Avoidable delay | Change |
+|---|---|
+| The slow server kept its primaries, which adds a slow hop to each vote and response | Demotion by pings |
+| It won half of the elections | It campaigns last, and says so in its request |
+| The vote timeout of 135 to 200 ms could discard its vote | The timeout includes the round trip |
+| A home restarted an attempt after 120 ms, although the vote only waited for the slow backup | The participant sends `Replicating` in place of an inquiry, and gets 250 ms more |
+| A new planner returned the roles, and with one server down a cluster of five could demote none | A server that looks slow gets no role, and servers that are down count toward the fifth |
+| Messages for a partition without a primary were relayed through the slow server | Another relay, or the sender's own replica, is preferred |
+| A candidate took its slow election for a failed link after 75 ms, and sent messages in a circle | With a slow voter it waits for 300 ms |
+| A handover from the slow server timed out. The primary resumed, so the target lost its election: 600 ms without a primary | The timeout includes two round trips |
+
+| Version, each including the earlier ones | Median gap, ms | Longest | Runs above 1 s |
+|---|---|---|---|
+| Before | 1,167 | 1,547 | 50 of 60 |
+| Demotion, the order of candidates and the vote timeout | 899 | 1,143 | 13 of 60 |
+| `Replicating` | 897 | 1,486 | 14 of 60 |
+| The new planner | 893 | 1,486 | 17 of 100 |
+| Relays | 822 | 1,277 | 8 of 100 |
+| The candidate's wait and the handover | 779 | 1,160 | 1 of 100 |
+| **The final version** | 774 | 1,168 | 1 of 100 |
+| The same with balancing paused, so without demotion | 1,121 | 1,487 | 67 of 100 |
+
+`Replicating` alone did not move these figures, though it removes the restarts that the traces showed. The gap at the restart of
+the failed server fell from a median of 706 ms, and 1,410 at most, to 149 and 156.
+
+In the remaining miss, the slow server had the longer log and so had to win. Without demotion a transaction takes up to 570 ms
+even with no failure, and the gap includes the part of that before the crash.
+
+Not built: the slow voter could answer a pre-vote with its real vote, which would save one round trip. The candidate's log can
+change in between, so that needs a new rule and its proof.
