@@ -5,9 +5,7 @@ use std::fmt::Display;
 use rustls::pki_types::ServerName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, write_frame};
-use stampede_protocol::handshake::{
-    Caller, Hello, HelloReply, PROTOCOL_VERSION, ServerIdentity, TLS_SERVER_NAME,
-};
+use stampede_protocol::handshake::{Caller, Hello, HelloReply, ServerIdentity, TLS_SERVER_NAME};
 use stampede_protocol::id::{PartitionId, ServerId};
 
 /// The largest body of a [`HelloReply`]. More means that the other side speaks another protocol.
@@ -21,11 +19,7 @@ pub(crate) fn encode_hello(token: &str, target: Option<ServerId>) -> Vec<u8> {
         None => Caller::Client { token },
     };
     let mut frame = Vec::new();
-    write_frame(
-        &mut frame,
-        PartitionId::NONE,
-        &Hello { protocol_version: PROTOCOL_VERSION, caller },
-    );
+    write_frame(&mut frame, PartitionId::NONE, &Hello::new(caller));
     frame
 }
 

@@ -6,8 +6,10 @@ use crate::error::{Error, ErrorCode};
 use crate::id::{Incarnation, ServerId};
 use crate::routing::{ClusterInfo, ServerInfo};
 
-/// The version of the binary protocol.
+/// The version of the binary protocol between a client and a server.
 pub const PROTOCOL_VERSION: u32 = 1;
+/// The version of the protocol between two servers, which changes without affecting clients.
+pub const PEER_PROTOCOL_VERSION: u32 = 2;
 /// The name against which clients and peers verify a server's certificate, whatever its address.
 pub const TLS_SERVER_NAME: &str = "stampede";
 /// The largest body of a handshake frame, in bytes.
@@ -16,10 +18,17 @@ pub const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 /// Sent by the side that connects. It sends no other frame before the [`HelloReply`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hello {
-    /// [`PROTOCOL_VERSION`]. It is the first field in every version.
+    /// [`Caller::get_protocol_version`]. It is the first field in every version.
     pub protocol_version: u32,
     /// Who connects.
     pub caller: Caller,
+}
+
+impl Hello {
+    /// Returns the first frame of `caller`.
+    pub fn new(caller: Caller) -> Self {
+        Self { protocol_version: caller.get_protocol_version(), caller }
+    }
 }
 
 /// The side that opens a connection.
@@ -47,6 +56,16 @@ pub enum Caller {
         /// A peer of the receiver.
         target: ServerId,
     },
+}
+
+impl Caller {
+    /// Returns the version that this build speaks with such a caller.
+    pub fn get_protocol_version(&self) -> u32 {
+        match self {
+            Self::Client { .. } | Self::ProxyClient { .. } => PROTOCOL_VERSION,
+            Self::Peer { .. } => PEER_PROTOCOL_VERSION,
+        }
+    }
 }
 
 /// One server process and its cluster.

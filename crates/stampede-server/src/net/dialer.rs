@@ -7,7 +7,7 @@ use std::time::Duration;
 use stampede_client::socket::connect_socket;
 use stampede_credentials::{Credentials, get_tls_server_name};
 use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{Caller, Hello, HelloReply, PROTOCOL_VERSION, ServerIdentity};
+use stampede_protocol::handshake::{Caller, Hello, HelloReply, ServerIdentity};
 use stampede_protocol::id::ServerId;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -159,7 +159,7 @@ pub(super) async fn connect_as(
         Some(tls) => Either::Right(tls.connect(get_tls_server_name(), socket).await?.into()),
         None => Either::Left(socket),
     };
-    write_message(&mut transport, &Hello { protocol_version: PROTOCOL_VERSION, caller }).await?;
+    write_message(&mut transport, &Hello::new(caller)).await?;
     let body = read_body(&mut transport).await?;
     let reply: HelloReply = decode(&body).map_err(create_invalid_request)?;
     Ok((transport, reply?))

@@ -138,12 +138,14 @@ async fn read_hello(transport: &mut Transport) -> Result<Hello, HandshakeError> 
     let body = read_body(transport).await?;
     // The rest of the frame may differ between versions.
     let version: u32 = decode(&body).map_err(create_invalid_request)?;
-    if version != PROTOCOL_VERSION {
-        let message =
-            format!("protocol_version {version} is not supported, expected {PROTOCOL_VERSION}");
+    let hello = decode::<Hello>(&body);
+    let expected =
+        hello.as_ref().map_or(PROTOCOL_VERSION, |hello| hello.caller.get_protocol_version());
+    if version != expected {
+        let message = format!("protocol_version {version} is not supported, expected {expected}");
         return Err(create_invalid_request(message).into());
     }
-    Ok(decode(&body).map_err(create_invalid_request)?)
+    Ok(hello.map_err(create_invalid_request)?)
 }
 
 fn authenticate_caller(

@@ -69,10 +69,21 @@ async fn proxy_refuses_when_another_service_has_the_address_of_the_peer() {
         }
     });
     let caller = Caller::ProxyClient { token: String::new(), target: ServerId(2) };
-    let hello =
-        encode_frame(PartitionId::NONE, &Hello { protocol_version: PROTOCOL_VERSION, caller });
+    let hello = encode_frame(PartitionId::NONE, &Hello::new(caller));
     let error = send_first_bytes(&cluster.get_servers()[0].address, &hello).await.1.unwrap_err();
     assert!(error.message.contains("proxy for server 2"), "{error}");
+}
+
+#[tokio::test]
+async fn peer_with_the_protocol_version_of_a_client_is_refused() {
+    let cluster = TestCluster::start().await;
+    let address = &cluster.get_servers()[0].address;
+    let identity = send_first_bytes(address, &encode_hello(PROTOCOL_VERSION)).await.1.unwrap();
+    let caller = Caller::Peer { identity, worker_index: 0, expected_server: None };
+    let hello =
+        encode_frame(PartitionId::NONE, &Hello { protocol_version: PROTOCOL_VERSION, caller });
+    let error = send_first_bytes(address, &hello).await.1.unwrap_err();
+    assert!(error.message.contains("protocol_version 1 is not supported"), "{error}");
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use stampede_credentials::{Credentials, generate_credentials, get_tls_server_nam
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION};
+use stampede_protocol::handshake::{AccessLevel, Caller, Hello, HelloReply};
 use stampede_protocol::id::{PartitionId, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -83,8 +83,7 @@ async fn binary_port_refuses_a_peer_without_the_cluster_certificate() {
     let mut identity = Connection::connect(address, &options).await.unwrap().get_identity().clone();
     identity.info.id = ServerId(9);
     let caller = Caller::Peer { identity, worker_index: 0, expected_server: None };
-    let hello =
-        encode_frame(PartitionId::NONE, &Hello { protocol_version: PROTOCOL_VERSION, caller });
+    let hello = encode_frame(PartitionId::NONE, &Hello::new(caller));
 
     let response = exchange_bytes(address, options.tls.clone().unwrap(), &hello).await;
     let reply: HelloReply = decode(&response[stampede_protocol::frame::HEADER_BYTES..]).unwrap();
@@ -108,7 +107,7 @@ async fn proxy_forwards_only_to_a_peer_and_with_the_access_of_the_token() {
         let connector = TlsConnector::from(options.tls.clone().unwrap());
         let mut stream = connector.connect(get_tls_server_name(), socket).await.unwrap();
         let caller = Caller::ProxyClient { token: token.to_owned(), target: ServerId(target) };
-        let hello = Hello { protocol_version: PROTOCOL_VERSION, caller };
+        let hello = Hello::new(caller);
         stream.write_all(&encode_frame(PartitionId::NONE, &hello)).await.unwrap();
         let reply: HelloReply = decode(&read_body(&mut stream).await).unwrap();
         reply.map(|identity| (stream, identity))
