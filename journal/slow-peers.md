@@ -46,13 +46,13 @@ Once a server has failed, each round of a partition that it shared with the slow
 | The new planner | 893 | 1,486 | 17 of 100 |
 | Relays | 822 | 1,277 | 8 of 100 |
 | The candidate's wait and the handover | 779 | 1,160 | 1 of 100 |
-| **The final version** | 774 | 1,168 | 1 of 100 |
-| The same with balancing paused, so without demotion | 1,121 | 1,487 | 67 of 100 |
+| **The final version**, at two commits | 774; 777 | 1,168; 1,274 | 1 of 100 each |
+| The same with balancing paused, so without demotion | 1,121; 1,056 | 1,487; 1,605 | 67 and 61 of 100 |
 
 `Replicating` alone did not move these figures, though it removes the restarts that the traces showed. The gap at the restart of
 the failed server fell from a median of 706 ms, and 1,410 at most, to 149 and 156.
 
-In the remaining miss, the slow server had the longer log and so had to win. Without demotion a transaction takes up to 570 ms
+In the one miss that was traced, the slow server had the longer log and so had to win. Without demotion a transaction takes up to 570 ms
 even with no failure, and the gap includes the part of that before the crash.
 
 Not built: the slow voter could answer a pre-vote with its real vote, which would save one round trip. The candidate's log can
