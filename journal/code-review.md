@@ -117,5 +117,6 @@ a writer, on two cores. The unit passed `systemd-analyze verify`, and its comman
 | A rolling restart while a fourth server was down stopped half of the partitions, although `/readyz` had answered 200 | The manual requires a healthy cluster first |
 | `SIGTERM` left the partial file of a backup | It is handled like `SIGINT` |
 
-Miri was not available. The store's tests pass under AddressSanitizer, which sees only the chunks of the store's own
-allocator, not the blocks within them.
+Miri was not available. The store's tests pass under AddressSanitizer (`RUSTFLAGS=-Zsanitizer=address` on nightly) as they
+are, with freed blocks poisoned, and with every block taken from the global allocator, which checks its bounds. The last two
+were temporary edits of `heap.rs`. None of them checks aliasing or uninitialized reads.

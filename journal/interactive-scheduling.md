@@ -83,3 +83,6 @@ the median latency of the others.
 
 A worker that has had no reservation behind an uncommitted entry has no sample, so some still expire early: 60 instead
 of 3,894 in the fifth row. The cost is that a frozen client delays writers longer while rounds are slow.
+
+With fast syncs no change was visible in the noise of a busy machine. Three alternating runs of 5 s at 4,000 checkouts a
+second had a p99 of 208, 37 and 62 ms before, and 47, 104 and 76 ms after, with at most 3 attempts.

@@ -66,7 +66,7 @@ impl Backup {
         Ok(row_count)
     }
 
-    /// Returns a hash that tells this backup from others.
+    /// Returns a hash that identifies this backup.
     pub(crate) fn compute_fingerprint(&self) -> u32 {
         let mut index = Vec::new();
         encode(&mut index, &self.index);

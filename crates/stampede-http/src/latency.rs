@@ -1,4 +1,4 @@
-//! Measures latency with probes, which costs the commit path nothing while nobody looks.
+//! Measures latency with probes on request, so that the commit path needs no timer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

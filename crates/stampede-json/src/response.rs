@@ -122,7 +122,7 @@ pub struct JsonError<'a> {
     operation_index: Option<u32>,
     /// Whether the same request may succeed if it is sent again.
     retryable: bool,
-    /// The cause, for people.
+    /// A human-readable description of the cause.
     message: &'a str,
 }
 

@@ -58,7 +58,7 @@ pub trait Workload: Send + 'static {
     fn finish(self) -> Self::Output;
 }
 
-struct Ticket<Request> {
+struct PendingRequest<Request> {
     request: Request,
     transaction_type: TransactionType,
     arrival: Timestamp,
@@ -67,7 +67,7 @@ struct Ticket<Request> {
 
 /// One client, with one connection to each server.
 pub struct ClientSession<W: Workload> {
-    client: PollClient<Ticket<W::Request>>,
+    client: PollClient<PendingRequest<W::Request>>,
     workload: W,
     pending_count: usize,
 }
@@ -82,43 +82,46 @@ impl<W: Workload> ClientSession<W> {
     #[inline]
     fn send_request(
         &mut self,
-        ticket: Ticket<W::Request>,
+        pending: PendingRequest<W::Request>,
         transaction: Option<InteractiveTransaction>,
     ) {
         let machine = self.client.get_machine();
-        match self.workload.encode_request(&ticket.request) {
-            Plan::OneShot(operations, options) => machine.execute(operations, options, ticket),
+        match self.workload.encode_request(&pending.request) {
+            Plan::OneShot(operations, options) => machine.execute(operations, options, pending),
             Plan::Interactive(reads) => {
                 let create_transaction =
                     || InteractiveTransaction::new(TransactionOptions::default());
-                machine.read(transaction.unwrap_or_else(create_transaction), reads, ticket);
+                machine.read(transaction.unwrap_or_else(create_transaction), reads, pending);
             }
         }
     }
 
     fn advance_interactive(
         &mut self,
-        mut ticket: Ticket<W::Request>,
+        mut pending: PendingRequest<W::Request>,
         mut transaction: InteractiveTransaction,
         event: InteractiveEvent,
         recorder: &mut Recorder,
     ) {
-        ticket.attempt_count = transaction.get_attempt_count();
+        pending.attempt_count = transaction.get_attempt_count();
         match event {
-            InteractiveEvent::Restart => self.send_request(ticket, Some(transaction)),
+            InteractiveEvent::Restart => self.send_request(pending, Some(transaction)),
             InteractiveEvent::Read(results) => {
-                let writes = (results.ok())
-                    .and_then(|results| self.workload.decide_writes(&mut ticket.request, &results));
+                let writes = (results.ok()).and_then(|results| {
+                    self.workload.decide_writes(&mut pending.request, &results)
+                });
                 match writes.map(|writes| transaction.write(writes)) {
-                    Some(Ok(())) => self.client.get_machine().commit(transaction, ticket),
-                    Some(Err(error)) => self.complete_request(ticket, Err(error.into()), recorder),
-                    None => self.client.get_machine().abort(transaction, ticket),
+                    Some(Ok(())) => self.client.get_machine().commit(transaction, pending),
+                    Some(Err(error)) => self.complete_request(pending, Err(error.into()), recorder),
+                    None => self.client.get_machine().abort(transaction, pending),
                 }
             }
-            InteractiveEvent::Finished(outcome) => self.complete_request(ticket, outcome, recorder),
+            InteractiveEvent::Finished(outcome) => {
+                self.complete_request(pending, outcome, recorder)
+            }
             InteractiveEvent::Aborted => {
                 let rejection = Error::new(ErrorCode::ConditionFailed, String::new());
-                self.complete_request(ticket, Err(rejection.into()), recorder);
+                self.complete_request(pending, Err(rejection.into()), recorder);
             }
         }
     }
@@ -126,11 +129,11 @@ impl<W: Workload> ClientSession<W> {
     #[inline]
     fn complete_request(
         &mut self,
-        ticket: Ticket<W::Request>,
+        pending: PendingRequest<W::Request>,
         outcome: Result<Commit, Failure>,
         recorder: &mut Recorder,
     ) {
-        let Ticket { request, transaction_type, arrival, attempt_count } = ticket;
+        let PendingRequest { request, transaction_type, arrival, attempt_count } = pending;
         let (result, reported_count) = match &outcome {
             Ok(commit) => (Ok(()), commit.attempt_count),
             Err(failure) => (Err(failure.error.code), failure.attempt_count),
@@ -154,17 +157,20 @@ impl<W: Workload> Session for ClientSession<W> {
     fn start_transaction(&mut self, arrival: Timestamp, rng: &mut SmallRng) {
         let (transaction_type, request) = self.workload.draw_request(arrival, rng);
         self.pending_count += 1;
-        self.send_request(Ticket { request, transaction_type, arrival, attempt_count: 1 }, None);
+        self.send_request(
+            PendingRequest { request, transaction_type, arrival, attempt_count: 1 },
+            None,
+        );
     }
 
     fn poll(&mut self, timeout: Duration, recorder: &mut Recorder) -> Result<(), BenchError> {
         self.client.poll(Some(timeout))?;
         let mut has_next_step = false;
-        while let Some((ticket, reply)) = self.client.poll_completion() {
+        while let Some((pending, reply)) = self.client.poll_completion() {
             match reply {
-                Reply::Transaction(outcome) => self.complete_request(ticket, outcome, recorder),
+                Reply::Transaction(outcome) => self.complete_request(pending, outcome, recorder),
                 Reply::Interactive(transaction, event) => {
-                    self.advance_interactive(ticket, transaction, event, recorder);
+                    self.advance_interactive(pending, transaction, event, recorder);
                     has_next_step = true;
                 }
                 _ => unreachable!("a session sends only transactions"),

@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn a_partition_that_can_elect_is_left_alone() {
+    fn partition_that_can_elect_needs_no_recovery() {
         assert_eq!(plan_replicas(&[Running(5), Running(4), Down]), (Remedy::Wait, None));
         assert_eq!(plan_replicas(&[Restarted(5), Restarted(4), Empty]), (Remedy::Wait, None));
     }

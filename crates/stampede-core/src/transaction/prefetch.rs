@@ -6,7 +6,7 @@
 use stampede_protocol::commit::{CommitBody, CommitMessage};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::iterate_keys;
+use stampede_protocol::operation::{is_reserved_table, iterate_keys};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_store::prefetch::prefetch_value;
@@ -114,7 +114,7 @@ impl Coordinator {
                     let mut targets = self.locks.iterate_targets(holding);
                     targets.all(|target| {
                         // Rows of reserved tables are idempotency keys, which expire.
-                        if target.get_table().starts_with(b"$") {
+                        if is_reserved_table(target.get_table()) {
                             lookups.add_ordered(replica.get_store(Space::Expiry), INDEX_GROUP);
                         }
                         lookups.add_key(rows, target.get_key().group, target.get_key().sort_key)

@@ -13,8 +13,8 @@ pub(super) const TRIAL_DURATION: Duration = Duration::from_secs(3);
 /// The search ends when the lowest failing rate is at most this multiple of the highest passing one.
 const RESOLUTION: f64 = 1.05;
 /// Reduces the rate after a full-length run that failed where the shorter trial passed.
-const RETREAT_FACTOR: f64 = 0.9;
-const MIN_KEPT_UP_FRACTION: f64 = 0.98;
+const RATE_REDUCTION_FACTOR: f64 = 0.9;
+const MIN_THROUGHPUT_FRACTION: f64 = 0.98;
 const MAX_FULL_RUN_COUNT: usize = 8;
 const MIN_RATE: u64 = 500;
 
@@ -89,7 +89,7 @@ impl Search {
         self.full_run_count == 0
             && (report.void || !report.within_bound)
             && report.failed_fraction == 0.0
-            && report.committed_per_s >= MIN_KEPT_UP_FRACTION * rate as f64
+            && report.committed_per_s >= MIN_THROUGHPUT_FRACTION * rate as f64
             && self.repeated_rate.replace(rate) != Some(rate)
     }
 
@@ -101,7 +101,7 @@ impl Search {
                 return Step::Finish(result.into());
             }
             self.full_run_count += 1;
-            return Step::Run((rate as f64 * RETREAT_FACTOR) as u64, duration);
+            return Step::Run((rate as f64 * RATE_REDUCTION_FACTOR) as u64, duration);
         }
         if has_passed {
             self.passing_rate = Some(rate);

@@ -117,7 +117,7 @@ pub struct RecordedTransaction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Event {
     transaction_index: TransactionIndex,
-    /// For people who match an anomaly with a log. The checker uses only the order of events.
+    /// Relates an anomaly to a server log. The checker uses only the order of events.
     time_us: u64,
 }
 

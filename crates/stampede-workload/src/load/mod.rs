@@ -1,4 +1,4 @@
-//! The open-loop load generator. It knows nothing of the workload or of the system under test.
+//! The open-loop load generator. It is independent of the workload and of the system under test.
 //!
 //! Each thread has its own arrival process and its own [`Session`]. Arrivals never wait for
 //! answers, and latency runs from the arrival, so a stall counts against every request that it

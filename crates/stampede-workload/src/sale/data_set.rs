@@ -155,7 +155,9 @@ impl DataSet {
         let mut reader = BulkReader::new(client, add_stock).await?;
         for item in shard.select_range(self.item_count) {
             let key = format_item_key(item);
-            reader.add(item, &key, |batch| batch.get((self.tables.stock.as_str(), &key))).await?;
+            reader
+                .add_read(item, &key, |batch| batch.get((self.tables.stock.as_str(), &key)))
+                .await?;
         }
         reader.finish().await?;
 
@@ -197,7 +199,9 @@ impl DataSet {
             let key = format_shopper_key(shopper);
             let later_page = cursor.map(|cursor| first_page.clone().with_cursor(cursor));
             let scan = later_page.as_ref().unwrap_or(&first_page);
-            reader.add(shopper, &key, |batch| batch.scan(&self.tables.orders, &key, scan)).await?;
+            reader
+                .add_read(shopper, &key, |batch| batch.scan(&self.tables.orders, &key, scan))
+                .await?;
         }
         reader.finish().await?;
         Ok(next_pages)

@@ -41,7 +41,7 @@ impl<'a, Handler: FnMut(u32, OperationResult)> BulkReader<'a, Handler> {
     }
 
     /// Queues the one read that `write_operation` adds, whose partition key is `key`.
-    pub async fn add(
+    pub async fn add_read(
         &mut self,
         id: u32,
         key: &[u8],

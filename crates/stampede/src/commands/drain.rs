@@ -66,8 +66,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 }
 
-/// The planner refuses to remove a server that it believes to be running, so the request is repeated
-/// while the server holds no copy.
+/// The planner refuses the removal until it has detected the stop, so the request is repeated while
+/// the server holds no copy.
 async fn remove_server(client: &Client, id: ServerId) -> anyhow::Result<()> {
     let deadline = Instant::now() + STOP_DETECTION_TIMEOUT;
     loop {

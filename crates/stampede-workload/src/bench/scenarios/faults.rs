@@ -19,7 +19,7 @@ use crate::error::BenchError;
 use crate::history::DataType;
 use crate::load::{Clock, INTERVAL, LoadOptions};
 
-const HEALING_TIMEOUT: Duration = Duration::from_secs(60);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A fault lasts up to this long, so some end before failure detection and most after it.
 const MAX_FAULT_DURATION_MS: u64 = 1500;
 const MAX_FAULT_GAP_MS: u64 = 700;
@@ -109,7 +109,7 @@ async fn inject_faults(
             false => inject_single_fault(cluster, &mut rng, log_event).await?,
         };
         let healing_start = clock.get_time();
-        bench.deployment.wait_until_healthy(HEALING_TIMEOUT).await?;
+        bench.deployment.wait_until_healthy(RECOVERY_TIMEOUT).await?;
         max_healing_time = max_healing_time.max(clock.get_time() - healing_start);
         sleep_randomly(MAX_FAULT_GAP_MS, &mut rng).await;
     }

@@ -42,7 +42,7 @@ pub(super) async fn run_migration(bench: &Bench<'_>, rate: u64) -> Result<RunRes
         abandoned_move_count += bench.deployment.migrate_partition(partition, target).await?;
         let end = clock.get_time();
         tokio::time::sleep(PAUSE_AFTER_MOVE).await;
-        let timing = MoveTiming::measure(&run.probes, start..end, clock.get_time());
+        let timing = MoveTiming::from_probes(&run.probes, start..end, clock.get_time());
         (bench.progress)(&format!("moved partition {partition} to server {target} {timing}"));
         moves.push(timing);
     }
@@ -76,7 +76,7 @@ struct MoveTiming {
 }
 
 impl MoveTiming {
-    fn measure(probes: &Probes, span: Range<Timestamp>, now: Timestamp) -> Self {
+    fn from_probes(probes: &Probes, span: Range<Timestamp>, now: Timestamp) -> Self {
         let max_gap = probes.locate_max_gap(span.start..now);
         let duration = span.end - span.start;
         let handover_start = span.start + duration.saturating_sub(HANDOVER_MARGIN);

@@ -35,7 +35,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let report = create_progress_reporter();
     let Some(path) = arguments.output.as_ref().filter(|path| path.as_os_str() != "-") else {
-        let backup = load_cut(&arguments, &report).await?;
+        let backup = open_or_capture_backup(&arguments, &report).await?;
         return match export_rows(&backup, &arguments.tables, &mut std::io::stdout(), &report).await
         {
             Err(BackupError::Output(error)) => Err(convert_output_error(error)),
@@ -44,7 +44,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let output = OutputFile::create(path, arguments.overwrite)?;
     let row_count = run_until_interrupted(async {
-        let backup = load_cut(&arguments, &report).await?;
+        let backup = open_or_capture_backup(&arguments, &report).await?;
         Ok(export_rows(&backup, &arguments.tables, &mut output.open_handle()?, &report).await?)
     })
     .await?;
@@ -53,7 +53,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     print_line(format!("exported {row_count} rows to {}", path.display()))
 }
 
-async fn load_cut(
+async fn open_or_capture_backup(
     arguments: &Arguments,
     report: ReportProgress<'_>,
 ) -> anyhow::Result<Arc<Backup>> {

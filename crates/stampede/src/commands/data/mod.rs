@@ -47,7 +47,7 @@ struct RequestArguments {
     /// Print JSON in the form of the HTTP API, for a failure too
     #[arg(long)]
     json: bool,
-    /// Give up after this time
+    /// The timeout of the request, retries included
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u32).range(1..))]
     timeout_ms: Option<u32>,
     #[command(flatten)]

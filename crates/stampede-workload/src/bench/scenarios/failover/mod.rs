@@ -232,7 +232,9 @@ async fn read_stock(
     let mut reader = BulkReader::new(&deployment.client, |_, _| {}).await?;
     for &item in items {
         let key = format_item_key(item);
-        reader.add(item, &key, |batch| batch.get((data_set.tables.stock.as_str(), &key))).await?;
+        reader
+            .add_read(item, &key, |batch| batch.get((data_set.tables.stock.as_str(), &key)))
+            .await?;
     }
     reader.finish().await
 }
