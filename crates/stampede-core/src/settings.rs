@@ -39,7 +39,7 @@ pub struct Settings {
     pub catch_up_batch_bytes: u64,
     /// The uncommitted entries, held outputs or follower lag at which a partition is congested.
     pub congestion_bytes: u64,
-    /// The lag below which a follower is caught up.
+    /// The lag behind the commit index below which a follower is caught up.
     pub caught_up_bytes: u64,
     /// The log that one partition retains for a follower or an image stream.
     pub max_log_bytes: u64,

@@ -152,8 +152,10 @@ impl Progress {
         commit_index: LogIndex,
         environment: &Environment,
     ) -> bool {
+        // The uncommitted entries grow with the write rate and the round trip, for every follower.
         let is_close = self.match_index >= commit_index
-            || log.count_bytes_after(self.match_index) <= environment.settings.caught_up_bytes;
+            || log.count_bytes_after(self.match_index) - log.count_bytes_after(commit_index)
+                <= environment.settings.caught_up_bytes;
         self.acknowledged_round > 0
             && self.image.is_none()
             && self.backlog_bytes.is_none()

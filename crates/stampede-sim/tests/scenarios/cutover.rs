@@ -32,9 +32,13 @@ struct Pause {
     max_latency: f64,
 }
 
-fn create_distant_cluster(seed: u64) -> Simulation {
+fn create_distant_options(seed: u64) -> Options {
     let network = NetworkOptions { latency: ROUND_TRIP / 2, ..NetworkOptions::default() };
-    create_cluster(Options { network, ..Options::new(seed, 5) })
+    Options { network, ..Options::new(seed, 5) }
+}
+
+fn create_distant_cluster(seed: u64) -> Simulation {
+    create_cluster(create_distant_options(seed))
 }
 
 /// Asks to move `partition` to `target`, and starts `probe` at a fixed interval until the planner
@@ -184,4 +188,18 @@ fn vote_of_a_handover_does_not_elect_a_candidate_with_a_shorter_log() {
     assert_ne!(simulation.find_primary(HOME), Some(target));
     simulation.clear_filter();
     assert_eq!(read_balances(&mut simulation), [1, 0]);
+}
+
+#[test]
+fn uncommitted_entries_do_not_count_as_the_lag_of_the_target() {
+    let mut options = create_distant_options(0);
+    // More than the probes of the target's extra delay, and less than those of a round trip.
+    options.settings.caught_up_bytes = 600;
+    let mut simulation = create_cluster(options);
+    let [source, ..] = simulation.get_members(HOME);
+    let (target, probe) =
+        (simulation.find_spare_server(HOME), create_deposit(&simulation, &[HOME]));
+    simulation.delay_link(source, target, 3 * PROBE_INTERVAL);
+    measure_move(&mut simulation, HOME, target, &probe);
+    assert_eq!(simulation.find_primary(HOME), Some(target));
 }
