@@ -115,7 +115,8 @@ impl Target {
     #[inline]
     pub fn assign_row(&mut self, key: Key) {
         self.assign_parts([key.group, key.sort_key], Extent::Row);
-        self.hash = FxBuildHasher.hash_one(self.get_bytes());
+        // Reading the copy would wait for its stores.
+        self.hash = FxBuildHasher.hash_one(key);
     }
 
     pub fn assign_range(&mut self, group: &[u8], start: &[u8], end: Option<&[u8]>) {
