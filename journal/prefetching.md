@@ -104,3 +104,65 @@ forwarding it took 20 workers at 1.2 million tx/s from 15.4 to 14.7 us, in one p
   both within the noise of 10%. Not applying on backups at all, the bound for batching it, gave about 10%.
 - *Waiting 25 or 50 ms for a round to share*, instead of 10: 1.40 rounds per transaction became 1.34 and 1.33.
 - *Fat LTO*, again: 1%.
+
+## A third pass: 4,096 partitions on three workers
+
+**Problem.** At its most efficient point a server took 0.51 of Valkey Cluster's CPU time per transaction, and the requirement is
+half. There each worker has 4,096 replicas, so nearly every message finds its partition out of the cache.
+
+**Method.** `core_cost --partitions 4096 --rows 300000 --batch 130`, two or more builds at once on each of six CPUs. A repeated
+comparison agrees within about 0.5%. The machine was busy with other work throughout, so only ratios mean anything. Samples of
+`perf` were listed by instruction, which tells a stalled prefetch from a load that nothing prefetched.
+
+| Change, each against the build before | Time |
+|---|--:|
+| Direct codecs for `Execute`, its response and four commit messages, with the same bytes. A window holds only those, and passes them by reference. 22,300 to 20,200 instructions | -5.6% |
+| While a message is handled, the next partition's state is prefetched again. A window's state is three times the first-level cache | -2.1% |
+| A routine append causes no flush; appends and acknowledgements have separate loops; a complete commit clears the undo records without reading them | -3.2% |
+| A partition's header takes 7 cache lines instead of 10, and later 6; a store's takes 1; only the hot part of the locks in use is prefetched | -2.9% |
+| An acknowledged round cancels its retransmission timer, which had fired ten times a second on every active partition | -0.8% |
+| Each kind of message prefetches only the buffers that it writes | -1.5% |
+| The headers of a batch are prefetched in one loop | -0.6% |
+| A backup prefetches its entries when their batch becomes due, not when it applies them | -0.7% |
+| A flush with nothing to send skips the send loop; no `enumerate` over operations, which was not inlined | -2.0% |
+| The store's heap moves eight blocks per lock; a target hashes its key, not the copy | 0% |
+
+The last row is for real servers, where deletions overflow the thread's cache. Two clusters that shared their CPUs differed by
+-1.7, -3.5, -2.5, 0, +5.7 and -9.4%, and all but the third and fourth pair were saturated. That is weak evidence.
+
+The rows multiply to -18%, but the first and the last build differ by 12.4%. Other changes of the same hours added work to each
+round (2% in the one interval that was measured), and the generator in the same process came to use more of the cache.
+
+Real servers, alternating, in us per transaction. Each run followed a touch of 5 GB. On the busy machine no run of
+either build was within the latency bound.
+
+```sh
+stampede bench flash-sale --durability memory --threads 2 --send-interval-us 1000 --server-arg=--min-turn-us=400 --rate 300000
+```
+
+| Series | Before (commit 2c419fe) | After | Mean |
+|---|---|---|--:|
+| 8 s, without the last row | 7.48, 7.11, 6.90 | 6.42, 6.32, 6.19 | -12% |
+| 10 s | 7.13, 8.01, 7.26, 8.09 | 6.70, 7.08, 6.56, 6.87 | -11% |
+
+**Failures.**
+
+| Attempt | Time | Why, as far as known |
+|---|--:|---|
+| A pool that lends the log tail and the queues of outputs and undo records to busy primaries | +2.3%, +1.3% | The guess was that a buffer just emptied is in the cache. It was written a round trip earlier, and is not |
+| A shorter header for appends, which ended inside a `SmallVec` | +1.7% | Its length is its last field. That one load cost 3.4%, so the configurations became a `Vec` |
+| The [standby backup](standby-backup.md) on a fast network | +12% | A quarter fewer frames, but its timers and bookkeeping load more state than the appends did |
+| Fat LTO with one codegen unit | +0.3% | Before this pass it gained 3% together with an inlining threshold of 800 |
+| Windows of 12, 20 or 64; round batches of 16 or 128; flushing after 48 acknowledgements | -0.4 to +1.8% | |
+| Prefetching ahead in the flush loop | +0.3% | |
+| Applying 2, 12 or 16 KB at a time | +0.7, +0.3, -1.0% | Not worth the memory |
+| Deferring rounds by 30 ms | -1.0% | Too close to the 50 ms after which a `Commit` is repeated |
+| Non-temporal prefetches of rows; of a backup's log | 0%; -0.9% | What the hint does differs between processors |
+| Finding all addresses of a pass first, again, in two forms | +0.4, +1.1% | With small pages -1.1% and -0.1% |
+| Boxing the overflow of a `SmallMap` | not alone | Under overload, each `is_empty` on a partition that had once overflowed was a miss |
+
+**Not built.** Backups already cancel an intent or a decision that one batch both writes and deletes. Skipping the after-image when
+a home or participant only tests its operations would save about 1% of the instructions.
+
+**What is left** on a real server: the kernel 19%, `memcpy` 5%, and prefetch instructions that wait 15%, half of that for rows and their slots. No other
+instruction has 1% of the samples.
