@@ -94,6 +94,7 @@ worse p99.9 in both of two runs (39 and 49 ms, against 3 and 17), so they stay.
 **Giving up huge pages for good was a mistake.** Four slow faults ended them, and a host is often slow only for the first memory that a
 process gets: of 300 faults in a row, the first 50 took 6 to 11 ms and nearly all others 0.1 ms. With 4,096 partitions on three workers,
 two clusters on the same CPUs cost 9.9, 11.2 and 11.3 us per transaction with small pages for rows, and 9.5, 10.6 and 10.7 us with huge
-ones. So a slow fault now starts a backoff, which doubles from 25 ms to a minute. A host that is always slow causes 12 stalls in the
-first minute, and then one a minute. A worker that finds no prefaulted chunk times its own fault too. The effect of those stalls on the
+ones. So a slow fault now starts a backoff, which grows eightfold from 25 ms to a minute. A host that is always slow causes five stalls in the
+first minute, where it caused four, and then one a minute. Doubling would cause twelve, enough to reach the p99 of a short run.
+A worker that finds no prefaulted chunk times its own fault too. The effect of those stalls on the
 tail was not measured.

@@ -30,9 +30,10 @@ const TOUCH_STEP_BYTES: usize = 16 * SMALL_PAGE_BYTES;
 const MIN_FAULT_TIME: Duration = Duration::from_micros(5);
 /// A page fault that takes longer is slow.
 const MAX_FAULT_TIME: Duration = Duration::from_millis(1);
-/// The time without huge pages after a slow fault. It doubles with each one.
+/// The time without huge pages after a slow fault. Each one multiplies it by [`BACKOFF_FACTOR`].
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(60);
+const BACKOFF_FACTOR: u32 = 8;
 
 static BACKOFF: Mutex<Backoff> = Mutex::new(Backoff::NEW);
 static IS_AVOIDING_STALLS: AtomicBool = AtomicBool::new(false);
@@ -57,7 +58,7 @@ impl Backoff {
 
     fn record_slow_fault(&mut self, now: Instant) {
         self.end = Some(now + self.next_duration);
-        self.next_duration = MAX_BACKOFF.min(2 * self.next_duration);
+        self.next_duration = MAX_BACKOFF.min(BACKOFF_FACTOR * self.next_duration);
     }
 
     fn is_active(&self, now: Instant) -> bool {
@@ -198,7 +199,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn slow_host_is_probed_often_at_first_and_then_once_a_minute() {
+    fn slow_host_is_probed_a_few_times_and_then_once_a_minute() {
         let (mut backoff, start) = (Backoff::NEW, Instant::now());
         let mut fault_counts = [0; 5];
         for elapsed_ms in 0..300_000 {
@@ -208,6 +209,6 @@ mod tests {
                 fault_counts[elapsed_ms as usize / 60_000] += 1;
             }
         }
-        assert_eq!(fault_counts, [12, 1, 1, 1, 1]);
+        assert_eq!(fault_counts, [5, 1, 1, 1, 1]);
     }
 }
