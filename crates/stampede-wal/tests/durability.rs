@@ -1,5 +1,7 @@
 //! Power losses, disk failures and damage, against a log of numbered batches.
 
+use std::ops::RangeInclusive;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::id::PartitionId;
@@ -117,12 +119,21 @@ struct Worker {
     rng: SmallRng,
     last_number: u64,
     durable_number: u64,
-    /// For each partition, the batch in which its newest checkpoint began. The log must reach back
-    /// to all of them.
-    required_numbers: [u64; PARTITION_TOTAL],
+    /// For each partition, the first and the last batch of each of its checkpoints.
+    checkpoints: [Vec<RangeInclusive<u64>>; PARTITION_TOTAL],
 }
 
 impl Worker {
+    /// Forgets the checkpoints that end after `last_number`, which a failure has lost. Returns the
+    /// batch that the log must reach back to: the oldest start of a partition's newest checkpoint.
+    fn recover_checkpoints(&mut self) -> u64 {
+        let start_numbers = self.checkpoints.iter_mut().map(|checkpoints| {
+            checkpoints.retain(|numbers| *numbers.end() <= self.last_number);
+            checkpoints.last().map_or(1, |numbers| *numbers.start())
+        });
+        start_numbers.min().unwrap()
+    }
+
     fn run_until_failure(&mut self, log: &mut Log<MemoryFileSystem>, disk: &MemoryFileSystem) {
         let (mut newest_report, mut next_partition) = (SyncReport::default(), PARTITION_TOTAL);
         // The batch and the segment in which the running checkpoint began.
@@ -141,7 +152,7 @@ impl Worker {
                     let partition = PartitionId::from_index(next_partition);
                     batch.checkpoints.push((partition, start_segment));
                     batch.checkpoint_bytes = batch.records.len().min(300);
-                    self.required_numbers[next_partition] = start_number;
+                    self.checkpoints[next_partition].push(start_number..=self.last_number);
                     next_partition += 1;
                 }
                 log.append(0, batch);
@@ -168,8 +179,8 @@ fn no_durable_batch_is_lost_at_any_failure_point() {
     for seed in 0..300 {
         let disk = MemoryFileSystem::new(seed);
         let rng = SmallRng::seed_from_u64(seed);
-        let required_numbers = [1; PARTITION_TOTAL];
-        let mut worker = Worker { rng, last_number: 0, durable_number: 0, required_numbers };
+        let checkpoints = Default::default();
+        let mut worker = Worker { rng, last_number: 0, durable_number: 0, checkpoints };
         for _ in 0..25 {
             disk.fail_after(worker.rng.random_range(0..250));
             match open_log(disk.clone(), create_options(true, worker.rng.random())) {
@@ -177,7 +188,7 @@ fn no_durable_batch_is_lost_at_any_failure_point() {
                     assert!(numbers.is_sorted_by(|left, right| left + 1 == *right), "seed {seed}");
                     worker.last_number = numbers.last().copied().unwrap_or(0);
                     assert!(worker.last_number >= worker.durable_number, "seed {seed}");
-                    assert!(numbers.first() <= worker.required_numbers.iter().min(), "seed {seed}");
+                    assert!(numbers.first() <= Some(&worker.recover_checkpoints()), "seed {seed}");
                     // The server acts on whatever it has replayed.
                     worker.durable_number = worker.last_number;
                     worker.run_until_failure(&mut log, &disk);

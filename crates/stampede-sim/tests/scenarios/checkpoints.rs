@@ -1,8 +1,10 @@
-//! The size of the log under load.
+//! The size of the log under load, and the replay of a log whose first segments were dropped.
 
 use stampede_protocol::id::ServerId;
+use stampede_protocol::image::{ImageMessage, ImagePart};
 use stampede_protocol::mutation::Space;
-use stampede_sim::{Options, Simulation};
+use stampede_protocol::peer::PeerMessage;
+use stampede_sim::{Body, Message, Options, Simulation, Verdict};
 
 use crate::support::*;
 
@@ -56,4 +58,46 @@ fn checkpoints_add_a_quarter_to_a_log_of_about_five_times_the_data() {
 fn checkpoint_of_a_partition_that_takes_all_writes_completes() {
     // Its previous checkpoint is needed until the next one ends.
     assert!(count_cycles_under_load(1, 11.5) >= OVERWRITE_COUNT / 4);
+}
+
+fn is_image_end(message: &Message) -> bool {
+    matches!(
+        message.body,
+        Body::Peer(PeerMessage::Image(ImageMessage { part: ImagePart::End(_), .. }))
+    )
+}
+
+/// A checkpoint of the old copy would let the log drop the start of the fetch. The replay would then
+/// load that copy, skip the incomplete image, and find a gap before the next entries.
+#[test]
+fn log_replays_if_a_checkpoint_cycle_starts_during_a_fetch() {
+    let mut options = Options::new(1, 3);
+    (options.settings.log_segment_bytes, options.settings.max_log_bytes) = (1, 8 << 10);
+    let mut simulation = create_cluster(options);
+    let follower = simulation.get_members(HOME)[2];
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        message.destination == follower.into() && get_append(message, HOME).is_some()
+    });
+    simulation.load_rows(HOME, 8, ROW_BYTES);
+    let held_count = intercept(&mut simulation, Verdict::Hold, is_image_end);
+    wait_for_count(&mut simulation, &held_count, 1);
+
+    while !simulation.is_checkpointing(follower) {
+        simulation.load_rows(PARTICIPANT, 1, ROW_BYTES);
+    }
+    simulation.run_for(to_millis(500));
+    let image_count = simulation.count_marks("image installed");
+    simulation.clear_filter();
+    simulation.release_held_messages();
+    simulation.wait_until_healthy();
+    assert_eq!(simulation.count_marks("image installed"), image_count + 1);
+
+    simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+    simulation.run_for(to_millis(500));
+    assert!(simulation.get_log_metrics(follower).unwrap().checkpoint_count > 0);
+    simulation.list_servers().into_iter().for_each(|server| simulation.cut_power(server));
+    simulation.repair_all_faults();
+    simulation.wait_until_healthy();
+    assert_eq!(read_balances(&mut simulation), [1, 0]);
+    simulation.audit();
 }

@@ -27,7 +27,9 @@ enum Step {
     Copying,
     CatchingUp,
     Joint,
+    /// The source has paused, and still holds outputs.
     HandingOver,
+    SourceResigned,
     TargetElected,
     FinalConfiguration,
 }
@@ -75,8 +77,25 @@ impl Migration {
 
     #[track_caller]
     fn run_to_step(&mut self, step: Step) {
+        let is_reached = if let Step::HandingOver = step {
+            // A source without held outputs would resign in the turn of its pause.
+            self.run_to_step(Step::Joint);
+            let mut read = Transaction::new();
+            read.get(("absent", &self.simulation.find_key(PARTITION)));
+            (0..1000).any(|_| {
+                self.simulation.start_transaction(0, &read);
+                self.run_until_step(step, Duration::from_micros(50))
+            })
+        } else {
+            self.run_until_step(step, Duration::from_secs(5))
+        };
+        assert!(is_reached, "{step:?} was not reached\n{}", self.simulation.describe_cluster());
+    }
+
+    /// Returns whether `step` was reached within `timeout`.
+    fn run_until_step(&mut self, step: Step, timeout: Duration) -> bool {
         let (source, target) = (self.source, self.target);
-        let is_reached = self.simulation.run_until(Duration::from_secs(5), |simulation| {
+        self.simulation.run_until(timeout, |simulation| {
             let get_report = |server| {
                 let (replica, environment) = simulation.get_replica(server, PARTITION)?;
                 Some((replica.get_report(environment)?, replica.is_serving()))
@@ -87,12 +106,12 @@ impl Migration {
                 Step::Copying => matches!(stage, Some(ReplacementStage::Copying(image)) if image.received_bytes > 0),
                 Step::CatchingUp => simulation.get_replica(target, PARTITION).unwrap().0.has_copy(),
                 Step::Joint => stage == Some(ReplacementStage::Joint),
-                Step::HandingOver => get_report(source).is_none_or(|(_, is_serving)| !is_serving),
+                Step::HandingOver => get_report(source).is_some_and(|(_, is_serving)| !is_serving),
+                Step::SourceResigned => get_report(source).is_none(),
                 Step::TargetElected => get_report(target).is_some(),
                 Step::FinalConfiguration => get_report(target).is_some_and(|(report, _)| report.route.replicas.len() == 3),
             }
-        });
-        assert!(is_reached, "{step:?} was not reached\n{}", self.simulation.describe_cluster());
+        })
     }
 
     /// Leaves an intent on the partition by dropping its `Commit`. Returns the server that sends the
@@ -176,9 +195,16 @@ fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
 
 fn crash_at_every_step(failing_role: FailingRole) {
     use Step::*;
-    for step in
-        [Requested, Copying, CatchingUp, Joint, HandingOver, TargetElected, FinalConfiguration]
-    {
+    for step in [
+        Requested,
+        Copying,
+        CatchingUp,
+        Joint,
+        HandingOver,
+        SourceResigned,
+        TargetElected,
+        FinalConfiguration,
+    ] {
         (0..2).for_each(|seed| crash_during_migration(step, failing_role, seed));
     }
 }
