@@ -34,7 +34,7 @@ allows a cycle twice as long. Three things went wrong on the way:
 
 - **A log can now begin anywhere**, not only where a cycle did. If it begins inside a fetch, but before a checkpoint of the old copy, a
   replay loads that copy, misses the image that replaced it, and finds a gap. So no checkpoint starts during a fetch. Without that rule,
-  10 of 7,096 simulator seeds fail.
+  10 of 7,096 simulator seeds fail, and so does `log_replays_if_a_checkpoint_cycle_starts_during_a_fetch`.
 - **An image repeats the entries that commit while it is written**, and those used up the checkpoint's credit. At a pace of a quarter, the
   checkpoint of a partition with more than a quarter of the writes would never end. The old pace had the same flaw above a half. Repeated
   entries now count as logged bytes.

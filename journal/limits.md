@@ -46,7 +46,7 @@ That bound is per partition. The `Prepare`s of one transaction reach all partiti
 
 | Option | |
 |---|---|
-| One limit for the whole transaction | It refuses transactions that work today, and the participants have run before the home can add up |
+| One limit for the whole transaction | It refuses transactions that fit each partition's limit, and the participants have run before the home can add up |
 | Keep the rest of the inbox for the next turn | Small transactions wait behind it, and homes time out and send their `Prepare`s again |
 | **A budget of 8 MiB per turn** | Beyond it an execution may examine 16 KiB. A larger one joins its partition's wait queue, which already informs the home and handles aborts. A large `Commit` and a recovery wait too |
 

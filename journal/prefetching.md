@@ -130,7 +130,7 @@ comparison agrees within about 0.5%. The machine was busy with other work throug
 The last row is for real servers, where deletions overflow the thread's cache. Two clusters that shared their CPUs differed by
 -1.7, -3.5, -2.5, 0, +5.7 and -9.4%, and all but the third and fourth pair were saturated. That is weak evidence.
 
-The rows multiply to -18%, but the first and the last build differ by 12.4%. Other changes of the same hours added work to each
+The rows multiply to -18%, but the first and the last build differ by 12.4%. Unrelated commits between them added work to each
 round (2% in the one interval that was measured), and the generator in the same process came to use more of the cache.
 
 Real servers, alternating, in us per transaction. Each run followed a touch of 5 GB. On the busy machine no run of

@@ -92,7 +92,7 @@ impl DiskWriter {
     }
 
     pub fn handle_synced(&mut self, report: SyncReport, outbox: &mut Outbox) {
-        self.report.merge(report);
+        self.report.merge_report(report);
         self.deferred.drain_while(
             |&(sequence, ..)| sequence <= report.sequence,
             |(_, server, partition), bytes| {

@@ -11,7 +11,7 @@ pub struct DiskBatch {
     pub sequence: u64,
     /// Frames, each addressed to its partition. The log does not interpret them.
     pub records: Vec<u8>,
-    /// How many bytes [`Self::compress`] has removed from `records`.
+    /// How many bytes [`Self::compress_records`] has removed from `records`.
     pub saved_bytes: usize,
     /// How many of the uncompressed bytes of `records` belong to checkpoints.
     pub checkpoint_bytes: usize,
@@ -30,7 +30,7 @@ impl DiskBatch {
     ///
     /// The batch still counts with its full size toward a segment, so compression saves bandwidth,
     /// and changes neither the timing of checkpoints nor the memory of a replay.
-    pub fn compress(&mut self) {
+    pub fn compress_records(&mut self) {
         let compressed = lz4_flex::block::compress_prepend_size(&self.records);
         self.saved_bytes = self.records.len().saturating_sub(compressed.len());
         if self.saved_bytes > 0 {
@@ -54,7 +54,7 @@ pub struct SyncReport {
 
 impl SyncReport {
     /// Raises each field to that of `other`.
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge_report(&mut self, other: Self) {
         self.sequence = self.sequence.max(other.sequence);
         self.segment_number = self.segment_number.max(other.segment_number);
         self.cycle_start_segment = self.cycle_start_segment.max(other.cycle_start_segment);

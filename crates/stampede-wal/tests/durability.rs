@@ -36,7 +36,7 @@ fn create_batch(number: u64) -> DiskBatch {
         ..DiskBatch::default()
     };
     if number % 5 == 2 {
-        batch.compress();
+        batch.compress_records();
     }
     batch
 }

@@ -50,7 +50,7 @@ impl WorkerDisk {
         let (queue, has_batch) = (&self.state.disk, batch.is_some());
         if let Some(mut batch) = batch {
             if pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION {
-                batch.compress();
+                batch.compress_records();
             }
             queue.submit(self.index, batch);
         }

@@ -110,7 +110,7 @@ impl DiskThread {
     ) {
         // A real log mixes both forms too.
         if batch.sequence.is_multiple_of(4) {
-            batch.compress();
+            batch.compress_records();
         }
         self.queued_batches.push((worker_index, batch));
         self.start_sync(scheduler);
