@@ -133,7 +133,7 @@ The last row is for real servers, where deletions overflow the thread's cache. T
 The rows multiply to -18%, but the first and the last build differ by 12.4%. Unrelated commits between them added work to each
 round (2% in the one interval that was measured), and the generator in the same process came to use more of the cache.
 
-Real servers, alternating, in us per transaction. Each run followed a touch of 5 GB. On the busy machine no run of
+Real servers, alternating, in us per transaction. Each run, or in the last series each round, followed a touch of 5 GB. On the busy machine no run of
 either build was within the latency bound.
 
 ```sh
@@ -144,6 +144,9 @@ stampede bench flash-sale --durability memory --threads 2 --send-interval-us 100
 |---|---|---|--:|
 | 8 s, without the last row | 7.48, 7.11, 6.90 | 6.42, 6.32, 6.19 | -12% |
 | 10 s | 7.13, 8.01, 7.26, 8.09 | 6.70, 7.08, 6.56, 6.87 | -11% |
+| 8 s on a slower host, where all but one run shed requests | 10.64, 11.15, 10.24 | 9.39, 8.12, 8.72 | -18% |
+
+In the last series, turns of 600 us gave 8.96, 7.83 and 7.20 us.
 
 **Failures.**
 
