@@ -1,6 +1,6 @@
 # Migration: one stream, from a backup, with a small window
 
-All measurements are from one 8-vCPU AMD EPYC virtual machine with four one-worker servers on loopback:
+Up to [the cutover between machines](#the-cutover-between-machines), measurements are from one 8-vCPU AMD EPYC virtual machine with four one-worker servers on loopback:
 
 ```sh
 stampede bench migration --durability memory --stock-rows 100000 --shoppers 100000 --moves N
@@ -83,4 +83,76 @@ election on log comparison. The notice now waits for the flush after the suspens
 | Disk, 5 moves, before that change | 9.3 s | 5.9 to 6.2 s | 17.6 ms, 42.4 ms | 22.0 ms |
 
 The first move is slow because the target touches its memory for the first time. With disk durability the latency bound is missed here; all four
-servers share one virtual disk. Moves between separate machines, and at 150,000 writes a second, are not measured here.
+servers share one virtual disk.
+
+## The cutover between machines
+
+Between machines with a round trip of 2 ms, the worst gap of 20 moves was 34, 43, 59 and 62 ms. The benchmark did not say whether a
+gap belonged to the cutover or to the copy. It now reports when each began, and a temporary patch logged slow turns, slow syncs, silent
+connections and the steps of the handover on every machine. Both kinds occurred.
+
+### Round trips
+
+The simulator measures the gap between the commits of 1 kHz probes, with a round trip of 10 ms. `cutover.rs` asserts the last row.
+
+| Protocol | Gap, in round trips | If the client must connect |
+|---|---|---|
+| Drain, tell the target to campaign, redirect once its first append arrives | about 4, by counting messages | 5.1 |
+| Redirect when the target is told, so that requests travel during the election | 2.6 | 3.1 |
+| The members vote on a notice behind the last entries | 1.1 | 2.1 |
+
+The second step was not enough. Under load a round trip took 4 to 5 ms, and the requests of the pause then reached the new primary in one
+burst, in turns of 5 to 15 ms. In 41 moves, handovers had gaps of 10 to 67 ms, and two of about 140 ms. In those two the target was losing CPU
+time to the hypervisor, and the primary paused for 27 and 77 ms just to wait for its acknowledgement. "Caught up" allowed a lag of
+512 KiB, which is some 60 ms of writes.
+
+So the primary now **serves until the successor keeps up**, and only then pauses. It tolerates a lag of a sixteenth of the time that it has
+waited. A fixed limit would either accept a backlog or never accept a more distant server.
+
+**Votes without a request.** Sending the old notice right behind the last entries does not work. The target's request for votes would
+depose the primary before its last acknowledgements arrive, or overtake the entries on the way to a backup, and the held outputs would be
+lost. Instead the notice goes to every member, on the connection of the entries, so each acknowledges in the old epoch before it votes
+in the new one.
+
+This is safe for Raft's reasons. A voter still grants one durable vote per epoch and accepts no entry of an earlier epoch afterward. But it
+compares its log with the primary's, and the successor may have missed the last entries and be campaigning for that epoch by itself. So a
+vote now carries the voter's last position, and the candidate counts it only if its own log reaches that. A test scripts that case. A vote
+that overtakes the successor's entries is ignored, and asked for again once the old primary has voted.
+
+**The cost:** the notice cannot be revoked. If the successor fails after it, the members hold an election, and commits pause for 190 to 250 ms
+in the simulator. The old primary could win that and repeat the failure forever, so a primary that inherits a joint configuration that
+removes it now leaves first.
+
+**Redirects to the successor are not cached.** A route for the next epoch would outrank every true one if the handover failed.
+
+### The copy
+
+The remaining long gaps in the traces were of two kinds, and neither is the server's:
+
+- A machine's network was silent in both directions for 30 to 60 ms while its workers ran. This happened on most machines at once, the
+  generators included, a minute after they started, when each freed 110 MB. A later pause of one primary caused the 49 ms of the last traced run.
+- The hypervisor took a quarter to a half of the primary's CPU time. Turns of 20 to 60 ms then followed each other.
+
+The wrong guesses were page faults, the return of freed memory, and image parts ahead of commit traffic. Most slow turns had no fault, a run
+without any purging had the same gaps, and the primary neither sends nor receives the image. Two untraced runs on a small loop device had
+gaps of 52, 74, 135 and 153 ms whose cause is unknown. [scaling.md](../docs/scaling.md#hot-rows-and-migration-between-machines) has every run of the final protocol.
+
+A faster copy would meet fewer stalls, but a larger window bought little:
+
+| Window between machines | Moves of 500 MB, s | Cart write p99, ms |
+|---|---|---|
+| 96 kB and 100 MB/s for a round trip (kept) | 9.1 to 11.4 | 15 |
+| 96 kB and 300 MB/s; the same machines | 7.6 to 10.0 | 29 |
+| 1 MiB, on a set with a slow disk | 15 to 25, with 22 ms of queue | not recorded |
+| 1 MiB, on another | 3.7 to 6.9, and one of 36 | 75, with a stalling primary |
+
+One run each. The window of 1 MiB is the one that ruined the latency on one machine.
+
+### 150,000 writes a second
+
+Some runs on one machine never ended a move. The lag of a follower included the uncommitted entries, which alone exceed 512 KiB at that rate
+once a round takes 10 ms. It now counts from the commit index.
+
+With that, three runs of `--durability memory --workers 2 --partition-mb 20 --moves 20` on a machine that was also compiling had worst gaps of 11,
+129 and 1,104 ms. The median of the first was 3 ms. The other two were void: the generator lagged, and the servers shed requests. Before the
+change, two runs had 15 and 41 ms and a third did not end in 100 s. One worker carries the whole partition, and has little headroom at that rate.

@@ -154,5 +154,3 @@ published runs have a long warm-up and no such preparation.
 - **Most commit messages travel alone.** On 64 servers, a pair of servers outside a copyset exchanges about 100 a second. Holding
   acknowledgements for the next message to that server would save an estimated tenth of the packets.
 - **Each worker has its own connection to each peer**, so four workers send more packets than one for the same load.
-- **A cutover takes about five round trips.** Redirecting the clients when the target is told to take over, and not when it has
-  won, would save one and a half.

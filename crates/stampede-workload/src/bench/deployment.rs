@@ -9,6 +9,7 @@ use stampede_local::{LocalCluster, LocalOptions};
 use stampede_protocol::admin::status::{PartitionState, ServerState};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::limits::REPLICA_COUNT;
 use tempfile::TempDir;
 
 use super::options::LocalClusterOptions;
@@ -116,8 +117,20 @@ impl Deployment {
         &self,
         partition: PartitionId,
     ) -> Result<ServerId, BenchError> {
-        let status = self.client.get_cluster_status().await?;
-        let replicas = &status.partitions[usize::from(partition.0)].replicas;
+        let (start, index) = (Instant::now(), usize::from(partition.0));
+        let mut status = self.client.get_cluster_status().await?;
+        // The status omits a member that lags, and a move to that one would copy nothing.
+        while status.partitions[index].replicas.len() < REPLICA_COUNT {
+            if start.elapsed() > MIGRATION_TIMEOUT {
+                let message = format!(
+                    "a copy of partition {partition} did not catch up in {MIGRATION_TIMEOUT:?}"
+                );
+                return Err(BenchError::Scenario(message));
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+            status = self.client.get_cluster_status().await?;
+        }
+        let replicas = &status.partitions[index].replicas;
         let running_servers =
             status.servers.iter().filter(|server| server.state == ServerState::Up);
         running_servers.map(|server| server.id).find(|id| !replicas.contains(id)).ok_or_else(|| {
