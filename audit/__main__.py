@@ -7,12 +7,12 @@ import tempfile
 from pathlib import Path
 
 from audit.checks import check_record
-from audit.faults import FAULT_KINDS
 from audit.interfaces import Cluster
 from audit.local_cluster import run_local_cluster
 from audit.network import enter_network_namespace, mark_connections
 from audit.record import FORCED_RECOVERY, load_record
 from audit.run import RunOptions, record_run
+from audit.schedule import FAULT_KINDS
 
 
 def parse_arguments() -> argparse.Namespace:

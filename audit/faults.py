@@ -1,4 +1,4 @@
-"""The faults. Each returns with every server running, and the injector waits for recovery."""
+"""The faults. Each returns with every server running, but may not wait for recovery."""
 
 import contextlib
 import functools
@@ -8,7 +8,7 @@ import os
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,15 +19,7 @@ from audit.interfaces import Cluster, call_native, send_http
 from audit.local_cluster import Server, wait_until, wait_until_healthy
 from audit.network import CLIENT_ID, Link, drop_packets
 from audit.probes import send_overload
-from audit.record import (
-    FORCED_RECOVERY,
-    RETRYABLE_CODES,
-    UNKNOWN_CODE,
-    Fault,
-    Json,
-    Observation,
-    Recorder,
-)
+from audit.record import RETRYABLE_CODES, UNKNOWN_CODE, Json, Observation, Recorder
 from audit.workload import ACTIVE_LIST_COUNT, LISTS_PER_SECOND
 
 REPAIR_DELAY = 10.0
@@ -47,24 +39,6 @@ class Injector:
     recorder: Recorder
     rng: random.Random
     start_time: float
-
-    def inject_faults(self, names: list[str], deadline: float) -> None:
-        """Inject each of `names` in a random order, repeatedly, until the time `deadline`.
-
-        The first round is completed even if it takes longer.
-        """
-        rounds = (self.rng.sample(names, len(names)) for _ in itertools.count())
-        for fault_index, name in enumerate(itertools.chain.from_iterable(rounds)):
-            time.sleep(self.rng.uniform(0.5, 1.5))
-            start_time = time.time()
-            if start_time > deadline and fault_index >= len(names):
-                return
-            print(f"{start_time - self.start_time:6.1f} s  {name}", flush=True)
-            kind = FAULT_KINDS[name]
-            kind.inject(self)
-            if self.servers:
-                wait_until_healthy(self.cluster)
-            self.recorder.write_event(Fault(name, start_time, time.time(), kind.is_single_failure))
 
     def kill_server(self) -> None:
         """Kill a server, and restart it before or after its failure is detected."""
@@ -202,6 +176,39 @@ class Injector:
             server.start_process()
             time.sleep(self.rng.uniform(0, 0.3))
 
+    def kill_all_during_repair(self) -> None:
+        """Kill a server, and all others while its copies are being rebuilt."""
+        self.rng.choice(self.servers).stop_process()
+        time.sleep(REPAIR_DELAY + self.rng.uniform(0.5, 2))
+        self.kill_all_servers()
+
+    def kill_all_during_fetch(self) -> None:
+        """Restart a server with an empty disk, and kill all while it fetches its partitions."""
+        self.erase_disk()
+        time.sleep(self.rng.uniform(0.1, 1.5))
+        self._kill_processes()
+        for server in self.servers:
+            server.start_process()
+
+    def kill_during_catch_up(self) -> None:
+        """Isolate a server, and kill a random one just after the links return."""
+        self.isolate_server()
+        time.sleep(self.rng.uniform(0, 0.5))
+        self.kill_server()
+
+    def repair_with_full_server(self) -> None:
+        """Lose a server while another is at its memory limit. Expect no new copy on the latter."""
+        full_server, lost_server = self.rng.sample(self.servers, 2)
+        with self._run_with_limit(full_server, "--memory-limit=1MiB"):
+            old_indexes = self._get_partition_indexes(full_server)
+            lost_server.stop_process()
+            time.sleep(REPAIR_DELAY + 3)
+            new_indexes = self._get_partition_indexes(full_server) - old_indexes
+            lost_server.start_process()
+            wait_until_healthy(self.cluster)
+        violation = f"server {full_server.server_id} got {new_indexes}" if new_indexes else None
+        self.recorder.write_event(Observation("a full server receives no copy", violation))
+
     def lose_two_copies(self) -> None:
         """Expect refusals while two copies are down, and while their servers run without disks."""
         key = f"refusal-{self.rng.random()}"
@@ -255,12 +262,13 @@ class Injector:
     def force_checkpoints(self) -> None:
         """Overwrite large rows for three seconds, so that the logs are checkpointed and reused."""
         deadline = time.monotonic() + 3
-        row = {"padding": bytes(LARGE_ROW_BYTES)}
+        # The log stores the first value compressed, and the second as it is.
+        values = [bytes(LARGE_ROW_BYTES), self.rng.randbytes(LARGE_ROW_BYTES)]
         with stampede.Client(self.cluster.addresses) as client:
             while time.monotonic() < deadline:
                 transaction = stampede.Transaction()
                 for key in self.rng.sample(range(LARGE_ROW_COUNT), 8):
-                    transaction.put("padding", str(key), row=row)
+                    transaction.put("padding", str(key), row={"padding": values[key % 2]})
                 call_native(functools.partial(client.execute, transaction, timeout=1))
 
     def take_backup(self) -> None:
@@ -289,24 +297,28 @@ class Injector:
             client.execute(stampede.Transaction().put("limits", key, "old", row={}))
             partition = self._get_partition(key)
             backup_ids = sorted(set(partition["replicas"]) - {partition["primary"]})
-            server = self.servers[self.rng.choice(backup_ids) - 1]
-            server.stop_process()
-            server.start_process(flag)
-            wait_until_healthy(self.cluster)
-            time.sleep(LIMIT_NOTICE_DELAY)
             insert = stampede.Transaction().put("limits", key, "new", row={})
             delete = stampede.Transaction().delete("limits", key, "old")
-            codes = [
-                call_native(functools.partial(client.execute, transaction, timeout=2)).code
-                for transaction in (insert, delete)
-            ]
-            is_kept = codes == ["out_of_memory", "committed"]
-            violation = None if is_kept else f"with {flag}, an insert and a delete got {codes}"
-            self.recorder.write_event(Observation("a full backup refuses only growth", violation))
+            with self._run_with_limit(self.servers[self.rng.choice(backup_ids) - 1], flag):
+                codes = [
+                    call_native(functools.partial(client.execute, transaction, timeout=2)).code
+                    for transaction in (insert, delete)
+                ]
+        is_kept = codes == ["out_of_memory", "committed"]
+        violation = None if is_kept else f"with {flag}, an insert and a delete got {codes}"
+        self.recorder.write_event(Observation("a full backup refuses only growth", violation))
+
+    @contextlib.contextmanager
+    def _run_with_limit(self, server: Server, flag: str) -> Iterator[None]:
+        def restart_with_flags(*flags: str) -> None:
             server.stop_process()
-            server.start_process()
+            server.start_process(*flags)
             wait_until_healthy(self.cluster)
             time.sleep(LIMIT_NOTICE_DELAY)
+
+        restart_with_flags(flag)
+        yield
+        restart_with_flags()
 
     @contextlib.contextmanager
     def _pause_balancing(self) -> Iterator[None]:
@@ -319,6 +331,10 @@ class Injector:
         index = self.cluster.get_json(f"/v1/locate?key={key}")["partition"]
         partition: Json = self.cluster.get_json("/v1/cluster")["partitions"][index]
         return partition
+
+    def _get_partition_indexes(self, server: Server) -> set[int]:
+        partitions = enumerate(self.cluster.get_json("/v1/cluster")["partitions"])
+        return {index for index, entry in partitions if server.server_id in entry["replicas"]}
 
     def _kill_processes(self) -> None:
         for server in self.servers:
@@ -342,84 +358,3 @@ class Injector:
         is_refused = codes <= RETRYABLE_CODES | {UNKNOWN_CODE}
         violation = None if is_refused else f"key {key} was answered with {sorted(codes)}"
         self.recorder.write_event(Observation("P5 one copy refuses work", violation))
-
-
-@dataclass(frozen=True)
-class FaultKind:
-    """How to inject a fault, and what it allows."""
-
-    inject: Callable[[Injector], None]
-    is_single_failure: bool
-    needs_processes: bool = True
-    needs_disks: bool = False
-    needs_network: bool = False
-
-
-def combine_faults(
-    background: Callable[[Injector], None], foreground: Callable[[Injector], None], delay: float
-) -> Callable[[Injector], None]:
-    """Return a fault that injects `foreground` up to `delay` seconds into `background`."""
-
-    def inject_both(injector: Injector) -> None:
-        with ThreadPoolExecutor(1) as executor:
-            future = executor.submit(background, injector)
-            time.sleep(injector.rng.uniform(0, delay))
-            foreground(injector)
-            future.result()
-
-    return inject_both
-
-
-_migrate, _overload = Injector.migrate_partitions, Injector.overload_cluster
-_checkpoint = Injector.force_checkpoints
-_isolate, _cut_peers = Injector.isolate_server, Injector.cut_peer_links
-_cut_clients, _split = Injector.cut_client_links, Injector.split_network
-
-FAULT_KINDS = {
-    "kill": FaultKind(Injector.kill_server, True),
-    "stop": FaultKind(Injector.stop_server, True),
-    "pause": FaultKind(Injector.pause_server, True),
-    "empty-disk": FaultKind(Injector.erase_disk, True),
-    "old-disk": FaultKind(Injector.roll_back_disk, True),
-    "damaged-disk": FaultKind(Injector.damage_disk, True),
-    "drain+kill": FaultKind(combine_faults(Injector.drain_server, Injector.kill_server, 2), True),
-    "repair": FaultKind(Injector.outlast_repair_delay, True),
-    "migrate": FaultKind(_migrate, True, needs_processes=False),
-    "backup": FaultKind(Injector.take_backup, True, needs_processes=False),
-    "migrate+kill": FaultKind(combine_faults(_migrate, Injector.kill_server, 1.5), True),
-    "migrate+pause": FaultKind(combine_faults(_migrate, Injector.pause_server, 1.5), True),
-    "migrate+empty-disk": FaultKind(combine_faults(_migrate, Injector.erase_disk, 1.5), True),
-    "backup+kill": FaultKind(combine_faults(Injector.take_backup, Injector.kill_server, 0.2), True),
-    "overload": FaultKind(_overload, False, needs_processes=False),
-    "overload+kill": FaultKind(combine_faults(_overload, Injector.kill_server, 3), False),
-    "pauses": FaultKind(Injector.alternate_pauses, False),
-    "migrate+pauses": FaultKind(combine_faults(_migrate, Injector.alternate_pauses, 0.5), False),
-    "two-copies": FaultKind(Injector.lose_two_copies, False, needs_disks=True),
-    "kill-all": FaultKind(Injector.kill_all_servers, False, needs_disks=True),
-    "migrate+kill-all": FaultKind(
-        combine_faults(_migrate, Injector.kill_all_servers, 1.5), False, needs_disks=True
-    ),
-    "checkpoint": FaultKind(_checkpoint, False, needs_processes=False),
-    "checkpoint+kill-all": FaultKind(
-        combine_faults(_checkpoint, Injector.kill_all_servers, 2.5), False, needs_disks=True
-    ),
-    "stop-all": FaultKind(Injector.stop_all_servers, False),
-    "full-memory": FaultKind(Injector.exhaust_memory, False),
-    "full-disk": FaultKind(Injector.exhaust_disk, False, needs_disks=True),
-    "isolate": FaultKind(_isolate, True, needs_network=True),
-    "cut-peers": FaultKind(_cut_peers, True, needs_network=True),
-    "cut-clients": FaultKind(_cut_clients, True, needs_network=True),
-    "packet-loss": FaultKind(Injector.lose_packets, True, needs_network=True),
-    "split": FaultKind(_split, False, needs_network=True),
-    "migrate+isolate": FaultKind(combine_faults(_migrate, _isolate, 1.5), True, needs_network=True),
-    "migrate+cut-peers": FaultKind(
-        combine_faults(_migrate, _cut_peers, 1.5), True, needs_network=True
-    ),
-    "cut-peers+kill": FaultKind(
-        combine_faults(_cut_peers, Injector.kill_server, 2), False, needs_network=True
-    ),
-    "cut-clients+kill": FaultKind(
-        combine_faults(_cut_clients, Injector.kill_server, 2), False, needs_network=True
-    ),
-    FORCED_RECOVERY: FaultKind(Injector.force_recovery, False, needs_disks=True),
-}

@@ -18,6 +18,7 @@ from audit.interfaces import Cluster
 from audit.local_cluster import Server, run_local_cluster, wait_until_healthy
 from audit.probes import run_probes
 from audit.record import Observation, Recorder, load_record
+from audit.schedule import inject_faults
 from audit.sessions import (
     STATUS_THREAD_COUNT,
     Context,
@@ -127,7 +128,7 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
     try:
         deadline = injector.start_time + options.duration
         if options.fault_names:
-            injector.inject_faults(options.fault_names, deadline)
+            inject_faults(injector, options.fault_names, deadline)
         else:
             time.sleep(options.duration)
     finally:
