@@ -1,6 +1,7 @@
 //! A slow network causes no resends, and a slow server loses its primary roles and delays a
 //! failover as little as possible.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stampede_protocol::Transaction;
@@ -90,6 +91,9 @@ fn server_is_demoted_for_repeated_stalls_but_not_for_one() {
         simulation.run_for(Duration::from_secs(1));
     }
     assert_eq!(list_primaries(&simulation, server), []);
+    let substitutes: BTreeSet<_> =
+        primaries.iter().map(|&id| simulation.find_primary(id)).collect();
+    assert!(substitutes.len() >= 3, "{} roles went to {substitutes:?}", primaries.len());
 }
 
 #[test]

@@ -258,9 +258,10 @@ impl Planner {
         if self.now < partition.next_return_at || (is_optional && !partition.placement.is_pinned) {
             return false;
         }
+        let route_version = partition.route.version;
         let target = self.find_returning_primary(id).or_else(|| self.choose_substitute_primary(id));
         let Some(target) = target else { return false };
-        let (route_version, action) = (partition.route.version, CommandAction::HandOver(target));
+        let action = CommandAction::HandOver(target);
         self.cluster.partitions[id.to_index()].next_return_at = self.now + RETURN_INTERVAL;
         self.send_command(id, Command { move_id: None, route_version, action });
         true

@@ -41,6 +41,8 @@ pub(super) struct Slowness {
     slow_since: Option<Timestamp>,
     demoted_until: Timestamp,
     demotion_duration: Duration,
+    /// How often it was asked to take the role of a demoted server.
+    substitution_count: u64,
 }
 
 impl Server {
@@ -81,7 +83,9 @@ fn find_slow_servers(servers: &[&Server]) -> BTreeMap<ServerId, Duration> {
     let ping_delays = servers.iter().map(|&server| (server, server.get_ping_delay()));
     outliers.extend(find_outliers(ping_delays.collect(), SLOW_PING_DELAY));
     // Both delays are medians, which hide a machine that stalls for a tenth of the time.
-    let stall_times = servers.iter().map(|&server| (server, server.get_stall_time()));
+    // A copy stalls its receiver, which touches new memory.
+    let settled = servers.iter().filter(|server| server.totals.copy_count == 0);
+    let stall_times = settled.map(|&server| (server, server.get_stall_time()));
     outliers.extend(find_outliers(stall_times.collect(), MIN_EXCESS_STALL_TIME));
     if outliers.is_empty() {
         return BTreeMap::new();
@@ -145,7 +149,7 @@ impl Planner {
 
     /// Returns a member to take the role of `id` if its primary is demoted. An operator's choice of
     /// the primary stands.
-    pub(super) fn choose_substitute_primary(&self, id: PartitionId) -> Option<ServerId> {
+    pub(super) fn choose_substitute_primary(&mut self, id: PartitionId) -> Option<ServerId> {
         let partition = self.cluster.get_partition(id);
         let primary = self.cluster.servers.get(&partition.route.primary?)?;
         let is_fixed = partition.placement.is_manual || partition.placement.is_pinned;
@@ -156,6 +160,9 @@ impl Planner {
         let members = current.filter_map(|member| self.cluster.servers.get(member));
         let able =
             members.filter(|member| member.can_take_role(self.now) && !member.is_saturated());
-        able.min_by_key(|member| member.get_network_delay()).map(|member| member.info.id)
+        // Reports lag, so a choice by load or by delay would give one member all the roles.
+        let substitute = able.min_by_key(|member| member.slowness.substitution_count)?.info.id;
+        self.cluster.get_server_mut(substitute).slowness.substitution_count += 1;
+        Some(substitute)
     }
 }
