@@ -9,7 +9,7 @@ from pathlib import Path
 from audit.checks import check_record
 from audit.interfaces import Cluster
 from audit.local_cluster import run_local_cluster
-from audit.network import enter_network_namespace, mark_connections
+from audit.network import congest_network, enter_network_namespace, mark_connections
 from audit.record import FORCED_RECOVERY, load_record
 from audit.run import RunOptions, record_run
 from audit.schedule import FAULT_KINDS
@@ -26,6 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=random.randrange(1_000_000), help="draws requests and faults")
     add("--faults", nargs="*", choices=FAULT_KINDS, help=f"default: all but {FORCED_RECOVERY}")
     add("--network-faults", action="store_true", help="also drop packets; needs root and nft")
+    add("--slow-network", action="store_true", help="make all packets queue; needs root and tc")
     add("--background-rate", type=int, default=0, help="tx/s of a concurrent flash sale")
     add("--processes", type=int, default=2, help="client processes (default: 2)")
     add("--sessions", type=int, default=16, help="threads of each client process (default: 16)")
@@ -40,8 +41,8 @@ def parse_arguments() -> argparse.Namespace:
 
     if bool(arguments.cluster) != bool(arguments.http):
         parser.error("--cluster and --http must be given together")
-    if arguments.cluster and arguments.network_faults:
-        parser.error("--network-faults applies only to a local cluster, not to --cluster")
+    if arguments.cluster and (arguments.network_faults or arguments.slow_network):
+        parser.error("--network-faults and --slow-network apply only without --cluster")
     possible_names = [
         name
         for name, kind in FAULT_KINDS.items()
@@ -79,8 +80,10 @@ def run_audit(arguments: argparse.Namespace) -> Path:
         f"--{name}={getattr(arguments, name)}"
         for name in ("servers", "workers", "partitions", "durability")
     ]
-    if arguments.network_faults:
+    if arguments.network_faults or arguments.slow_network:
         enter_network_namespace()
+    if arguments.slow_network:
+        congest_network()
     with run_local_cluster(binary, directory / "cluster", flags) as (cluster, servers):
         if arguments.network_faults:
             mark_connections(cluster, servers)
