@@ -15,6 +15,10 @@ const MIN_PACED_ROUND_TRIP: Duration = Duration::from_micros(150);
 /// On average, writes to peers must be closer than this. Sparse traffic has nothing to batch, and
 /// its round trips measure the peer's delayed acknowledgements.
 const MAX_WRITE_GAP: Duration = Duration::from_millis(1);
+/// Sparser traffic is still measured, up to this gap and on a path at least this slow. Its delay
+/// counts up to [`TOLERATED_DELAY`], so that the core saves packets but no write is held.
+const MAX_SPARSE_WRITE_GAP: Duration = Duration::from_millis(5);
+const MIN_SPARSE_ROUND_TRIP: Duration = Duration::from_micros(500);
 /// Batching gains nothing while the delay is below this.
 const TOLERATED_DELAY: Duration = Duration::from_millis(2);
 /// The interval is this share of the excess. Held output delays acknowledgements too, so an interval
@@ -63,17 +67,23 @@ impl WritePacer {
         }
         let elapsed = now - std::mem::replace(&mut self.last_sample_time, now);
         self.sample_gap = (self.sample_gap * (STEP_DIVISOR - 1) + elapsed) / STEP_DIVISOR;
-        let sparseness = self.sample_gap.div_duration_f32(MAX_WRITE_GAP * SAMPLE_PERIOD);
+        let write_gap = self.sample_gap / SAMPLE_PERIOD;
+        let is_sparse = write_gap > MAX_WRITE_GAP;
+        let min_round_trip = if is_sparse { MIN_SPARSE_ROUND_TRIP } else { MIN_PACED_ROUND_TRIP };
         let (delay, step) = (self.network_delay, (self.network_delay / STEP_DIVISOR).max(MIN_STEP));
         let is_longer = |RoundTrip { smoothed, minimum }| {
-            minimum >= MIN_PACED_ROUND_TRIP && smoothed > minimum + delay
+            minimum >= min_round_trip && smoothed > minimum + delay
         };
-        self.network_delay = if sparseness > 1.0 {
-            delay.div_f32(sparseness)
-        } else if read_round_trip().is_some_and(is_longer) {
-            delay + step
-        } else {
+        self.network_delay = if write_gap > MAX_SPARSE_WRITE_GAP {
+            delay.div_f32(write_gap.div_duration_f32(MAX_WRITE_GAP))
+        } else if is_sparse && delay > TOLERATED_DELAY {
+            delay.div_f32(write_gap.div_duration_f32(MAX_WRITE_GAP)).max(TOLERATED_DELAY)
+        } else if !read_round_trip().is_some_and(is_longer) {
             delay.saturating_sub(step)
+        } else if is_sparse {
+            (delay + step).min(TOLERATED_DELAY)
+        } else {
+            delay + step
         };
         let excess = self.network_delay.saturating_sub(TOLERATED_DELAY);
         self.interval = excess.mul_f32(INTERVAL_SHARE).min(MAX_INTERVAL);
@@ -108,6 +118,19 @@ mod tests {
         let interval_us = settle_interval_us(pacer, 100, 1000, &[9000, 9000, 400_000]);
         assert!((3300..4700).contains(&interval_us), "{interval_us}");
         assert_eq!(settle_interval_us(pacer, 100, 1000, &[400_000]), MAX_INTERVAL.as_micros());
+    }
+
+    #[test]
+    fn sparse_traffic_has_a_delay_only_on_a_slow_path_that_is_not_idle() {
+        for (gap_us, minimum_us, expected) in [
+            (2000, 1000, TOLERATED_DELAY),
+            (2000, 300, Duration::ZERO),
+            (10_000, 1000, Duration::ZERO),
+        ] {
+            let pacer = &mut WritePacer::default();
+            settle_interval_us(pacer, gap_us, minimum_us, &[9000]);
+            assert_eq!(pacer.get_network_delay(), expected);
+        }
     }
 
     #[test]
