@@ -7,6 +7,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
+use super::checkpoint_pace::CheckpointPace;
 use crate::replication::CheckpointStep;
 use crate::{Environment, Replica};
 
@@ -22,11 +23,6 @@ const FREED_RECORDS_PER_TURN: usize = 1024;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The unsynced batches at which checkpoints pause, so that they never queue ahead of commits.
 const MAX_UNSYNCED_BATCH_COUNT: u64 = 32;
-/// A checkpoint advances by one byte for this many logged ones. Under load one cycle follows
-/// another, so checkpoints add a quarter to the writes, and the log has five times the data's size.
-const CHECKPOINT_PACE_DIVISOR: usize = 4;
-/// The first cycle after a start is faster, because it frees no segment before it is complete.
-const FIRST_CHECKPOINT_PACE_DIVISOR: usize = 2;
 /// While disk space is low, checkpoints are not paced, and a turn writes at least this multiple of
 /// what else it logs.
 const LOW_SPACE_CHECKPOINT_FACTOR: usize = 2;
@@ -37,7 +33,7 @@ pub struct BackgroundWork {
     /// The replicas that may owe a checkpoint, ordered by the oldest segment that each needs. The
     /// first few write theirs.
     checkpoints: VecDeque<(u64, PartitionId)>,
-    checkpoint_cycle_count: u64,
+    checkpoint_pace: CheckpointPace,
     /// The checkpoint bytes that the pace allows now.
     checkpoint_credit: i64,
     last_credit_time: Timestamp,
@@ -48,7 +44,7 @@ impl BackgroundWork {
         Self {
             running_fetches: Vec::new(),
             checkpoints: VecDeque::new(),
-            checkpoint_cycle_count: 0,
+            checkpoint_pace: CheckpointPace::default(),
             checkpoint_credit: 0,
             last_credit_time: now,
         }
@@ -61,7 +57,6 @@ impl BackgroundWork {
     }
 
     pub fn start_checkpoint_cycle(&mut self, partitions: &PartitionTable) {
-        self.checkpoint_cycle_count += 1;
         self.checkpoints.clear();
         for partition in partitions.iterate_ids().filter_map(|id| partitions.get(id)) {
             self.queue_checkpoint(&partition.replica);
@@ -114,8 +109,9 @@ impl BackgroundWork {
         partitions: &mut PartitionTable,
         environment: &mut Environment,
     ) -> bool {
-        let elapsed =
-            environment.now - std::mem::replace(&mut self.last_credit_time, environment.now);
+        let now = environment.now;
+        let elapsed = now - std::mem::replace(&mut self.last_credit_time, now);
+        let pace_divisor = self.checkpoint_pace.choose_divisor(&environment.disk, now);
         let Environment { settings, disk, pressure, .. } = environment;
         let start_bytes = disk.batch.records.len();
         let logged_bytes = start_bytes - disk.batch.checkpoint_bytes;
@@ -126,10 +122,6 @@ impl BackgroundWork {
             return false;
         }
         let turn_budget = (CHUNKS_PER_TURN * settings.image_chunk_bytes as u64) as usize;
-        let pace_divisor = match self.checkpoint_cycle_count {
-            ..=1 => FIRST_CHECKPOINT_PACE_DIVISOR,
-            _ => CHECKPOINT_PACE_DIVISOR,
-        };
         let added_bytes = ((elapsed.as_secs_f64() * settings.checkpoint_bytes_per_s as f64) as i64)
             .max((logged_bytes / pace_divisor) as i64);
         let max_credit = 8 * turn_budget as i64;

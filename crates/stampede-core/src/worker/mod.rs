@@ -2,6 +2,7 @@
 
 mod admission;
 mod background;
+mod checkpoint_pace;
 mod cluster_record;
 mod dispatch;
 mod inbox;

@@ -21,11 +21,12 @@ fn overwrite_all_rows(simulation: &mut Simulation) {
 
 /// Overwrites all rows repeatedly, checks the size of the log, and cuts the power. Returns the number
 /// of checkpoint cycles during [`OVERWRITE_COUNT`] overwrites.
-fn count_cycles_under_load(partition_count: u16, max_size_ratio: f64) -> u64 {
+fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_ratio: f64) -> u64 {
     let mut options = Options::new(1, 3);
     (options.worker_counts, options.partition_count) = (vec![1; 3], partition_count);
     (options.log.segment_bytes, options.settings.image_chunk_bytes) = (128 << 10, 4 << 10);
     options.settings.checkpoint_bytes_per_s = 1000;
+    options.max_sync_latency = to_millis(max_sync_ms);
     let mut simulation = create_cluster(options);
     (0..OVERWRITE_COUNT).for_each(|_| overwrite_all_rows(&mut simulation));
 
@@ -49,15 +50,21 @@ fn count_cycles_under_load(partition_count: u16, max_size_ratio: f64) -> u64 {
 }
 
 #[test]
-fn checkpoints_add_a_quarter_to_a_log_of_about_five_times_the_data() {
-    let cycle_count = count_cycles_under_load(32, 6.5);
+fn fast_disk_gets_a_log_of_about_three_times_the_data() {
+    let cycle_count = count_cycles_under_load(32, 1, 4.5);
+    assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 2) <= 1, "{cycle_count} cycles");
+}
+
+#[test]
+fn slow_disk_gets_half_the_checkpoints_and_a_log_of_about_five_times_the_data() {
+    let cycle_count = count_cycles_under_load(32, 10, 6.5);
     assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
 }
 
 #[test]
 fn checkpoint_of_a_partition_that_takes_all_writes_completes() {
     // Its previous checkpoint is needed until the next one ends.
-    assert!(count_cycles_under_load(1, 11.5) >= OVERWRITE_COUNT / 4);
+    assert!(count_cycles_under_load(1, 10, 11.5) >= OVERWRITE_COUNT / 4);
 }
 
 fn is_image_end(message: &Message) -> bool {
