@@ -41,7 +41,11 @@ allows a cycle twice as long. Three things went wrong on the way:
 - **Spare files were removed in the middle of a cycle**, because the data had outgrown the last checkpoint's size. Each removal stalled the
   device for 5 ms, some twenty times in a row. None is removed during a cycle now.
 
-The segment numbers are not saved, so the first cycle after a start frees nothing until it ends. It runs at the old pace.
+The segment numbers are not saved, so the first cycle after a start frees nothing until it ends.
+
+**The pace follows the disk.** The quarter applies only for 200 ms after a batch has taken over 4 ms to become durable. Otherwise the pace is a
+half, as before: the log then has three times the size of the data instead of five, which a restart replays sooner. The rates of the device in
+the table above are those of the quarter.
 
 ## Compression
 

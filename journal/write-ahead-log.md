@@ -50,7 +50,7 @@ sync at open, and keeping spare files while no segment is active.
 
 ## Checkpoints
 
-A cycle starts when the log has grown by twice the last checkpoint. That wrote 1.5 bytes per logged byte until [segments were freed during a cycle](disk-bandwidth.md), and a restart
+A cycle starts when the log has grown by twice the last checkpoint. That writes 1.5 bytes per logged byte, or [1.25 while the disk is slow](disk-bandwidth.md), and a restart
 read one to five times the data before checkpoints were [paced evenly](disk-tail-latency.md). Other factors were not measured. Directories of 0.9 GB of rows held 1.3 to 2.3 GB.
 
 ## Restart
