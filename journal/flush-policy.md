@@ -79,7 +79,8 @@ sockets and disk completions. A budget of writes per second [did not improve the
 
 **Design.** A write to an idle connection leaves at once. Further small writes wait until an interval has passed. The interval
 follows the queueing delay, which is the kernel's smoothed round-trip time minus its minimum, as a running median over the
-connections to peers. Paths faster than 150 us and workers with fewer than 1,000 writes a second are exempt, so loopback is
+connections to peers. Paths faster than 150 us and workers with fewer than 1,000 writes a second are exempt
+([their delay still counts for other purposes](scale.md#1000-machines-a-second-time)), so loopback is
 not paced: three local servers at 100,000 tx/s reported a delay of 0.
 
 64 one-worker servers at 400,000 tx/s, on one set of machines, of which about five were very slow. Single runs of 4 or 5 s,
@@ -110,3 +111,33 @@ Two things that did not help. Keeping the processors awake with idle-priority lo
 to 1.6 ms, and doubled its p99. And the test machines default to BBR, whose window was 11 to 38 packets and drops to 4 for
 200 ms in every 10 s. Stampede's sockets use CUBIC in its place, but on 4 servers eight runs of each showed no difference
 beyond the noise (p99.9 of 33 to 64 ms against 39 to 49 ms).
+
+## Three more changes for a slow network
+
+From a network delay of 1 ms on, a worker uses a [standby backup](standby-backup.md), and:
+
+- **The acknowledgement of a `Commit` waits** for another frame to the same server, for twice the network delay and 25 ms at most. Nobody
+  waits for it, and the protocol tolerates any delay. `Commit` itself is not held, because readers of the row wait for it.
+- **Syncs start 2 ms apart.** A one-core server otherwise syncs most appends alone, and each sync costs 100 to 150 us.
+
+Each row adds one change to the row above. Commit 171ba8b with temporary switches, disk durability, scatter width 4, two alternating runs
+of 10 s, not audited. Counts are per second on the median server, and latencies are the median generator's.
+
+| 64 servers of 4 cores, 400,000 tx/s | Socket writes | Packets | Syncs | Cores busy | Checkout p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| None | 9,810, 10,270 | 12,410, 13,030 | 1,190, 1,140 | 1.94, 1.94 | 44, 40 | 110, 96 |
+| Standby | 9,940, 10,170 | 12,700, 13,030 | 1,180, 1,260 | 1.92, 1.96 | 46, 40 | 114, 94 |
+| Waiting acknowledgements | 8,900, 8,920 | 11,730, 11,660 | 1,320, 1,190 | 1.90, 1.90 | 41, 42 | 95, 103 |
+| Spaced syncs | 9,150, 8,790 | 11,920, 11,500 | 430, 420 | 1.82, 1.78 | 40, 45 | 96, 105 |
+
+| 64 servers of 1 core, 27,000 tx/s | Socket writes | Packets | Syncs | Core busy, stolen | Checkout p50, ms | p99, ms |
+|---|---|---|---|---|---|---|
+| None | 2,140, 1,980 | 2,800, 2,720 | 690, 650 | 61%, 11% | 24, 24 | 108, 124 |
+| Standby | 1,760, 1,780 | 2,370, 2,420 | 630, 620 | 59%, 6% | 23, 21 | 106, 110 |
+| Waiting acknowledgements | 1,660, 1,670 | 2,330, 2,390 | 600, 610 | 58%, 6% | 24, 22 | 108, 114 |
+| Spaced syncs | 1,750, 1,670 | 2,440, 2,390 | 370, 370 | 56%, 5% | 23, 23 | 100, 109 |
+
+**No change moves the latency beyond the noise here.** Each saves what it was meant to: the standby 13% of the packets on small servers, the
+acknowledgements 9% on large ones, and the spacing 40 to 65% of the syncs. On large servers the standby saves nothing, because every connection to a
+backup is written at the interval either way. On the small ones the benchmark's probe overloads one server, which is in 5% of the checkouts and
+so sets the p99. The changes stay because each frees CPU time where that is the limit, and none made latency measurably worse.

@@ -1,6 +1,7 @@
 # Scale: from 4 machines to 1,000
 
-[docs/scaling.md](../docs/scaling.md) has the method and the results. Every figure here is a single run of 4 to 10 s on
+[docs/scaling.md](../docs/scaling.md) has the method and the results, and [another entry](earlier-cluster-runs.md) the runs that
+they replaced. Every figure here is a single run of 4 to 10 s on
 machines whose speeds vary, so only large differences mean anything. Up to [What was fixed](#what-was-fixed), the 64-server runs used 04d094c with the probe change
 described there, the 264- and 940-server runs 0d5860c, and the smaller ones builds from f711846 on. The later sections start from 82ee2e9.
 
@@ -147,10 +148,52 @@ likely cause is that these machines return freed memory to their host, and pause
 explain the gaps after a load, and some after a move, which frees 700 MB. Those three runs of `hot-rows` had a p99.9 of 469 to 619 ms. The
 published runs have a long warm-up and no such preparation.
 
+## Servers that stall
+
+On 64 one-core servers the p99 of one setting ranged from 40 to 120 ms. Two or three machines lost 30 to 50% of their time, in bursts.
+Their network delay is a median, and was 5 to 6 ms against 2.7, so one of them was never demoted. A healthy server was, after it had
+inherited roles of a neighbor.
+
+| Signal | Worst machine, median machine | |
+|---|---|---|
+| Mean latency of rounds | 5.9, 1.9 ms | No better than the network delay |
+| Mean lateness of timers | 2.0, 0.4 ms | Higher still, at 4.4 ms, on a healthy machine that was throttled for its load |
+| **Time in stalls of 50 ms or more** | not recorded | Chosen, with an average over 8 s and a margin of 20 ms per second |
+
+**Its gain is not measured.** Runs of 10 s with and without it are shorter than its average, and did not differ. On 64 larger servers
+seven were demoted during the bulk load; the log does not say for which signal. Stalls no longer count while a server takes part in a copy, because many of the survivors
+were demoted during the repair of a zone; whether that helps is untested. The roles of a demoted server now go to its peers
+in turn; before, one server had 124 where the mean is 64.
+
+## 1,000 machines, a second time
+
+The rehearsal on 64 one-core servers again predicted a pass with memory durability: p99 30 to 65 ms in most runs. Wrong guesses:
+
+- **That the one-core generators had caused the first collapse.** With four cores each they lagged under 2 ms up to 200,000 tx/s, and
+  the cluster failed at the same rates.
+- **That a packet costs the same at any size.** 2,700 packets a second keep a core 48% busy among 64 machines, and 1,400 do among 1,000. Even
+  idle, the core is 26% busy.
+- **That the adaptations would be active.** The network delay counted as zero below 1,000 writes a second to peers, and these machines
+  saturate at about that rate. It is now measured from 200 writes a second on, on paths of at least 0.5 ms, and there counts up to 2 ms, which
+  holds no write. Socket writes per transaction at 100,000 tx/s fell from 8.4 to 6.6, but the durability changed too.
+
+At 150,000 tx/s the median is 10 ms, where the first attempt had 21 to 25 ms at 100,000 and 200,000. **At 200,000 this attempt was worse**:
+that one had a p99 of 90 ms, on other machines. Here the tunnels of about ten machines stopped answering, and 0.6% of the requests
+failed, while the median stayed at 14 ms. One run each cannot tell whether the machines or the build differ.
+
+400,000 tx/s need about 2,500 packets a second on each server, and the median machine has room for about 1,800. Without any standby batch or TCP
+acknowledgement the protocol still sends 5.4 messages per transaction, or 2,300 a second.
+
+## Fewer hops, not built
+
+A participant's backup could send the vote to the home, which saves one of a checkout's eight hops and no packet. It would need the results
+of the operations, and a new argument for R2. On 64 servers that is an eighth of a p99 of 87 ms, against a target of 25; at 100,000 tx/s the p99 is
+still 39 ms. On 1,000 the limit is packets, not hops. Routing commit messages through copyset peers would fill packets better, and add two hops.
+
 ## What is open
 
-- **A repair can fill a disk.** The planner knows each server's memory limit but not its disk limit, so the repair of a zone took
-  the survivors to the point at which they refuse growth.
-- **Most commit messages travel alone.** On 64 servers, a pair of servers outside a copyset exchanges about 100 a second. Holding
-  acknowledgements for the next message to that server would save an estimated tenth of the packets.
+- **Overload collapses a cluster of 1,000 one-core machines.** The workers are 7% busy while the tunnel and the hypervisor take the
+  core, and few requests were shed in the first 7 s. Each run also starts by opening 46,000 client connections, which probably causes its first peak.
+- **Cutovers on one-core servers take 40 to 100 ms.** The cause is not traced. The probe alone is five times the usual load of the partition's server.
+- **A fifth of the packets are TCP acknowledgements**, which only another transport would remove.
 - **Each worker has its own connection to each peer**, so four workers send more packets than one for the same load.

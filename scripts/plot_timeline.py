@@ -60,7 +60,7 @@ def draw_runs(runs: list[list[str]]) -> Figure:
     throughput_axes.set_ylabel("transactions/s")
     throughput_axes.yaxis.set_major_formatter(EngFormatter())
     latency_axes.set_yscale("log", nonpositive="mask")
-    latency_axes.set(ylabel="checkout latency (ms)", ylim=(10, 4000))
+    latency_axes.set(ylabel="checkout latency (ms)", ylim=(5, 4000))
     latency_axes.yaxis.set_major_formatter(ScalarFormatter())
     for axes in grid[:, -1]:
         axes.legend(loc="upper left", bbox_to_anchor=(1, 1), frameon=False)
