@@ -106,3 +106,11 @@ toward waiting. For that reason a running copy is cancelled only when its target
 
 The price is that a partition stays on two copies where a third would barely have fitted. The simulator tests both limits and the
 cancellation, and a process test checks the reported number. The two large runs were not repeated.
+
+## The delay that counts as saturation
+
+It was 2 ms. Once the servers had become faster, `sale-start` sometimes left one worker just below that, with a checkout p99 of
+11 to 18 ms, and nothing moved: leveling leaves hot partitions alone. Three of 15 runs on idle machines took over 5 s to return
+within the bound, or never did. In the one that recorded the primaries, all were still on one server. With 1 ms, all of nine
+runs, which alternated with nine of those, returned within 0.5 to 1.7 s. At 1.6 million tx/s on a noisy host the two
+thresholds could not be told apart: a p99 of 17, 17 and 232 ms with 2 ms, and of 8, 18 and 215 ms with 1 ms.

@@ -14,9 +14,10 @@ use crate::placement::load::is_hot;
 use crate::worker::Partition;
 
 /// A worker is under pressure if it is this busy and its requests wait this long. Busy time alone
-/// proves nothing, because a worker with little load spends it on small batches.
+/// proves nothing, because a worker with little load spends it on small batches. A checkout crosses
+/// about ten turns, so a longer delay puts it above 10 ms.
 const SATURATED_BUSY_FRACTION: f32 = 0.85;
-const SATURATED_QUEUE_DELAY: Duration = Duration::from_millis(2);
+const SATURATED_QUEUE_DELAY: Duration = Duration::from_millis(1);
 /// It is saturated once the pressure has lasted this long, with no gap above [`MAX_PRESSURE_GAP`].
 const SATURATION_DELAY: Duration = Duration::from_millis(100);
 const MAX_PRESSURE_GAP: Duration = Duration::from_millis(50);
