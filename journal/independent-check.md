@@ -38,10 +38,47 @@ Settings are the defaults unless stated.
 | `366d54e` | Separate, 2 runs, sale of 40,000 | Ten power cuts of all servers, during checkpoints, overload, a partition, slow disks and the previous restart; four more with io_uring disabled | No violation in 68,699 requests |
 | `366d54e` | Separate, 64 partitions, sale of 20,000 | Splits, one-way partitions, packet loss and a clock step, overlapping with power loss, a pause, empty and old disks and overload | No violation in 36,021 requests. Commits paused for up to 11 s while two copies were missing |
 | `366d54e` | Separate, 2 runs, sale of 40,000 | One server delayed by 30 to 50 ms, or by up to 150 ms, while another loses power | No safety violation in 24,462 requests. At most 0.70 s, and **1.36 s** with the longer delay |
+| `a744375` | Local, 4 runs, one with `--slow-network` | The new overlaps with checkpoints, fetches, repairs and catch-up; failed links at 200,000 | No violation in 430,542 requests. Single failures: at most 0.62 s |
+| `e143264` twice, `02e076e` | Local, one worker per server, sale of 200,000 | 70 cuts of one server from some peers | No violation in 534,366 requests. At most 0.56, 0.73 and 0.53 s |
+| `e143264`, `02e076e` | Local, sale of 30,000 | All 41 default kinds | No violation in 482,700 requests. Single failures: at most 0.37 s |
+| `e143264`, `02e076e` | Local, `--slow-network`, sale of 30,000 | 17 and 12 kinds | No violation in 91,615 requests. Single failures: at most 0.74 s |
+| `e143264` | Local, 4 servers, 16 partitions, sale of 30,000 | Mostly faults during migrations | No violation in 207,151 requests. Single failures: at most 0.33 s |
+| `e143264`, `02e076e` three times | Local, 256 partitions, sale of 50,000 | Kills during checkpoints, fetches and repairs; old and damaged disks; forced recoveries | No violation in 422,977 requests. **The sale's own audit failed** in the two runs with forced recoveries (below) |
+| `e143264` | Separate, 3 runs | 11 faults of one server or its links | No violation in 216,024 requests. At most 0.62 s; 0.53 s under 20% packet loss. One run had overload, with gaps of up to 2.6 s, which hides some of the faults' gaps |
+| `e143264` | Separate, 3 runs | Seven power cuts of all servers: during a split, a repair, catch-up, a fetch and a slow disk, and two with a lost disk | No violation in 194,952 requests |
+| `02e076e` | Separate, 3 runs | Six faults of one server or its links, and three power cuts of all | No violation in 174,884 requests. Single failures: at most 0.57 s |
+| `02e076e` | Separate, 3 runs | 150 ms of jitter at one server, while another loses power or its links | No safety violation in 126,955 requests. **15 gaps above 1 s**, up to 1.38 s (below) |
 
-All runs on separate machines but the last two had migrations going on much of the time.
+Runs on separate machines had migrations going on much of the time, except four with a slow server. From `e143264` on,
+each set of three had a sale of 40,000 on two workers per server, one of 20,000 on one worker, and one of 15,000 on 64
+partitions. In the last two every server delayed its packets by 1 to 6 ms. The metrics showed the standby backup in use in all three.
 
 ## What it found
+
+**The simulator is optimistic about a failure beside a slow server.** It predicts a median of 0.78 s with a demoted
+server, and over a second in 1 of 100 runs. Between machines at `02e076e`, with 150 ms of jitter, the longest gaps were, in ms:
+
+| Run | Jitter begins | Five failures, server 1 slow and demoted | Two failures, 3 and 22 s after server 3 became slow instead |
+|---|---|---|---|
+| Two workers | 565, **1,137** | 956, 974, 985, **1,124**, **1,063** | **1,131**, **1,379** |
+| One worker | 487, 541 | 881, **1,189**, **1,251**, 994, **1,117** | **1,372**, **1,095** |
+| 64 partitions, migrations | 568, 535 | **1,169**, **1,252**, 915, **1,195**, **1,171** | 978, **1,139** |
+
+Server 1 was demoted after 3 s. It was still demoted when server 3 became slow, and only one of five servers may be, so
+server 3 was demoted in one run only, after 13 s. The difference from the simulator was not traced. One candidate is that this
+jitter keeps a connection's packets in order, so under load it acts as a delay near its maximum. This is not fixed.
+
+**A sale cannot be audited across a forced recovery.** After three `recover --trust-disks`, the load generator reported 2,351
+transactions without a definite outcome. It counts `expired` as one, which is the documented answer for an id that a recovered
+partition has not seen. The count and the hash of the stored orders equalled those of the acknowledged ones. The sale had ended while a
+server was at its memory limit, so refused status queries were the other suspect. Three control runs separated the two: forced
+recoveries alone left 319 unsettled, and the memory limit alone and the same seed without recoveries left none. The check is unchanged.
+
+**The gap of 1.8 s after a cut link did not recur.** It was seen once, on a machine too busy to keep 200,000 transactions
+a second. In 85 cuts at that rate, on 12 cores beside other work, the longest was 0.73 s. Its cause remains unknown.
+
+**Loopback never looks slow,** so no local run reached the standby backup, the delayed acknowledgements or the spaced syncs. The
+kernel here has no netem. `--slow-network` limits the rate with `tbf` and keeps datagrams in its queue instead.
 
 **A status answer that was not final.** For a while after `recover`, a partition answers `expired` for an
 id without an outcome, since the outcome may have been lost. That answer was not recorded. When a query
