@@ -47,6 +47,18 @@ The segment numbers are not saved, so the first cycle after a start frees nothin
 half, as before: the log then has three times the size of the data instead of five, which a restart replays sooner. The rates of the device in
 the table above are those of the quarter.
 
+The fixed quarter came first, and wrote the least, but it did worse. Runs of 60 s, each row on one or two machines:
+
+| Pace | Device, plain and keyed, MB/s | Checkout p99, plain, ms | Keyed, ms |
+|---|---|---|---|
+| A quarter | 390, 425 | 6.7, 19, 6.1; 17, 13, 6.6 | 7.4, 19, 8.0; 21, 8.4, 26 |
+| Following the disk | 455, 495 | 6.1, 7.1, 6.6; 6.0, 6.0, 5.9 | 25, 8.6, 7.7; 7.9, 26, 7.9 |
+
+With the quarter, the throttling began after 45 to 55 s. The likely reason is that the host's cache counts distinct blocks, and a shorter
+log overwrites its files sooner. So this gain belongs to such a cache, and only postpones the throttling while the data grows. The
+quarter also lengthened a restart after 30 s of load, from 3.0 to 3.5 s to 3.6 to 4.0 s, together with compression. The two paces were
+not alternated on one machine.
+
 ## Compression
 
 16 KB blocks of a real segment, on one core:

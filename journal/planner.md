@@ -114,3 +114,6 @@ It was 2 ms. Once the servers had become faster, `sale-start` sometimes left one
 within the bound, or never did. In the one that recorded the primaries, all were still on one server. With 1 ms, all of nine
 runs, which alternated with nine of those, returned within 0.5 to 1.7 s. At 1.6 million tx/s on a noisy host the two
 thresholds could not be told apart: a p99 of 17, 17 and 232 ms with 2 ms, and of 8, 18 and 215 ms with 1 ms.
+
+That did not end it. Of six later runs, one was not back within the bound after 6 s, with a p99 of 23 ms, and one took 4.4 s. Neither
+was traced. A signal from the commit latency itself, instead of the queue delay, has not been tried.

@@ -31,15 +31,19 @@ and a sleep: 0.3 packets and 0.75 system calls per transaction.
 | 200 bytes of new memory | 0.5 to 3 s per GB | 0.1 to 0.6 us |
 | Sum | | 8 to 13 us |
 
-Real servers measure 6.6 to 8.5 us with one worker each and turns of 400 us, and 11.5 to 14 us with 20 workers, when all 32
+Real servers measure 6.0 to 7.8 us with one worker each and turns of 400 us, and 11 to 13 us with 20 workers, when all 32
 hardware threads are in use. So they are at the roofline *of this design*. The first estimate of 2 to 2.5 us assumed batches
 of 64 within a partition. With 4,096 partitions and turns below a millisecond, a batch holds about one transaction per
 partition, and the latency bound allows no longer turns, since a checkout crosses about ten.
 
 The goals of 4 us and five times Valkey are out of reach for two measured reasons. The misses, the bytes and the new memory
 alone take 2.2 to 4.2 us. And a checkout is 70% of the instructions, with no function above 3% of them: it is five log entries
-on three partitions, each on three copies. The instruction count is this implementation's and not a hardware limit, but the
-last changes that cut it gained 1% each ([prefetching](prefetching.md)).
+on three partitions, each on three copies. The instruction count is this implementation's and not a hardware limit. A third
+pass after these tables gained 12% of CPU time, in steps of 1 to 6% ([prefetching](prefetching.md)).
+
+Three servers of one core would have 7.5 us for each of 400,000 transactions a second. They need 6 to 7 us at 350,000 with memory
+durability, and with disk durability used 13 us at 210,000, the highest rate tried. Three of two cores with TLS and keys would have
+15 us, and used 18 at 300,000.
 
 **Deciding by votes** was not built. It would save a checkout one round trip of four and no CPU time, and on one machine the
 p99 is 5 ms until the CPUs saturate. Between machines round trips do limit the latency ([scale](scale.md)).
@@ -62,8 +66,8 @@ CPUs. They shared one disk, and their tails were ten times worse than alone.
 
 | Durability | Cores | Rate, tx/s | Checkout p99, ms | CPU us per transaction |
 |---|--:|--:|---|--:|
-| Memory | 20 | 1,500,000 | 5.7 and 6.3 over 60 s | 11.4 to 12 |
-| Disk, with 12 to 15 checkpoints in each run | 9 | 400,000 | 39, 309 and 348 over 60 s; the median is 5 | 17 to 19 |
+| Memory | 20 | 1,500,000 | 5.3 over 60 s | 11.1 |
+| Disk, with 12 checkpoint cycles in each run | 9 | 400,000 | 5.9 to 7.1 over 60 s | 17 to 19 |
 
 At the second row's load and cores, memory durability had a p99 of 2.4 ms. [Disk tail latency](disk-tail-latency.md) traces
-the difference, and the collapse of the shared disk in long runs.
+the difference, and [its bandwidth](disk-bandwidth.md) the limit of the shared disk in long runs.
