@@ -78,8 +78,7 @@ impl Replica {
     /// Returns whether the replica has campaigned for longer than an election takes. The other
     /// members may then follow a primary that it cannot reach.
     pub(crate) fn is_campaign_failing(&self, environment: &Environment) -> bool {
-        let mut servers =
-            self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let mut servers = self.iterate_servers();
         let has_slow_voter = servers.any(|server| environment.peers.is_slow(server));
         let max_count = if has_slow_voter { SLOW_CAMPAIGN_COUNT } else { CAMPAIGNS_PER_DOUBLING };
         self.has_copy() && self.campaign_count >= max_count
@@ -289,8 +288,7 @@ impl Replica {
         // The candidate asks itself too, so that its own vote counts only once it is durable.
         let (last, is_slow) = (self.log.get_last_position(), is_worker_slow(environment));
         let request = VoteRequest { epoch, last, kind, is_slow };
-        for server in self.get_configuration().into_iter().flat_map(Configuration::iterate_servers)
-        {
+        for server in self.iterate_servers() {
             self.send_message(
                 server,
                 ReplicationMessage::RequestVote(request.clone()),
@@ -376,7 +374,7 @@ impl Replica {
     /// A timeout below the round trip to a slow voter would discard each of its votes.
     fn draw_vote_timeout(&self, environment: &mut Environment) -> Duration {
         let Environment { peers, settings, .. } = environment;
-        let servers = self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let servers = self.iterate_servers();
         let responsive = servers.filter(|&server| !peers.is_avoided(server));
         let round_trip = responsive.map(|server| peers.compute_round_trip(server)).max();
         let timeout = settings.campaign_interval * VOTE_TIMEOUT_FACTOR

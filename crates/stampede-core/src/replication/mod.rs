@@ -183,6 +183,12 @@ impl Replica {
         self.configurations.last().map(|(_, configuration)| configuration)
     }
 
+    /// Iterates over the servers of the newest configuration, if there is one.
+    #[inline]
+    pub(crate) fn iterate_servers(&self) -> impl Iterator<Item = ServerId> {
+        self.get_configuration().into_iter().flat_map(Configuration::iterate_servers)
+    }
+
     /// Returns whether the replica holds a complete copy of the partition.
     #[inline]
     pub fn has_copy(&self) -> bool {
@@ -234,8 +240,7 @@ impl Replica {
 
     /// Returns whether another server of the configuration can take part in an election.
     fn has_reachable_peer(&self, environment: &Environment) -> bool {
-        let mut servers =
-            self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let mut servers = self.iterate_servers();
         servers.any(|server| {
             server != environment.member.server && !environment.peers.is_avoided(server)
         })
@@ -366,7 +371,7 @@ impl Replica {
     }
 
     fn watch_peers(&self, environment: &mut Environment) {
-        let servers = self.get_configuration().into_iter().flat_map(Configuration::iterate_servers);
+        let servers = self.iterate_servers();
         let primary = match self.role {
             Role::Follower(primary) => primary.map(|primary| primary.server),
             _ => None,

@@ -186,7 +186,7 @@ impl Worker {
         // The notice is addressed to each partition, so that it reaches every worker that needs it.
         self.partitions.update_all(|partition| {
             let replica = &mut partition.replica;
-            let servers = replica.get_configuration().into_iter().flat_map(|c| c.iterate_servers());
+            let servers = replica.iterate_servers();
             for server in servers.filter(|&server| server != environment.member.server) {
                 let destination = Destination::Server(server);
                 environment.outbox.send(
