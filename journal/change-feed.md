@@ -13,7 +13,14 @@ migrations and power cuts, cost nothing where there is none, and cost at most a 
 | Scan for versions above a cursor | Misses deletions and intermediate states, and visits every row. Not built |
 | A queue in the replicated state, written by the entry that changes the row | Chosen. Undo, images, checkpoints and backups needed no change |
 
-All feeds share one queue. With one each, a legal transaction of 8 MiB and 16 feeds would make an entry larger than a frame.
+| Queues of a partition | Result |
+|---|---|
+| One for all feeds | Built first, and wrong: a backlog was the distance to the end of the queue, so a busy feed made a quiet one drop its unread changes, and a quiet one kept the busy one's in memory |
+| One for each feed | A legal transaction of 8 MiB and 16 feeds would make an entry larger than a frame. Not built |
+| One for each table | Chosen. A change is stored once, and a feed merges the queues of its tables by position |
+
+A restore settles the transactions that were in flight at the cut outside the log. At first it wrote only their rows, so a restored feed
+lacked their changes. They now get the index of the restore: a consumer may see one twice, but cannot take it for a repeat of another.
 
 A participant did not know its transaction's id. The home now adds it to a `Prepare`, and the participant to its intent, only if
 the partition has a feed.

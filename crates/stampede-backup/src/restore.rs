@@ -54,6 +54,8 @@ impl RestoreId {
 
 /// The settled records of one partition.
 struct Image {
+    /// The position at which the restored log starts.
+    position: LogPosition,
     parts: Vec<Vec<u8>>,
     row_count: u64,
 }
@@ -83,14 +85,16 @@ pub async fn restore_backup(
         .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
         .await?;
 
-    let restorations = backup.map_snapshots(&[], |_, snapshot| Ok(encode_image(snapshot)));
+    let source = Arc::clone(backup);
+    let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
+        Ok(encode_image(snapshot, source.get_position(partition)))
+    });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {
             // The whole of `loaded` moves here, and with it the memory permit.
             let &Loaded { partition, value: ref image, .. } = &loaded;
             if !restored_partitions.contains(&partition) {
-                let position = backup.get_position(partition);
-                (restore_partition(client, partition, image, position, restore_id).await)
+                (restore_partition(client, partition, image, restore_id).await)
                     .map_err(|source| BackupError::Partition { partition, source })?;
             }
             Ok(image.row_count)
@@ -210,9 +214,10 @@ fn estimate_source_generation(info: &BackupInfo) -> ClientGeneration {
     ClientGeneration(info.client_generation.0.saturating_add(added_count))
 }
 
-fn encode_image(snapshot: &Snapshot) -> Image {
+fn encode_image(snapshot: &Snapshot, cut: LogPosition) -> Image {
+    let index = choose_first_index(cut.index, get_unix_time(), &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
-    for record in snapshot.iterate_records() {
+    for record in snapshot.iterate_records(index) {
         record.write(&mut part);
         if part.len() >= PART_BYTES {
             parts.push(part.clone());
@@ -220,7 +225,7 @@ fn encode_image(snapshot: &Snapshot) -> Image {
         }
     }
     parts.push(part);
-    Image { parts, row_count: snapshot.get_row_count() }
+    Image { position: LogPosition { index, ..cut }, parts, row_count: snapshot.get_row_count() }
 }
 
 /// Starts over if a failover discards the image before it is replicated.
@@ -228,13 +233,11 @@ async fn restore_partition(
     client: &Client,
     partition: PartitionId,
     image: &Image,
-    position: LogPosition,
     restore_id: RestoreId,
 ) -> Result<(), Error> {
-    let index = choose_first_index(position.index, get_unix_time(), &mut rand::rng());
-    let (position, mut attempt_count) = (LogPosition { index, ..position }, 1);
+    let mut attempt_count = 1;
     loop {
-        match send_image(client, partition, image, position, restore_id.draw_stream_id()).await {
+        match send_image(client, partition, image, restore_id.draw_stream_id()).await {
             Err(error)
                 if error.code == ErrorCode::Cancelled && attempt_count < MAX_ATTEMPT_COUNT =>
             {
@@ -249,11 +252,10 @@ async fn send_image(
     client: &Client,
     partition: PartitionId,
     image: &Image,
-    position: LogPosition,
     stream_id: u64,
 ) -> Result<(), Error> {
     let records = image.parts.iter().map(|part| (RestorePart::Records(part), REQUEST_TIMEOUT));
-    let parts = records.chain([(RestorePart::End(position), REPLICATION_TIMEOUT)]);
+    let parts = records.chain([(RestorePart::End(image.position), REPLICATION_TIMEOUT)]);
     for (sequence, (part, timeout)) in (0..).zip(parts) {
         send_part(client, partition, RestoreRequest { stream_id, sequence, part }, timeout).await?;
     }

@@ -1,5 +1,7 @@
 //! Change feeds: the committed changes of chosen tables, queued in each partition.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
@@ -16,7 +18,7 @@ pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
 /// [`TransactionResponse::Committed`](crate::transaction::TransactionResponse::Committed).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedRequest {
-    /// Starts a feed at the end of the queue. There are no results.
+    /// Starts a feed at the end of its tables' queues. There are no results.
     Create(FeedDefinition),
     /// Takes one bounded step of deleting the named feed. The result is whether it is gone.
     Delete(String),
@@ -59,6 +61,8 @@ impl FeedDefinition {
             self.tables.iter().find(|name| is_reserved_table(name.as_bytes()))
         {
             format!("table {table:?} is reserved")
+        } else if BTreeSet::from_iter(&self.tables).len() < self.tables.len() {
+            format!("tables {:?} has a duplicate", self.tables)
         } else {
             return Ok(());
         };
@@ -71,7 +75,7 @@ impl FeedDefinition {
 pub struct FeedStatus {
     /// What it holds.
     pub definition: FeedDefinition,
-    /// The size of the queue after its cursor.
+    /// The size of its unacknowledged changes.
     pub backlog_bytes: u64,
     /// The number of changes that were ever dropped before they were acknowledged.
     pub lost_count: u64,
@@ -82,7 +86,7 @@ pub struct FeedStatus {
 pub struct ChangePosition {
     /// The entry that applied the change.
     pub index: LogIndex,
-    /// The number of the change in the queue.
+    /// The number of the change in the queue of its table, whose id is the highest byte.
     pub sequence: u64,
 }
 
@@ -117,7 +121,7 @@ pub struct ChangePage<'a> {
     pub changes: &'a [u8],
     /// Acknowledges the page.
     pub receipt: Receipt,
-    /// Whether the queue continues after the page.
+    /// Whether the feed continues after the page.
     pub has_more: bool,
 }
 

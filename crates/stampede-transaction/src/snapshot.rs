@@ -22,7 +22,7 @@ use stampede_state::{
 use stampede_store::Key;
 
 use crate::execution::{Execution, Source};
-use crate::feed::is_valid_feed_record;
+use crate::feed::{ChangeRecord, Feeds, is_valid_feed_record};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
@@ -99,13 +99,20 @@ pub struct Snapshot {
     /// The version of the rows that [`Self::settle_intents`] writes.
     settled_version: LogIndex,
     state: PartitionState,
+    /// What the settled intents add to the change feeds.
+    settled_changes: Vec<ChangeRecord>,
 }
 
 impl Snapshot {
     /// Creates an empty snapshot of the log up to `cut_index`. The entry at that index must be a
     /// backup marker: it writes no row, so settled intents can use it as their version.
     pub fn new(partition: PartitionId, cut_index: LogIndex, hash_seed: u64) -> Self {
-        Self { partition, settled_version: cut_index, state: PartitionState::new(hash_seed) }
+        Self {
+            partition,
+            settled_version: cut_index,
+            state: PartitionState::new(hash_seed),
+            settled_changes: Vec::new(),
+        }
     }
 
     /// Applies the next record of the partition's image stream.
@@ -137,6 +144,7 @@ impl Snapshot {
         tables: &[String],
     ) -> Result<(), SnapshotError> {
         let clock_ms = self.read_clock_ms()?;
+        let mut feeds = Feeds::load(&self.state);
         // Intents that share a row commute (R13), so their order does not matter.
         for (index, payload) in self.state.take_intents().iterate() {
             let Intent { header: IntentHeader { home, attempt, .. }, body } =
@@ -159,6 +167,17 @@ impl Snapshot {
                     }
                 };
                 self.state.settle_accesses(accesses, self.settled_version);
+                if let Some(feeds) = &mut feeds {
+                    let writes =
+                        AccessRecord::iterate(accesses).filter(|access| access.kind.is_write());
+                    let (keys, id) =
+                        (writes.map(|access| access.key), Intent::decode_transaction_id(payload));
+                    self.settled_changes.extend(feeds.create_settled_records(
+                        &self.state,
+                        keys,
+                        id,
+                    ));
+                }
             }
         }
         Ok(())
@@ -169,9 +188,19 @@ impl Snapshot {
         self.state.get_store(Space::Rows).get_record_count() as u64
     }
 
-    /// Iterates over the records of all key spaces but the expiry index.
-    pub fn iterate_records(&self) -> impl Iterator<Item = VersionedMutation<'_>> {
-        self.state.iterate_records().filter(|record| record.mutation.space != Space::Expiry)
+    /// Iterates over the records of all key spaces but the expiry index, for a restore at
+    /// `restore_index`. The changes of settled intents get that index, so that their positions follow
+    /// every position that the source cluster has issued.
+    pub fn iterate_records(
+        &self,
+        restore_index: LogIndex,
+    ) -> impl Iterator<Item = VersionedMutation<'_>> {
+        let changes = self.settled_changes.iter().map(move |change| VersionedMutation {
+            version: restore_index,
+            mutation: change.to_mutation(),
+        });
+        let records = self.state.iterate_records();
+        records.filter(|record| record.mutation.space != Space::Expiry).chain(changes)
     }
 
     /// Iterates over the rows that are not overdue. The rows of one group are in order.

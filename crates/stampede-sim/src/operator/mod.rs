@@ -4,6 +4,7 @@
 //! order. The decisions, such as the plan of a recovery, are made by the commands' own code.
 
 mod backup;
+mod feed;
 mod recover;
 mod restore;
 
@@ -13,6 +14,8 @@ use stampede_client::Target;
 use stampede_protocol::client::RequestBody;
 
 pub use self::backup::{Backup, Capture, PartitionImage};
+pub use self::feed::{FeedContent, call_feed, create_feed, drain_feed};
+pub(crate) use self::feed::{start_feed_call, wait_for_feed_results};
 pub use self::recover::{Recovery, recover_partition};
 pub use self::restore::RestoreStream;
 use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use stampede_backup::choose_first_index;
 use stampede_client::Target;
 use stampede_protocol::client::RequestBody;
-use stampede_protocol::id::LogPosition;
+use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 
 use super::{PartitionImage, get_unix_time, start_call};
@@ -23,16 +23,20 @@ pub struct RestoreStream<'a> {
 impl RestoreStream<'_> {
     /// Sends the first request.
     pub fn send_records(self, simulation: &mut Simulation) -> Ticket {
-        let mut records = Vec::new();
-        self.image.snapshot.iterate_records().for_each(|record| record.write(&mut records));
+        let (index, mut records) = (self.choose_index(simulation), Vec::new());
+        self.image.snapshot.iterate_records(index).for_each(|record| record.write(&mut records));
         self.send_part(simulation, 0, RestorePart::Records(&records))
     }
 
     /// Sends the second request. It succeeds once a quorum holds the image.
     pub fn send_end(self, simulation: &mut Simulation) -> Ticket {
-        let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
-        let index = choose_first_index(self.image.cut_index, get_unix_time(simulation), rng);
+        let index = self.choose_index(simulation);
         self.send_part(simulation, 1, RestorePart::End(LogPosition { index, ..Default::default() }))
+    }
+
+    fn choose_index(self, simulation: &Simulation) -> LogIndex {
+        let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
+        choose_first_index(self.image.cut_index, get_unix_time(simulation), rng)
     }
 
     fn send_part(self, simulation: &mut Simulation, sequence: u64, part: RestorePart) -> Ticket {

@@ -8,6 +8,7 @@ use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{Backup, Capture, RestoreStream, recover_partition};
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 
+mod feeds;
 mod forced_elections;
 mod restores;
 
@@ -43,14 +44,21 @@ fn count_whole_deposits(simulation: &mut Simulation) -> i64 {
     balances[0] + balances[2]
 }
 
-/// Takes a backup under load. The primary of `HOME` dies between two of the markers. Also returns
-/// the number of deposits that were acknowledged before the backup began.
-fn capture_backup(seed: u64) -> (Backup, i64) {
+fn create_source_cluster(seed: u64) -> Simulation {
     let mut options = Options::new(seed, 4);
     options.network.jitter = to_millis(2);
-    let mut simulation = create_cluster(options);
-    let tickets = start_deposits(&mut simulation, 100);
-    let earlier_count = count_commits(&mut simulation, tickets);
+    create_cluster(options)
+}
+
+fn capture_backup(seed: u64) -> (Backup, i64) {
+    capture_backup_of(&mut create_source_cluster(seed), seed)
+}
+
+/// Takes a backup under load. The primary of `HOME` dies between two of the markers. Also returns
+/// the number of deposits that were acknowledged before the backup began.
+fn capture_backup_of(simulation: &mut Simulation, seed: u64) -> (Backup, i64) {
+    let tickets = start_deposits(simulation, 100);
+    let earlier_count = count_commits(simulation, tickets);
 
     let (partitions, victim) = (simulation.list_partitions(), simulation.get_members(HOME)[0]);
     let choose_source = |&partition: &PartitionId| {
@@ -58,13 +66,13 @@ fn capture_backup(seed: u64) -> (Backup, i64) {
         (partition, members.into_iter().find(|&server| server != victim).unwrap())
     };
     let sources = partitions.iter().map(choose_source).collect();
-    let capture = Capture::start(&mut simulation, 1, &sources);
+    let capture = Capture::start(simulation, 1, &sources);
     while !capture.is_following() {
-        start_deposits(&mut simulation, 4);
+        start_deposits(simulation, 4);
     }
     for &partition in &partitions {
-        capture.request_marker(&mut simulation, partition);
-        start_deposits(&mut simulation, 12);
+        capture.request_marker(simulation, partition);
+        start_deposits(simulation, 12);
         if u64::from(partition.0) == seed % 4 {
             simulation.kill_server(victim);
         }

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use stampede_protocol::feed::{ChangePage, FeedDefinition, FeedStatus, Receipt};
 use stampede_protocol::frame::encode;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::split_group;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
-use super::queue::{MAX_STEP_COUNT, QueuePoint, find_item, iterate_after};
-use crate::records::{decode_record, write_record};
+use super::queue::{MAX_STEP_COUNT, QueueItem, QueuePoint, find_item, iterate_after};
+use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
 pub(super) const CURSOR_GROUP: &[u8] = b"feeds";
@@ -29,17 +30,34 @@ const MAX_SKIPPED_COUNT: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(super) struct FeedCursor {
     pub definition: FeedDefinition,
-    /// The feed needs no change up to this position.
-    pub position: QueuePoint,
+    /// For each table of the definition, the last change in its queue that the feed does not need.
+    points: Vec<QueuePoint>,
     lost_count: u64,
     acknowledged_lost_count: u64,
+    /// The size of the changes after `points`.
+    #[serde(skip)]
+    pub backlog_bytes: u64,
     #[serde(skip)]
     excess_start: Option<Timestamp>,
 }
 
 impl FeedCursor {
-    pub fn new(definition: FeedDefinition, position: QueuePoint) -> Self {
-        Self { definition, position, lost_count: 0, acknowledged_lost_count: 0, excess_start: None }
+    pub fn new(definition: FeedDefinition, points: Vec<QueuePoint>) -> Self {
+        Self {
+            definition,
+            points,
+            lost_count: 0,
+            acknowledged_lost_count: 0,
+            backlog_bytes: 0,
+            excess_start: None,
+        }
+    }
+
+    /// Returns whether the cursor, from an untrusted source, can be the record `key`.
+    pub fn is_valid_record(&self, key: Key) -> bool {
+        self.get_key() == key
+            && self.definition.validate().is_ok()
+            && self.points.len() == self.definition.tables.len()
     }
 
     pub fn get_key(&self) -> Key<'_> {
@@ -51,47 +69,58 @@ impl FeedCursor {
         write_record(primary, Space::Metadata, self.get_key(), self);
     }
 
-    /// Returns whether the rows of `group` are in one of the feed's tables.
+    /// Iterates over the tables, each with the cursor's point in its queue.
     #[inline]
-    pub fn has_group(&self, group: &[u8]) -> bool {
-        let mut tables = self.definition.tables.iter();
-        split_group(group).is_some_and(|(table, _)| tables.any(|name| name.as_bytes() == table))
+    pub fn iterate_points(&self) -> impl Iterator<Item = (&str, QueuePoint)> {
+        self.definition.tables.iter().map(String::as_str).zip(self.points.iter().copied())
     }
 
-    pub fn get_status(&self, end: QueuePoint) -> FeedStatus {
-        let backlog_bytes = end.offset.saturating_sub(self.position.offset);
-        FeedStatus {
-            definition: self.definition.clone(),
-            backlog_bytes,
-            lost_count: self.lost_count,
+    /// Returns the cursor's point in the queue of `table`, if the feed has that table.
+    #[inline]
+    pub fn find_point(&self, table: &[u8]) -> Option<QueuePoint> {
+        self.iterate_points().find_map(|(name, point)| (name.as_bytes() == table).then_some(point))
+    }
+
+    pub fn get_status(&self) -> FeedStatus {
+        let Self { ref definition, backlog_bytes, lost_count, .. } = *self;
+        FeedStatus { definition: definition.clone(), backlog_bytes, lost_count }
+    }
+
+    /// Moves the cursor forward to `point`, in the queue of that point.
+    pub fn advance_to(&mut self, point: QueuePoint) {
+        let is_behind =
+            |own: &&mut QueuePoint| own.get_queue_id() == point.get_queue_id() && **own < point;
+        for own in self.points.iter_mut().filter(is_behind) {
+            let passed_bytes = point.offset.saturating_sub(own.offset);
+            self.backlog_bytes = self.backlog_bytes.saturating_sub(passed_bytes);
+            *own = point;
         }
     }
 
     /// A receipt may date from before a restore, so it moves the cursor only to a change that exists.
     pub fn apply_receipt(&mut self, state: &PartitionState, receipt: Receipt) {
-        if let Some(item) = find_item(state, receipt.position.sequence)
-            && item.get_position() == receipt.position
+        if let Some(last) = find_item(state, receipt.position.sequence)
+            && last.get_position() == receipt.position
         {
-            self.position = self.position.max(item.point);
+            self.advance_to(last.point);
+            (self.iterate_backlog(state).take(MAX_STEP_COUNT))
+                .take_while(|item| item.get_position() < receipt.position)
+                .for_each(|item| self.advance_to(item.point));
         }
         let lost_count = receipt.total_lost_count.min(self.lost_count);
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
     }
 
-    /// Returns the encoded [`ChangePage`]. The cursor passes the leading changes of other tables.
-    pub fn read_page(&mut self, state: &PartitionState) -> Vec<u8> {
+    /// Returns the encoded [`ChangePage`].
+    pub fn read_page(&self, state: &PartitionState) -> Vec<u8> {
         let (mut changes, mut position) = (Vec::new(), Default::default());
-        let mut items = iterate_after(state, self.position);
+        let mut items = self.iterate_backlog(state);
         for item in items.by_ref().take(MAX_STEP_COUNT) {
             position = item.get_position();
-            if self.has_change(item.change) {
-                encode(&mut changes, &position);
-                changes.extend_from_slice(item.change);
-            }
-            match changes.len() {
-                0 => self.position = item.point,
-                PAGE_BYTES.. => break,
-                _ => {}
+            encode(&mut changes, &position);
+            changes.extend_from_slice(item.change);
+            if changes.len() >= PAGE_BYTES {
+                break;
             }
         }
         let page = ChangePage {
@@ -111,12 +140,10 @@ impl FeedCursor {
     pub fn enforce_retention(
         &mut self,
         state: &PartitionState,
-        end: QueuePoint,
         share_bytes: u64,
         now: Timestamp,
     ) -> bool {
-        let min_offset = end.offset.saturating_sub(share_bytes);
-        let excess_bytes = min_offset.saturating_sub(self.position.offset);
+        let excess_bytes = self.backlog_bytes.saturating_sub(share_bytes);
         if excess_bytes == 0 {
             self.excess_start = None;
             return false;
@@ -126,18 +153,23 @@ impl FeedCursor {
         {
             return false;
         }
-        for item in iterate_after(state, self.position).take(MAX_SKIPPED_COUNT) {
-            self.position = item.point;
-            self.lost_count = self.lost_count.saturating_add(self.has_change(item.change).into());
-            if item.point.offset >= min_offset {
+        for item in self.iterate_backlog(state).take(MAX_SKIPPED_COUNT) {
+            self.advance_to(item.point);
+            self.lost_count = self.lost_count.saturating_add(1);
+            if self.backlog_bytes <= share_bytes {
                 break;
             }
         }
         true
     }
 
-    /// The encoding of a change starts with its group.
-    fn has_change(&self, change: &[u8]) -> bool {
-        self.has_group(decode_record(change))
+    /// Iterates over the changes of all its tables after the cursor, in the order of their positions.
+    fn iterate_backlog<'a>(
+        &self,
+        state: &'a PartitionState,
+    ) -> impl Iterator<Item = QueueItem<'a>> + use<'a> {
+        let queues: SmallVec<[_; 2]> = SmallVec::from_slice(&self.points);
+        (queues.into_iter().map(|point| iterate_after(state, point)))
+            .kmerge_by(|first, second| first.get_position() < second.get_position())
     }
 }

@@ -1,39 +1,44 @@
 //! The change feeds of one partition.
 //!
 //! The entry that changes a row of a feed's table also appends the change to a queue in the replicated
-//! state. So whatever undoes, copies or saves the row does the same to its change (R1). The feeds share
-//! the queue, and each has a cursor into it. See `journal/change-feed.md`.
+//! state. So whatever undoes, copies or saves the row does the same to its change (R1). Each table has
+//! one queue, and a feed has a cursor into the queues of its tables. See `journal/change-feed.md`.
 
+mod change;
 mod cursor;
 mod queue;
 
 use std::ops::Bound;
 
+use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CHANGE_GROUP_PREFIX, ChangeKind, FeedDefinition, FeedRequest, MAX_FEED_COUNT, QueuedChange,
-    Receipt,
+    CHANGE_GROUP_PREFIX, ChangeKind, FeedDefinition, FeedRequest, MAX_FEED_COUNT, Receipt,
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::TransactionId;
-use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::StoredRow;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
+use self::change::ChangeReader;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
-use self::queue::Queue;
+pub(crate) use self::queue::ChangeRecord;
+use self::queue::{Queue, QueuePoint};
 use crate::records::{decode_record, delete_record};
 
 /// The feeds of one primary, which are at least one.
 #[derive(Default)]
 pub(crate) struct Feeds {
     cursors: Vec<FeedCursor>,
-    queue: Queue,
+    /// One for each table of some feed.
+    queues: SmallVec<[Queue; 1]>,
+    /// A buffer.
+    record: ChangeRecord,
 }
 
 impl Feeds {
@@ -41,15 +46,17 @@ impl Feeds {
     pub fn load(state: &PartitionState) -> Option<Box<Self>> {
         let range = (Bound::Unbounded, Bound::Unbounded);
         let records = state.get_store(Space::Metadata).scan(CURSOR_GROUP, range, false);
-        let cursors: Vec<FeedCursor> = records.map(|record| decode_record(record.value)).collect();
-        let queue = Queue::load(state, cursors.first()?.position);
-        Some(Box::new(Self { cursors, queue }))
+        let mut feeds: Option<Box<Self>> = None;
+        for record in records {
+            feeds.get_or_insert_default().load_cursor(state, decode_record(record.value));
+        }
+        feeds
     }
 
     /// Returns whether the rows of `group` are in the table of a feed.
     #[inline]
     pub fn has_group(&self, group: &[u8]) -> bool {
-        self.cursors.iter().any(|cursor| cursor.has_group(group))
+        self.find_group_queue(group).is_some()
     }
 
     /// Queues the changes that the open entry has applied to the rows `keys`. An absent row has the change
@@ -64,32 +71,58 @@ impl Feeds {
         partition_count: u16,
         now: Timestamp,
     ) {
-        let mut row_bytes = 0;
-        for key @ Key { group, sort_key } in keys {
-            if !self.has_group(group) {
-                continue;
+        let mut reader = ChangeReader::new(removal_kind, transaction_id);
+        for key in keys {
+            let Some(queue_index) = self.find_group_queue(key.group) else { continue };
+            let change = reader.read_change(primary.get_state(), key);
+            let byte_count = self.queues[queue_index].append_change(&change, &mut self.record);
+            for index in 0..self.cursors.len() {
+                if self.cursors[index].find_point(&self.queues[queue_index].table).is_some() {
+                    self.enforce_retention(primary, index, partition_count, now);
+                    let backlog_bytes = &mut self.cursors[index].backlog_bytes;
+                    *backlog_bytes = backlog_bytes.saturating_add(byte_count);
+                }
             }
-            self.enforce_retention(primary, partition_count, now);
-            let mut change = QueuedChange {
-                group,
-                sort_key,
-                kind: removal_kind,
-                version: 0,
-                transaction_id,
-                row: None,
-            };
-            if let Some(record) = primary.get_state().get_store(Space::Rows).get(key) {
-                let StoredRow { version, row, .. } =
-                    StoredRow::decode(record.value).expect("stored rows are valid");
-                row_bytes += row.len();
-                (change.kind, change.version) =
-                    (ChangeKind::Write, version.unwrap_or(record.version));
-                // Small updates of large rows would otherwise make the entry exceed the size of a frame.
-                change.row = Some(row).filter(|_| row_bytes <= MAX_TRANSACTION_BYTES);
-            }
-            self.queue.stage_change(&change);
-            self.queue.append_staged_change(primary);
+            primary.open_entry().write_mutation(self.record.to_mutation());
+            self.record.clear_value();
         }
+    }
+
+    /// Returns the records that queue the changes of a transaction which a backup has applied to the
+    /// rows `keys` of `state`, outside the log.
+    pub fn create_settled_records<'a>(
+        &mut self,
+        state: &PartitionState,
+        keys: impl Iterator<Item = Key<'a>>,
+        transaction_id: Option<TransactionId>,
+    ) -> Vec<ChangeRecord> {
+        let mut reader = ChangeReader::new(ChangeKind::Delete, transaction_id);
+        let create_record = |key: Key| {
+            let (index, mut record) = (self.find_group_queue(key.group)?, ChangeRecord::default());
+            self.queues[index].append_change(&reader.read_change(state, key), &mut record);
+            Some(record)
+        };
+        keys.filter_map(create_record).collect()
+    }
+
+    /// Adds `cursor`, and the queues of its tables that no other feed has.
+    fn load_cursor(&mut self, state: &PartitionState, mut cursor: FeedCursor) {
+        let mut backlog_bytes = 0u64;
+        for (table, point) in cursor.iterate_points() {
+            let end = self.open_queue(state, table, point);
+            backlog_bytes = backlog_bytes.saturating_add(end.offset.saturating_sub(point.offset));
+        }
+        cursor.backlog_bytes = backlog_bytes;
+        self.cursors.push(cursor);
+    }
+
+    /// Returns the end of the queue of `table`. If it has none, it gets the one around `point`.
+    fn open_queue(&mut self, state: &PartitionState, table: &str, point: QueuePoint) -> QueuePoint {
+        let index = self.find_queue(table.as_bytes()).unwrap_or_else(|| {
+            self.queues.push(Queue::load(state, table, point));
+            self.queues.len() - 1
+        });
+        self.queues[index].end
     }
 
     fn apply_request(
@@ -102,7 +135,7 @@ impl Feeds {
             FeedRequest::Create(definition) => self.create_feed(primary, definition)?,
             FeedRequest::Delete(name) => encode(&mut results, &self.delete_feed(primary, &name)),
             FeedRequest::List => {
-                let statuses = self.cursors.iter().map(|cursor| cursor.get_status(self.queue.end));
+                let statuses = self.cursors.iter().map(FeedCursor::get_status);
                 encode(&mut results, &statuses.collect::<Vec<_>>());
             }
             FeedRequest::Advance { name, receipt, needs_page } => {
@@ -131,9 +164,12 @@ impl Feeds {
                 format!("the cluster already has {MAX_FEED_COUNT} feeds"),
             )),
             None => {
-                self.cursors
-                    .push_mut(FeedCursor::new(definition, self.queue.end))
-                    .log_state(primary);
+                let open_queue = |table: &String| {
+                    let start = QueuePoint::from_queue_id(self.find_free_queue_id());
+                    self.open_queue(primary.get_state(), table, start)
+                };
+                let points = definition.tables.iter().map(open_queue).collect();
+                self.cursors.push_mut(FeedCursor::new(definition, points)).log_state(primary);
                 Ok(())
             }
         }
@@ -142,10 +178,14 @@ impl Feeds {
     /// Returns whether the feed is gone. It stays until the changes that only it needed are deleted.
     fn delete_feed(&mut self, primary: &mut PrimaryHandle, name: &str) -> bool {
         let Some(index) = self.find_cursor(name) else { return true };
-        self.cursors[index].position = self.queue.end;
-        let is_trimmed = self.trim_queue(primary);
+        self.queues.iter().for_each(|queue| self.cursors[index].advance_to(queue.end));
+        let is_trimmed = self.trim_queues(primary, index);
         if is_trimmed {
             delete_record(primary, Space::Metadata, self.cursors.remove(index).get_key());
+            let Self { cursors, queues, .. } = self;
+            queues.retain(|queue| {
+                cursors.iter().any(|cursor| cursor.find_point(&queue.table).is_some())
+            });
         } else {
             self.cursors[index].log_state(primary);
         }
@@ -167,40 +207,60 @@ impl Feeds {
             )
         })?;
         let cursor = &mut self.cursors[index];
-        let old_position = cursor.position;
-        receipt.inspect(|&receipt| cursor.apply_receipt(primary.get_state(), receipt));
-        let page = needs_page.then(|| cursor.read_page(primary.get_state()));
-        if receipt.is_some() || cursor.position != old_position {
+        if let Some(receipt) = receipt {
+            cursor.apply_receipt(primary.get_state(), receipt);
             cursor.log_state(primary);
         }
-        self.trim_queue(primary);
+        let page = needs_page.then(|| cursor.read_page(primary.get_state()));
+        self.trim_queues(primary, index);
         Ok(page.unwrap_or_default())
     }
 
+    #[inline]
     fn enforce_retention(
         &mut self,
         primary: &mut PrimaryHandle,
+        cursor_index: usize,
         partition_count: u16,
         now: Timestamp,
     ) {
-        let mut has_skipped = false;
-        for cursor in &mut self.cursors {
-            let share_bytes = cursor.definition.max_bytes / u64::from(partition_count);
-            if cursor.enforce_retention(primary.get_state(), self.queue.end, share_bytes, now) {
-                cursor.log_state(primary);
-                has_skipped = true;
-            }
-        }
-        if has_skipped {
-            self.trim_queue(primary);
+        let cursor = &mut self.cursors[cursor_index];
+        let share_bytes = cursor.definition.max_bytes / u64::from(partition_count);
+        if cursor.enforce_retention(primary.get_state(), share_bytes, now) {
+            cursor.log_state(primary);
+            self.trim_queues(primary, cursor_index);
         }
     }
 
-    /// Deletes some changes that every cursor has passed. Returns whether none is left.
-    fn trim_queue(&mut self, primary: &mut PrimaryHandle) -> bool {
-        let oldest =
-            self.cursors.iter().map(|cursor| cursor.position).fold(self.queue.end, Ord::min);
-        self.queue.delete_up_to(primary, oldest)
+    /// Deletes some changes that every cursor has passed, in the tables of the feed `cursor_index`.
+    /// Returns whether none is left.
+    fn trim_queues(&mut self, primary: &mut PrimaryHandle, cursor_index: usize) -> bool {
+        let mut is_trimmed = true;
+        for queue in &mut self.queues {
+            if self.cursors[cursor_index].find_point(&queue.table).is_some() {
+                let points =
+                    self.cursors.iter().filter_map(|cursor| cursor.find_point(&queue.table));
+                let oldest = points.fold(queue.end, Ord::min);
+                is_trimmed &= queue.delete_up_to(primary, oldest);
+            }
+        }
+        is_trimmed
+    }
+
+    #[inline]
+    fn find_group_queue(&self, group: &[u8]) -> Option<usize> {
+        self.find_queue(split_group(group)?.0)
+    }
+
+    #[inline]
+    fn find_queue(&self, table: &[u8]) -> Option<usize> {
+        self.queues.iter().position(|queue| *queue.table == *table)
+    }
+
+    fn find_free_queue_id(&self) -> u8 {
+        const { assert!(MAX_FEED_COUNT * MAX_FEED_COUNT <= 1 << u8::BITS) };
+        let is_free = |&id: &u8| self.queues.iter().all(|queue| queue.end.get_queue_id() != id);
+        (0..=u8::MAX).find(is_free).expect("there is an id for each table of each feed")
     }
 
     fn find_cursor(&self, name: &str) -> Option<usize> {
@@ -224,7 +284,7 @@ pub(crate) fn handle_request(
 /// Returns whether a metadata record of a restored image has the form that this module reads, if it does.
 pub(crate) fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
     match key.group {
-        CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.get_key() == key),
+        CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.is_valid_record(key)),
         group if group.starts_with(CHANGE_GROUP_PREFIX) => queue::is_valid_value(value),
         _ => true,
     }

@@ -1,10 +1,11 @@
-//! The changes of one partition that some feed has not acknowledged.
+//! The changes of one table in one partition that some feed has not acknowledged.
 //!
 //! Each is a metadata record whose group holds its sequence number, and whose value is its
 //! [`QueuePoint::offset`] followed by the change. The numbers are consecutive, so the queue needs no
 //! ordered group, in which appending and deleting cost twice as much (`journal/change-feed.md`).
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use stampede_protocol::feed::{CHANGE_GROUP_PREFIX, ChangePosition, QueuedChange};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::LogIndex;
@@ -20,17 +21,30 @@ const RECORD_OVERHEAD_BYTES: u64 = 56;
 const OFFSET_BYTES: usize = size_of::<u64>();
 /// The number of changes that one call reads or deletes.
 pub(super) const MAX_STEP_COUNT: usize = 512;
+/// The bits of a sequence number above these hold the id of its queue.
+const QUEUE_ID_SHIFT: u32 = 56;
 
 /// The end of one change.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct QueuePoint {
-    /// The sequence number of the change, from 1.
+    /// The id of the queue, and the number of the change within it, from 1.
     pub sequence: u64,
     /// The total size of the change and all earlier ones.
     pub offset: u64,
 }
 
-/// One change in the queue.
+impl QueuePoint {
+    /// Returns the point before the first change of the queue `queue_id`.
+    pub fn from_queue_id(queue_id: u8) -> Self {
+        Self { sequence: u64::from(queue_id) << QUEUE_ID_SHIFT, offset: 0 }
+    }
+
+    pub fn get_queue_id(self) -> u8 {
+        (self.sequence >> QUEUE_ID_SHIFT) as u8
+    }
+}
+
+/// One change in a queue.
 pub(super) struct QueueItem<'a> {
     pub point: QueuePoint,
     index: LogIndex,
@@ -44,49 +58,59 @@ impl QueueItem<'_> {
     }
 }
 
-/// The two ends of the queue.
-#[derive(Default)]
+/// The encoding of one change, outside the state from which it was read.
+#[derive(Clone, Default)]
+pub(crate) struct ChangeRecord {
+    group: [u8; 16],
+    value: Vec<u8>,
+}
+
+impl ChangeRecord {
+    pub fn to_mutation(&self) -> Mutation<'_> {
+        let Self { group, value } = self;
+        Mutation { space: Space::Metadata, group, sort_key: &[], value: Some(value) }
+    }
+
+    /// Frees the memory of a large change.
+    pub fn clear_value(&mut self) {
+        self.value.clear();
+        self.value.shrink_to(1 << 10);
+    }
+}
+
+/// The two ends of the queue of `table`.
 pub(super) struct Queue {
+    pub table: SmallVec<[u8; 16]>,
     /// The last change that was deleted.
     deleted_sequence: u64,
     pub end: QueuePoint,
-    staged_value: Vec<u8>,
 }
 
 impl Queue {
     /// Finds the ends of the queue in `state`, on both sides of the cursor at `point`.
-    pub fn load(state: &PartitionState, point: QueuePoint) -> Self {
+    pub fn load(state: &PartitionState, table: &str, point: QueuePoint) -> Self {
         let is_queued = |sequence| find_item(state, sequence).is_some();
-        let deleted_sequence = find_last(0, point.sequence, |sequence| !is_queued(sequence));
-        let last = find_item(state, find_last(point.sequence, u64::MAX, is_queued));
+        let min_sequence = QueuePoint::from_queue_id(point.get_queue_id()).sequence;
+        let max_sequence = min_sequence | ((1 << QUEUE_ID_SHIFT) - 1);
+        let last = find_item(state, find_last(point.sequence, max_sequence, is_queued));
         Self {
-            deleted_sequence,
+            table: table.as_bytes().into(),
+            deleted_sequence: find_last(min_sequence, point.sequence, |number| !is_queued(number)),
             end: last.map_or(point, |item| item.point),
-            staged_value: Vec::new(),
         }
     }
 
-    /// Copies `change`, which may borrow from the state that appending it changes.
-    pub fn stage_change(&mut self, change: &QueuedChange) {
-        self.staged_value.resize(OFFSET_BYTES, 0);
-        encode(&mut self.staged_value, change);
-    }
-
-    /// Adds the staged change to the open entry.
-    pub fn append_staged_change(&mut self, primary: &mut PrimaryHandle) {
-        let (end, value) = (&mut self.end, &mut self.staged_value);
-        end.sequence = end.sequence.saturating_add(1);
-        end.offset = end.offset.saturating_add(RECORD_OVERHEAD_BYTES + value.len() as u64);
-        value[..OFFSET_BYTES].copy_from_slice(&end.offset.to_le_bytes());
-        let group = &encode_group(end.sequence);
-        primary.open_entry().write_mutation(Mutation {
-            space: Space::Metadata,
-            group,
-            sort_key: &[],
-            value: Some(value),
-        });
-        value.clear();
-        value.shrink_to(1 << 10);
+    /// Encodes `change` into `record`, which the caller must store. Returns the size of the change.
+    #[inline]
+    pub fn append_change(&mut self, change: &QueuedChange, record: &mut ChangeRecord) -> u64 {
+        record.value.resize(OFFSET_BYTES, 0);
+        encode(&mut record.value, change);
+        let byte_count = RECORD_OVERHEAD_BYTES + record.value.len() as u64;
+        self.end.sequence = self.end.sequence.saturating_add(1);
+        self.end.offset = self.end.offset.saturating_add(byte_count);
+        record.value[..OFFSET_BYTES].copy_from_slice(&self.end.offset.to_le_bytes());
+        record.group = encode_group(self.end.sequence);
+        byte_count
     }
 
     /// Adds the deletion of some changes up to `point` to the open entry. Returns whether none is left.

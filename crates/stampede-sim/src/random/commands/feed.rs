@@ -3,19 +3,15 @@
 use std::collections::BTreeMap;
 
 use rand::seq::IndexedRandom;
-use stampede_client::Target;
-use stampede_client::machine::Reply;
-use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::feed::{
     ChangePage, ChangePosition, FeedDefinition, FeedRequest, QueuedChange, Receipt,
 };
-use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::frame::{decode, decode_next};
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
 use super::orders::{ORDER_TABLE, OrderRows, parse_order_number};
 use super::race::Race;
-use crate::operator::start_call;
+use crate::operator::{start_feed_call, wait_for_feed_results};
 
 const FEED_NAME: &str = "fulfilment";
 const MAX_STEP_COUNT: usize = 100;
@@ -90,19 +86,10 @@ impl Consumer {
 
 /// Returns the results of `request`, or `None` if it fails or the consumer is interrupted.
 fn call_feed(race: &mut Race, partition: PartitionId, request: &FeedRequest) -> Option<Vec<u8>> {
-    let mut bytes = Vec::new();
-    encode(&mut bytes, request);
-    let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
-    let ticket = start_call(race.simulation, Target::Primary(partition), &body);
+    let ticket = start_feed_call(race.simulation, partition, request);
     if !race.run_steps_until(MAX_STEP_COUNT, |simulation| simulation.has_reply(ticket)) {
         race.interrupt_command();
         return None;
     }
-    let Reply::Call(Ok(response)) = race.simulation.wait_for_reply(ticket) else { return None };
-    match response.decode() {
-        ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
-            Some(results.to_vec())
-        }
-        body => panic!("{body:?} is not the answer to {request:?}"),
-    }
+    wait_for_feed_results(race.simulation, ticket)
 }

@@ -1,27 +1,30 @@
 //! The bounds on the memory of a change feed that nobody reads.
 
-use stampede_client::Target;
 use stampede_protocol::Transaction;
-use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::ErrorCode;
-use stampede_protocol::feed::{FeedDefinition, FeedRequest};
-use stampede_protocol::frame::encode;
+use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::transaction::TransactionRequest;
+use stampede_sim::operator::{call_feed, create_feed, drain_feed};
 use stampede_sim::{Options, Simulation};
 
 use crate::support::*;
 
 /// Returns a cluster in which `HOME` has a feed with a share of 1,000 bytes.
 fn create_cluster_with_feed() -> Simulation {
-    let (mut simulation, mut bytes) = (create_cluster(Options::new(1, 3)), Vec::new());
-    let definition =
-        FeedDefinition { name: "unread".into(), tables: vec![TABLE.into()], max_bytes: 4000 };
-    encode(&mut bytes, &FeedRequest::Create(definition));
+    let mut simulation = create_cluster(Options::new(1, 3));
+    create_feed(&mut simulation, "unread", &[TABLE], 4000);
     simulation
-        .call(Target::Primary(HOME), &RequestBody::Transaction(TransactionRequest::Feed(&bytes)))
-        .unwrap();
-    simulation
+}
+
+/// Commits `count` transactions, each of which updates a row of each of `tables` in `HOME`.
+fn commit_updates(simulation: &mut Simulation, tables: &[&str], count: usize) {
+    let mut transaction = Transaction::new();
+    for &table in tables {
+        transaction.update((table, &simulation.find_key(HOME))).add(FIELD, 1);
+    }
+    for _ in 0..count {
+        simulation.execute(1, &transaction).unwrap();
+    }
 }
 
 /// Commits `count` deposits, and returns the number of metadata records, most of them changes.
@@ -38,6 +41,44 @@ fn backlog_exceeds_its_share_for_only_a_minute() {
     assert!(commit_deposits(&mut simulation, 100) > 100);
     simulation.run_for(to_millis(61_000));
     assert!(commit_deposits(&mut simulation, 10) < 30);
+    simulation.audit();
+}
+
+#[test]
+fn changes_of_another_feed_neither_use_the_retention_nor_stay_in_memory() {
+    let mut simulation = create_cluster_with_feed();
+    create_feed(&mut simulation, "busy", &["clicks"], u64::MAX);
+    commit_deposits(&mut simulation, 3);
+    for _ in 0..2 {
+        commit_updates(&mut simulation, &["clicks"], 100);
+        assert_eq!(drain_feed(&mut simulation, HOME, "busy").positions.len(), 100);
+        simulation.run_for(to_millis(61_000));
+    }
+    let record_count = simulation.count_records(HOME, Space::Metadata);
+    let content = drain_feed(&mut simulation, HOME, "unread");
+    assert_eq!((content.positions.len(), content.lost_count), (3, 0));
+    assert!(record_count < 30, "{record_count} metadata records");
+    simulation.audit();
+}
+
+#[test]
+fn feeds_with_a_common_table_keep_their_order_and_retention_across_a_failover() {
+    let mut simulation = create_cluster_with_feed();
+    create_feed(&mut simulation, "all", &["clicks", TABLE, "carts"], u64::MAX);
+    // More changes than one page holds.
+    commit_updates(&mut simulation, &["carts", "clicks", TABLE], 200);
+    simulation.run_for(to_millis(61_000));
+    commit_updates(&mut simulation, &[TABLE, "carts"], 20);
+    simulation.kill_server(simulation.get_members(HOME)[0]);
+    let unread = drain_feed(&mut simulation, HOME, "unread");
+    assert!(unread.lost_count > 200, "{unread:?}");
+    assert_eq!(unread.positions.len() as u64 + unread.lost_count, 220);
+    call_feed(&mut simulation, HOME, &FeedRequest::Delete("unread".into()));
+    commit_updates(&mut simulation, &[TABLE], 1);
+    let all = drain_feed(&mut simulation, HOME, "all");
+    assert_eq!((all.positions.len(), all.lost_count), (641, 0));
+    assert!(all.positions.is_sorted_by(|first, second| first < second));
+    assert!(simulation.count_records(HOME, Space::Metadata) < 10);
     simulation.audit();
 }
 

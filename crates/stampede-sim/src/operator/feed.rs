@@ -1,0 +1,87 @@
+//! The steps of `feed`.
+
+use stampede_client::Target;
+use stampede_client::machine::Reply;
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::feed::{
+    ChangePage, ChangePosition, FeedDefinition, FeedRequest, QueuedChange,
+};
+use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
+
+use super::start_call;
+use crate::{Simulation, Ticket};
+
+/// What a consumer has read from one partition.
+#[derive(Debug, Default)]
+pub struct FeedContent {
+    /// The position of each change.
+    pub positions: Vec<ChangePosition>,
+    /// The number of changes that were dropped.
+    pub lost_count: u64,
+}
+
+/// Creates a feed in every partition.
+pub fn create_feed(simulation: &mut Simulation, name: &str, tables: &[&str], max_bytes: u64) {
+    let tables = tables.iter().map(|&table| table.to_owned()).collect();
+    let request = FeedRequest::Create(FeedDefinition { name: name.to_owned(), tables, max_bytes });
+    for partition in simulation.list_partitions() {
+        call_feed(simulation, partition, &request);
+    }
+}
+
+/// Reads and acknowledges all changes of the feed `name` in `partition`.
+pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &str) -> FeedContent {
+    let (mut content, mut receipt) = (FeedContent::default(), None);
+    loop {
+        let request = FeedRequest::Advance { name: name.to_owned(), receipt, needs_page: true };
+        let results = call_feed(simulation, partition, &request);
+        let mut page: ChangePage = decode(&results).expect("the page is valid");
+        if page.changes.is_empty() && page.lost_count == 0 {
+            return content;
+        }
+        content.lost_count += page.lost_count;
+        receipt = Some(page.receipt);
+        while !page.changes.is_empty() {
+            let (position, _): (_, QueuedChange) =
+                decode_next(&mut page.changes).expect("the change is valid");
+            content.positions.push(position);
+        }
+    }
+}
+
+/// Returns the results of `request`, which must succeed.
+pub fn call_feed(
+    simulation: &mut Simulation,
+    partition: PartitionId,
+    request: &FeedRequest,
+) -> Vec<u8> {
+    let ticket = start_feed_call(simulation, partition, request);
+    wait_for_feed_results(simulation, ticket).expect("the feed request succeeds")
+}
+
+pub(crate) fn start_feed_call(
+    simulation: &mut Simulation,
+    partition: PartitionId,
+    request: &FeedRequest,
+) -> Ticket {
+    let mut bytes = Vec::new();
+    encode(&mut bytes, request);
+    let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
+    start_call(simulation, Target::Primary(partition), &body)
+}
+
+/// Returns `None` if the request of `ticket` fails.
+pub(crate) fn wait_for_feed_results(
+    simulation: &mut Simulation,
+    ticket: Ticket,
+) -> Option<Vec<u8>> {
+    let Reply::Call(Ok(response)) = simulation.wait_for_reply(ticket) else { return None };
+    match response.decode() {
+        ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
+            Some(results.to_vec())
+        }
+        body => panic!("{body:?} is not the answer to a feed request"),
+    }
+}
