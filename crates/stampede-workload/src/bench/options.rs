@@ -33,6 +33,8 @@ pub enum Scenario {
     /// A primary fails with thousands of multi-partition commits in flight; with --find-max, at 80%
     /// of the maximum rate
     Failover,
+    /// All servers are killed after a sale, and load their logs again
+    Restart,
     /// Three times the measured maximum rate (or three times --rate), then half of it
     Overload,
     /// Reads and checkouts of many popular items at half their capacity, and a short disturbance

@@ -17,7 +17,7 @@ use crate::sale::find_ids;
 use crate::sale::rows::{KeyBytes, format_item_key};
 use crate::session::{ClientSession, Plan, Workload};
 
-const PROBE_TABLE: &str = "bench.probes";
+pub(super) const PROBE_TABLE: &str = "bench.probes";
 const PROBES_PER_S: u64 = 1000;
 const MAX_PROBED_PARTITION_COUNT: usize = 8;
 

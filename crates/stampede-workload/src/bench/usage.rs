@@ -15,10 +15,11 @@ use crate::load::cpu::read_process_cpu_time;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 const METRICS_TIMEOUT_PER_SERVER: Duration = Duration::from_millis(5);
 /// The counters, without `stampede_` and `_total`, whose growth the report lists.
-const REPORTED_COUNTERS: [&str; 7] = [
+const REPORTED_COUNTERS: [&str; 8] = [
     "checkpoints",
     "device_written_bytes",
     "disk_synced_bytes",
+    "disk_syncs",
     "sent_bytes",
     "shed_requests",
     "socket_writes",
@@ -66,7 +67,13 @@ impl Usage {
         let stages = collect_object(TransactionKind::ALL, |kind| {
             collect_object(Stage::ALL, |stage| self.compute_stage_mean_ms(start, kind, stage))
         });
-        for (name, value) in [("server_counters", totals), ("server_stage_mean_ms", stages)] {
+        let sync_mean_ms = (get_total("disk_sync_seconds").zip(get_total("disk_syncs")))
+            .and_then(|(sum_s, count)| compute_ratio(1e3 * sum_s, count));
+        for (name, value) in [
+            ("server_counters", totals),
+            ("server_stage_mean_ms", stages),
+            ("disk_sync_mean_ms", sync_mean_ms.map(Value::from)),
+        ] {
             result.details.extend(value.map(|value| (name.to_owned(), value)));
         }
     }

@@ -106,6 +106,13 @@ async fn failover_settles_the_commits_in_flight() {
 }
 
 #[tokio::test]
+async fn restart_keeps_every_order_and_reports_its_time() {
+    let report = run_audited_scenario("restart --rate 1000 --duration 0.5").await;
+    assert!(report["data_bytes_per_server"].as_u64() > Some(2_000_000), "{report}");
+    assert!(report["restart_ms_per_gb"].as_f64() > report["restart_ms"].as_f64(), "{report}");
+}
+
+#[tokio::test]
 async fn baskets_conserve_stock_beside_a_slow_server() {
     let arguments = "baskets --servers 3 --max-basket-size 20 --rate 100 --duration 1";
     let report = run_audited_scenario(arguments).await;

@@ -5,6 +5,7 @@ mod failover;
 mod faults;
 mod migration;
 mod overload;
+mod restart;
 mod sale_start;
 mod steady;
 
@@ -21,7 +22,7 @@ use crate::load::{INTERVAL, Interval};
 /// Returns the transactions per second without `--rate`.
 pub(super) fn get_default_rate(scenario: Scenario) -> u64 {
     match scenario {
-        Scenario::FlashSale | Scenario::Failover | Scenario::Overload => 20_000,
+        Scenario::FlashSale | Scenario::Failover | Scenario::Restart | Scenario::Overload => 20_000,
         Scenario::HotRows => 25_000,
         Scenario::OrderLifecycle => 10_000,
         Scenario::SaleStart => 200_000,
@@ -53,6 +54,7 @@ pub(super) async fn run_scenario(
         Scenario::SaleStart => sale_start::run_sale_start(bench, rate, duration).await,
         Scenario::Migration => migration::run_migration(bench, rate).await,
         Scenario::Failover => failover::run_failover(bench, rate, duration).await,
+        Scenario::Restart => restart::run_restart(bench, rate, duration).await,
         Scenario::Overload => overload::run_overload(bench, rate, duration).await,
         Scenario::Baskets => baskets::run_baskets(bench, rate, duration).await,
         Scenario::Faults => faults::run_faults(bench, rate, duration).await,
