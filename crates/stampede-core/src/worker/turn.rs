@@ -51,34 +51,16 @@ pub trait TurnIo {
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
 
-    /// Passes a disk completion to `worker`.
-    fn poll_sync(&mut self, _worker: &mut Worker) {}
-
     /// Sends `output`.
     fn transmit_output(&mut self, output: Output<'_>);
 }
 
-/// Returns whether the variable `X` has `letter`.
-pub fn has_experiment(letter: u8) -> bool {
-    static LETTERS: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-    LETTERS.as_bytes().contains(&letter)
-}
-
 impl Worker {
-    /// Returns whether the variable `X` has `letter`.
-    pub fn has_experiment(letter: u8) -> bool {
-        has_experiment(letter)
-    }
-
     /// Runs one turn that starts at `now`. Returns when the next one is due if no input arrives.
     pub fn run_turn(&mut self, now: Timestamp, io: &mut impl TurnIo) -> Timestamp {
         self.begin_turn(now, io.measure_pressure());
         io.receive_local_input(self);
         io.receive_from_peers(self);
-        if has_experiment(b'e') {
-            self.persist_records(io);
-        }
         self.transmit_local_frames(io);
         self.admit_client_requests(io);
         self.transmit_local_frames(io);
@@ -92,9 +74,6 @@ impl Worker {
         self.replicate_writes();
         let maintenance_deadline = self.run_maintenance();
         self.environment.replication.batches.finish_turn(now, &mut self.environment.outbox);
-        if has_experiment(b'p') {
-            io.poll_sync(self);
-        }
         self.persist_records(io);
         let output_deadline = self.transmit_output(io);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)

@@ -38,9 +38,7 @@ impl WorkerDisk {
     /// Queues the batch of a turn, and starts a sync unless one is in progress.
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
         let must_compress = self.state.disk.is_saturated.load(Ordering::Relaxed)
-            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION
-            && !Worker::has_experiment(b'n')
-            || Worker::has_experiment(b'z');
+            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
         self.state.disk.submit(self.index, encode_batch(batch));
@@ -64,9 +62,6 @@ impl WorkerDisk {
                 self.state.send_message(index, Message::Synced(report));
             }
         });
-        if Worker::has_experiment(b'c') {
-            self.start_sync();
-        }
     }
 
     /// Ends the worker's sync in progress, and leaves the queued batches to the write thread.

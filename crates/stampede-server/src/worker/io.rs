@@ -121,10 +121,6 @@ impl TurnIo for WorkerIo {
         self.network.report_closed(core);
     }
 
-    fn poll_sync(&mut self, core: &mut Worker) {
-        self.disk.poll_sync(core);
-    }
-
     fn receive_from_peers(&mut self, core: &mut Worker) {
         for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
             self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
