@@ -28,7 +28,6 @@ use crate::budget::MemoryBudget;
 use crate::listener::{accept_connections, enforce_timeouts};
 use crate::thread::GatewayThread;
 
-pub use thread::RUNTIMES;
 pub use monitoring::{Monitor, MonitorFuture};
 
 /// What [`serve_api`] needs.
@@ -59,7 +58,7 @@ struct Gateway {
 /// Serves the API until `shutdown` completes and the requests in progress have been answered.
 pub async fn serve_api(options: HttpOptions, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let (table, budget) = (Arc::default(), Arc::new(MemoryBudget::new(options.max_buffered_bytes)));
-    let threads = (0..options.thread_count - thread::read_variable("GW_FEWER") as usize)
+    let threads = (0..options.thread_count)
         .map(|index| GatewayThread::spawn(index, &options, &budget))
         .collect::<io::Result<Vec<_>>>()?;
     options.listener.set_nonblocking(true)?;

@@ -60,15 +60,6 @@ impl GatewayThread {
             .max_blocking_threads(1)
             .thread_name("http-json")
             .enable_all()
-            .on_thread_park({
-                let turn = Duration::from_micros(read_variable("GW_TURN"));
-                let next = std::sync::Mutex::new(std::time::Instant::now());
-                move || if !turn.is_zero() {
-                    let mut next = next.lock().unwrap();
-                    std::thread::sleep(next.saturating_duration_since(std::time::Instant::now()));
-                    *next = std::time::Instant::now() + turn;
-                }
-            })
             .build()?;
         let context = runtime.enter();
         let service = ConnectionService::new(options, Arc::clone(budget));
@@ -82,31 +73,7 @@ impl GatewayThread {
         };
         let (sockets, receiver) = mpsc::unbounded_channel();
         let (exit_sender, exit) = oneshot::channel();
-        if read_variable("GW_INLINE") > 0 {
-            runtime.spawn(async move { service.serve_sockets(receiver).await; drop(exit_sender) });
-            RUNTIMES.lock().unwrap().push(runtime);
-            return Ok(Self { sockets, exit });
-        }
         std::thread::Builder::new().name(format!("http-{index}")).spawn(move || {
-            #[allow(unsafe_code)]
-            unsafe {
-                if read_variable("GW_PIN") > 0 {
-                    let mut set: libc::cpu_set_t = std::mem::zeroed();
-                    libc::sched_getaffinity(0, 128, &mut set);
-                    let cpu = (0..1024).filter(|&c| libc::CPU_ISSET(c, &set)).nth(index).unwrap();
-                    libc::CPU_ZERO(&mut set);
-                    libc::CPU_SET(cpu, &mut set);
-                    libc::sched_setaffinity(0, 128, &set);
-                }
-                if read_variable("GW_SLICE") + read_variable("GW_POLICY") > 0 {
-                    let mut a: libc::sched_attr = std::mem::zeroed();
-                    a.size = 48;
-                    a.sched_policy = read_variable("GW_POLICY") as u32;
-                    a.sched_nice = libc::nice(0);
-                    a.sched_runtime = 1000 * read_variable("GW_SLICE");
-                    libc::syscall(libc::SYS_sched_setattr, 0, &a, 0);
-                }
-            }
             runtime.block_on(service.serve_sockets(receiver));
             drop(exit_sender);
         })?;
@@ -212,10 +179,4 @@ impl Session {
             .serve_connection(TokioIo::new(stream), service_fn(handle_request));
         watcher.watch(connection).await.map_err(io::Error::other)
     }
-}
-
-/// Experiment.
-pub static RUNTIMES: std::sync::Mutex<Vec<tokio::runtime::Runtime>> = std::sync::Mutex::new(Vec::new());
-pub(crate) fn read_variable(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |text| text.parse().unwrap())
 }

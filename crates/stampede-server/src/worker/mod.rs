@@ -87,29 +87,6 @@ impl WorkerLoop {
     /// Runs turns until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
         let mut deadline = Timestamp(0);
-        let runtime = std::env::var("GW_INLINE").ok().map(|_| loop { if let Some(r) = stampede_http::RUNTIMES.lock().unwrap().pop() { break r } std::thread::yield_now() });
-        if let Some(runtime) = runtime {
-            runtime.block_on(async {
-                use std::os::fd::AsRawFd;
-                #[allow(deprecated)]
-                let fd = tokio::io::unix::AsyncFd::with_interest(self.poll.as_raw_fd(), tokio::io::Interest::READABLE).unwrap();
-                while !self.io.must_exit {
-                    let start = self.state.read_clock();
-                    if deadline > start && !self.io.network.has_pending_work() && self.io.mailbox.prepare_to_sleep() {
-                        if let Ok(ready) = tokio::time::timeout(deadline - start, fd.readable()).await { ready.unwrap().clear_ready(); }
-                        self.io.mailbox.finish_sleep();
-                        self.io.load.record_idle_time(self.state.read_clock() - start);
-                    } else {
-                        tokio::task::yield_now().await;
-                    }
-                    tokio::task::yield_now().await;
-                    _ = fd.try_io(tokio::io::Interest::READABLE, |_| Err::<(), _>(ErrorKind::WouldBlock.into()));
-                    let now = self.wait_for_input(Timestamp(0));
-                    deadline = self.run_turn(now).min(self.next_load_period);
-                    self.wait_for_batching(now);
-                }
-            });
-        }
         while !self.io.must_exit {
             let now = self.wait_for_input(deadline);
             deadline = self.run_turn(now).min(self.next_load_period);
