@@ -57,7 +57,11 @@ fn capture_backup(seed: u64) -> (Backup, i64) {
 /// Takes a backup under load. The primary of `HOME` dies between two of the markers. Also returns
 /// the number of deposits that were acknowledged before the backup began.
 fn capture_backup_of(simulation: &mut Simulation, seed: u64) -> (Backup, i64) {
-    let tickets = start_deposits(simulation, 100);
+    let mut tickets = start_deposits(simulation, 100);
+    // The first deposits create their rows, so they conflict, and none may have finished yet.
+    while !tickets.iter().any(|&ticket| simulation.has_reply(ticket)) {
+        tickets.extend(start_deposits(simulation, 4));
+    }
     let earlier_count = count_commits(simulation, tickets);
 
     let (partitions, victim) = (simulation.list_partitions(), simulation.get_members(HOME)[0]);
