@@ -73,7 +73,8 @@ pub async fn restore_backup(
     if backup_count != cluster_count {
         return Err(BackupError::PartitionCountMismatch { backup_count, cluster_count });
     }
-    let (restore_id, ref restored_partitions) = close_remaining_partitions(client, backup).await?;
+    let (restore_id, ref restored_partitions) =
+        close_remaining_partitions(client, backup, report).await?;
 
     // The source cluster has issued ids since the cut, and their outcomes are lost.
     let generation = estimate_source_generation(&info);
@@ -115,6 +116,7 @@ pub async fn restore_backup(
 async fn close_remaining_partitions(
     client: &Client,
     backup: &Backup,
+    report: ReportProgress<'_>,
 ) -> Result<(RestoreId, BTreeSet<PartitionId>), BackupError> {
     let mut attempt_count = 1;
     loop {
@@ -122,6 +124,7 @@ async fn close_remaining_partitions(
         if backup.iterate_partitions().all(|id| restored_partitions.contains(&id)) {
             return Err(BackupError::AlreadyRestored);
         }
+        report("preparing", 0, 1);
         let remaining = backup.iterate_partitions().filter(|id| !restored_partitions.contains(id));
         match set_awaiting_restore(client, remaining, true).await {
             // A partition got rows after its inspection, from a client or from an interrupted command.

@@ -21,8 +21,9 @@ use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 
 use crate::harness::{
     EXECUTABLE, PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
@@ -236,7 +237,11 @@ async fn backup_is_restored_through_a_pipe_and_no_version_is_reused() {
 /// Cancels a restore of `backup` as soon as one partition is complete.
 async fn interrupt_restore(client: &Client, backup: &Arc<Backup>) {
     let first_partition = Notify::new();
-    let report = |_, _, _| first_partition.notify_one();
+    let report = |stage, _, _| {
+        if stage == "restoring" {
+            first_partition.notify_one();
+        }
+    };
     tokio::select! {
         biased;
         () = first_partition.notified() => {}
@@ -244,23 +249,73 @@ async fn interrupt_restore(client: &Client, backup: &Arc<Backup>) {
     }
 }
 
-#[tokio::test]
-async fn interrupted_restore_is_completed_by_the_same_backup_only() {
-    // More partitions than a restore loads at once.
-    let start_cluster = || TestCluster::start_with(|options| options.partition_count = 160);
-    let (source, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
-    let [path, other_path] = ["backup", "other"].map(|name| get_path(directory.path(), name));
+/// Starts a cluster with more partitions than a restore loads at once.
+async fn start_wide_cluster() -> TestCluster {
+    TestCluster::start_with(|options| options.partition_count = 160).await
+}
+
+/// Like [`start_wide_cluster`], with 2,000 counters.
+async fn start_wide_source() -> TestCluster {
+    let source = start_wide_cluster().await;
     let mut loader = Loader::new(source.connect().await).await.unwrap();
     for number in 0..2000 {
         loader.add(&create_increment(&number.to_string())).await.unwrap();
     }
     loader.finish().await.unwrap();
+    source
+}
+
+/// A partition without its image must refuse a read, which would report its row as absent.
+async fn assert_unrestored_partitions_are_closed(client: &Client) {
+    let options =
+        TransactionOptions { timeout: Some(Duration::from_secs(2)), ..Default::default() };
+    let reads = (0..160).map(async |number: u32| {
+        let mut read = Transaction::new();
+        read.check(("counters", &number.to_string())).if_exists(true);
+        client.execute_with(&read, &options).await.err().map(|failure| failure.error)
+    });
+    let errors: Vec<_> =
+        futures_util::future::join_all(reads).await.into_iter().flatten().collect();
+    assert!(errors.iter().all(|error| error.code.is_retryable()), "{errors:?}");
+    assert!(errors.iter().any(|error| error.message.contains("restore")), "{errors:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn image_that_arrives_after_the_inspection_of_a_repeated_restore_opens_no_partition() {
+    let (source, directory) = (start_wide_source().await, tempfile::tempdir().unwrap());
+    let path = get_path(directory.path(), "backup");
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+    let target = start_wide_cluster().await;
+    let client = target.connect().await;
+    let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    let preparation_count = AtomicI64::new(0);
+    let interleave = |stage, _, _| {
+        let step = async {
+            match (stage == "preparing").then(|| preparation_count.fetch_add(1, Relaxed)) {
+                // The command has found the cluster empty.
+                Some(0) => interrupt_restore(&client, &backup).await,
+                Some(1) => assert_unrestored_partitions_are_closed(&client).await,
+                _ => {}
+            }
+        };
+        block_in_place(|| Handle::current().block_on(step));
+    };
+    assert_eq!(restore_backup(&client, &backup, &interleave).await.unwrap(), 2000);
+    assert!(preparation_count.into_inner() > 1);
+    assert_eq!(export_lines(&target, &[]).await.len(), 2000);
+}
+
+#[tokio::test]
+async fn interrupted_restore_is_completed_by_the_same_backup_only() {
+    let (source, directory) = (start_wide_source().await, tempfile::tempdir().unwrap());
+    let [path, other_path] = ["backup", "other"].map(|name| get_path(directory.path(), name));
     run_on_cluster(&source, &["backup", "--output", &path]).await;
     run_on_cluster(&source, &["backup", "--output", &other_path]).await;
     let expected_lines = export_lines(&source, &["--input", &path]).await;
     drop(source);
 
-    let target = start_cluster().await;
+    let target = start_wide_cluster().await;
     let (client, addresses) = (target.connect().await, target.get_addresses().join(","));
     let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
     interrupt_restore(&client, &backup).await;
@@ -289,18 +344,7 @@ async fn interrupted_restore_is_completed_by_the_same_backup_only() {
     }
     loader.finish().await.unwrap();
     interrupt_restore(&client, &backup).await;
-    // A partition without its image refuses a read, which would report its row as absent.
-    let options =
-        TransactionOptions { timeout: Some(Duration::from_secs(2)), ..Default::default() };
-    let reads = (0..160).map(async |number: u32| {
-        let mut read = Transaction::new();
-        read.check(("counters", &number.to_string())).if_exists(true);
-        client.execute_with(&read, &options).await.err().map(|failure| failure.error)
-    });
-    let errors: Vec<_> =
-        futures_util::future::join_all(reads).await.into_iter().flatten().collect();
-    assert!(errors.iter().all(|error| error.code.is_retryable()), "{errors:?}");
-    assert!(errors.iter().any(|error| error.message.contains("restore")), "{errors:?}");
+    assert_unrestored_partitions_are_closed(&client).await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
     assert_eq!(export_lines(&target, &[]).await, expected_lines);
 }
