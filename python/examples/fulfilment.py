@@ -29,7 +29,7 @@ def ship_order(client: Client, shopper: bytes, order_id: bytes) -> None:
 
 
 def ship_paid_orders(client: Client) -> None:
-    """Process the feed until it is empty. A service would sleep briefly then, and go on."""
+    """Process the feed until it is empty. A service would go on."""
     page = client.read_feed(FEED)
     while page.changes or page.lost_count:
         if page.lost_count:

@@ -24,8 +24,13 @@ use crate::{Client, Segment};
 
 /// The number of partitions that are polled together. A page also revisits as many that have a backlog.
 const POLLED_PARTITION_COUNT: usize = 64;
-/// The pause of a [`FeedConsumer`] that has found no backlog in a round over its partitions.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
+/// two bounds. Changes accumulate meanwhile, so that one request and one log entry serve many.
+const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(250);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// One round empties a feed, and a second finds it empty.
+const UNPACED_ROUND_COUNT: u8 = 2;
 
 /// One committed change of a row.
 #[derive(Clone, Debug, PartialEq)]
@@ -74,6 +79,8 @@ struct PageCursor {
     next_index: usize,
     receipts: BTreeMap<PartitionId, Receipt>,
     backlogged_partitions: Vec<PartitionId>,
+    /// The number of rounds over the partitions that have ended since one had a backlog.
+    round_count: u8,
 }
 
 impl PageCursor {
@@ -104,18 +111,6 @@ impl FeedConsumer {
             self.client.read_feed_page(&self.name, self.segment, self.cursor.as_deref()).await?;
         self.cursor = Some(page.cursor.clone());
         Ok(page)
-    }
-
-    /// Like [`Self::read_page`], but pauses first if the consumer has kept up. That lets changes
-    /// accumulate, so it is the cheaper call for a consumer that runs for ever.
-    pub async fn poll_page(&mut self) -> Result<FeedPage, Error> {
-        let cursor = self.cursor.as_deref().map(PageCursor::decode).transpose()?;
-        if cursor
-            .is_some_and(|cursor| cursor.next_index == 0 && cursor.backlogged_partitions.is_empty())
-        {
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        self.read_page().await
     }
 
     /// Acknowledges the previous page, so that the next consumer does not get it again.
@@ -180,17 +175,26 @@ impl Client {
     }
 
     /// Acknowledges the page that returned `cursor`, if any, and reads the next one.
+    ///
+    /// The calls of a consumer that keeps up are paced, so it needs no pause of its own. They poll each
+    /// partition every 0.1 to 1 s, and return an empty page after at most twice that time.
     pub async fn read_feed_page(
         &self,
         name: &str,
         segment: Segment,
         cursor: Option<&[u8]>,
     ) -> Result<FeedPage, Error> {
-        let partitions: Vec<_> =
-            segment.iterate_partitions(self.get_partition_count().await?).collect();
+        let partition_count = self.get_partition_count().await?;
+        let partitions: Vec<_> = segment.iterate_partitions(partition_count).collect();
+        let interval = (POLL_TIME_PER_PARTITION * partition_count.into())
+            .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let pause = interval / partitions.len().div_ceil(POLLED_PARTITION_COUNT).max(1) as u32;
         let mut cursor = cursor.map(PageCursor::decode).transpose()?.unwrap_or_default();
         let (mut page, mut has_polled_first) = (FeedPage::default(), false);
         loop {
+            if cursor.round_count >= UNPACED_ROUND_COUNT {
+                tokio::time::sleep(pause).await;
+            }
             has_polled_first |= cursor.next_index == 0;
             let mut polled = std::mem::take(&mut cursor.backlogged_partitions);
             polled.truncate(POLLED_PARTITION_COUNT);
@@ -207,6 +211,11 @@ impl Client {
                     (lost_count > 0 || !changes.is_empty()).then_some((partition, receipt)),
                 );
                 cursor.backlogged_partitions.extend(has_more.then_some(partition));
+            }
+            cursor.round_count =
+                cursor.round_count.saturating_add(u8::from(cursor.next_index == 0));
+            if !cursor.backlogged_partitions.is_empty() {
+                cursor.round_count = 0;
             }
             let is_round_complete = has_polled_first && cursor.next_index == 0;
             if !page.is_empty() || is_round_complete && cursor.backlogged_partitions.is_empty() {

@@ -95,8 +95,7 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
     let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     let is_file = output.metadata()?.is_file();
     loop {
-        let page =
-            if arguments.follow { consumer.poll_page().await } else { consumer.read_page().await }?;
+        let page = consumer.read_page().await?;
         ensure!(
             page.lost_count == 0 || arguments.accept_lost_changes,
             "at least {} changes were dropped because the backlog exceeded --max-bytes; read the \
