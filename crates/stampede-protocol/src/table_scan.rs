@@ -6,8 +6,12 @@ use crate::error::{Error, ErrorCode};
 use crate::id::LogIndex;
 use crate::operation::{
     Operation, OperationKind, is_reserved_table, iterate_operations, validate_operations,
+    write_group,
 };
 use crate::quote_bytes;
+
+/// The group of the metadata record with the hash keys that scans have used. Only an admin may read it.
+pub const SCAN_ORDERS_GROUP: &[u8] = b"scan-orders";
 
 /// Asks for the next [`PartitionPage`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -49,6 +53,13 @@ pub struct PageRow<'a> {
     /// The encoded row.
     #[serde(with = "serde_bytes")]
     pub row: &'a [u8],
+}
+
+/// Returns the bytes with which every group of `table` starts.
+pub fn encode_table_prefix(table: &[u8]) -> Vec<u8> {
+    let mut prefix = Vec::new();
+    write_group(&mut prefix, table, &[]);
+    prefix
 }
 
 /// Validates and decodes [`TableScanRequest::check`].

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use stampede_protocol::mutation::Space;
+use stampede_protocol::table_scan::encode_table_prefix;
 use stampede_store::{Cursor, Key, Record, Store};
 
 use crate::key_table::{Fingerprint, KeyTable};
@@ -15,9 +16,19 @@ pub(crate) struct StateCursor {
     has_passed_keys: bool,
     space_index: usize,
     cursor: Cursor,
+    /// Unless it is empty, the pass needs only the rows whose groups start with one of these.
+    table_prefixes: Vec<Vec<u8>>,
 }
 
 impl StateCursor {
+    /// Returns a pass over the metadata and the rows of `tables`. It also yields the placeholders of
+    /// [`Store::visit_tables`].
+    pub fn from_tables(tables: &[String]) -> Self {
+        let table_prefixes =
+            tables.iter().map(|name| encode_table_prefix(name.as_bytes())).collect();
+        Self { has_passed_keys: true, table_prefixes, ..Self::default() }
+    }
+
     /// Continues the pass until `visitor` returns false. Returns whether the pass is complete.
     pub fn visit_records(
         &mut self,
@@ -38,13 +49,19 @@ impl StateCursor {
         while let space = STORE_SPACES[self.space_index]
             && space != Space::Expiry
         {
-            let is_complete = stores[self.space_index].visit(&mut self.cursor, |record| {
+            let visit_record = |record: Record| {
                 if visitor(space, record) {
                     ControlFlow::Continue(())
                 } else {
                     ControlFlow::Break(())
                 }
-            });
+            };
+            let (store, tables) = (&stores[self.space_index], &self.table_prefixes);
+            let is_complete = if tables.is_empty() || space == Space::Metadata {
+                store.visit(&mut self.cursor, visit_record)
+            } else {
+                space != Space::Rows || store.visit_tables(tables, &mut self.cursor, visit_record)
+            };
             if !is_complete {
                 return false;
             }

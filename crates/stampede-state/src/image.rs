@@ -10,6 +10,7 @@ use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::split_group;
+use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 
 use crate::cursor::StateCursor;
 use crate::log_record::LogRecord;
@@ -22,6 +23,12 @@ pub struct ImageReader {
 }
 
 impl ImageReader {
+    /// Returns a reader that skips most of what [`select_table_records`] drops. Its chunks are valid
+    /// only after that function.
+    pub fn from_tables(tables: &[String]) -> Self {
+        Self { cursor: StateCursor::from_tables(tables) }
+    }
+
     /// Returns the chunks that start an image at `commit_index`.
     pub fn read_start(
         state: &PartitionState,
@@ -98,7 +105,7 @@ pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec
 }
 
 /// Returns those of the image `records` that a snapshot of `tables` needs: their rows, the intents and
-/// decisions that may still change them, and the metadata except queued changes.
+/// decisions that may still change them, and the metadata except queued changes and hash keys.
 pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
     let is_selected = |group: &[u8]| {
         split_group(group)
@@ -110,7 +117,10 @@ pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
             _ => is_selected(record.mutation.group),
         },
         Space::Intents | Space::Decisions => true,
-        Space::Metadata => !record.mutation.group.starts_with(CHANGE_GROUP_PREFIX),
+        Space::Metadata => {
+            !record.mutation.group.starts_with(CHANGE_GROUP_PREFIX)
+                && record.mutation.group != SCAN_ORDERS_GROUP
+        }
         _ => false,
     };
     let mut selected = Vec::new();

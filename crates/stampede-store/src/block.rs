@@ -9,10 +9,12 @@ use std::slice;
 use crate::heap::{self, ALIGNMENT};
 use crate::record::{Key, Record};
 
-/// The width of the tag that a [`Block`] carries beside its address.
-pub(crate) const TAG_BITS: u32 = 19;
+/// The widths of the tag and the table class that a [`Block`] carries above its address.
+pub(crate) const TAG_BITS: u32 = 15;
+pub(crate) const CLASS_BITS: u32 = 4;
+const TAG_SHIFT: u32 = usize::BITS - TAG_BITS;
 /// A 48-bit address without its alignment bits.
-const ADDRESS_BITS: u32 = usize::BITS - TAG_BITS;
+const ADDRESS_BITS: u32 = TAG_SHIFT - CLASS_BITS;
 const ADDRESS_MASK: usize = (1 << ADDRESS_BITS) - 1;
 /// The number of cache lines that [`Block::prefetch`] loads: a typical row or leaf.
 const PREFETCH_LINE_COUNT: usize = 5;
@@ -167,23 +169,42 @@ impl Block {
         Self::new(key, version, &value_parts, 0)
     }
 
-    /// Puts `replacement` here, under the tag of this block, and returns this block.
+    /// Puts `replacement` here, under the tag and the class of this block, and returns this block.
     #[inline]
     pub(crate) fn replace(&mut self, mut replacement: Self) -> Self {
         replacement.set_tag(self.get_tag());
+        replacement.set_class(self.get_class());
         std::mem::replace(self, replacement)
     }
 
     /// Returns the tag, without accessing the allocation.
     #[inline]
     pub(crate) fn get_tag(&self) -> u32 {
-        (self.0.addr().get() >> ADDRESS_BITS) as u32
+        (self.0.addr().get() >> TAG_SHIFT) as u32
     }
 
     /// Stores the low [`TAG_BITS`] bits of `tag`.
     #[inline]
     pub(crate) fn set_tag(&mut self, tag: u32) {
-        let word = self.0.addr().get() & ADDRESS_MASK | (tag as usize) << ADDRESS_BITS;
+        self.set_bits(TAG_SHIFT, TAG_BITS, tag);
+    }
+
+    /// Returns the table class, without accessing the allocation.
+    #[inline]
+    pub(crate) fn get_class(&self) -> u32 {
+        (self.0.addr().get() >> ADDRESS_BITS) as u32 % (1 << CLASS_BITS)
+    }
+
+    /// Stores the low [`CLASS_BITS`] bits of `class`.
+    #[inline]
+    pub(crate) fn set_class(&mut self, class: u32) {
+        self.set_bits(ADDRESS_BITS, CLASS_BITS, class);
+    }
+
+    #[inline(always)]
+    fn set_bits(&mut self, shift: u32, width: u32, bits: u32) {
+        let mask = ((1 << width) - 1) << shift;
+        let word = self.0.addr().get() & !mask | (bits as usize) << shift & mask;
         self.0 = self.0.with_addr(NonZero::new(word).expect("the address is not null"));
     }
 

@@ -218,6 +218,42 @@ impl Store {
     pub fn visit(
         &self,
         cursor: &mut Cursor,
+        visitor: impl FnMut(Record) -> ControlFlow<()>,
+    ) -> bool {
+        self.visit_groups(
+            cursor,
+            |hash, group| self.table.iterate_from(hash, group),
+            |_| true,
+            visitor,
+        )
+    }
+
+    /// Like [`Self::visit`], for the groups that start with one of `tables`. Each is a table name after
+    /// its length.
+    ///
+    /// Most other groups are skipped in their hash slots. For each that is loaded, `visitor` gets one
+    /// record without a sort key and a value, so that it can bound the work of the call.
+    pub fn visit_tables(
+        &self,
+        tables: &[impl AsRef<[u8]>],
+        cursor: &mut Cursor,
+        visitor: impl FnMut(Record) -> ControlFlow<()>,
+    ) -> bool {
+        let classes = tables.iter().map(|table| self.table.compute_class(table.as_ref()));
+        let class_mask = classes.fold(0, |mask, class| mask | 1 << class);
+        self.visit_groups(
+            cursor,
+            |hash, group| self.table.iterate_classes(hash, group, class_mask),
+            |group| tables.iter().any(|table| group.starts_with(table.as_ref())),
+            visitor,
+        )
+    }
+
+    fn visit_groups<'a, Roots: Iterator<Item = &'a Block>>(
+        &self,
+        cursor: &mut Cursor,
+        iterate_roots: impl FnOnce(u64, &[u8]) -> Roots,
+        is_selected: impl Fn(&[u8]) -> bool,
         mut visitor: impl FnMut(Record) -> ControlFlow<()>,
     ) -> bool {
         let (hash, group, start) = match &cursor.0 {
@@ -227,9 +263,14 @@ impl Store {
             }
             Progress::Complete => return true,
         };
-        let mut roots = self.table.iterate_from(hash, group).enumerate();
+        let mut roots = iterate_roots(hash, group).enumerate();
         let last_record = roots.find_map(|(index, root)| {
             let is_resumed = index == 0 && root.get_group() == group;
+            if !is_selected(root.get_group()) {
+                let key = Key { group: root.get_group(), sort_key: &[] };
+                let record = Record { key, version: 0, value: &[] };
+                return (!is_resumed && visitor(record).is_break()).then_some(record);
+            }
             let range = if is_resumed { (start, Bound::Unbounded) } else { FULL_RANGE };
             Scan::new(Some(root), range, false).find(|record| visitor(*record).is_break())
         });

@@ -3,12 +3,15 @@
 //! The leading bits of a hash select a segment, and the following bits are the group's tag, which
 //! its slot holds. Slots are sorted by hash and group, with gaps, so the whole table has one order
 //! that no resize disturbs. A resize touches one segment, whatever the size of the table.
+//!
+//! A slot also holds the *class* of its group, a short hash of the group's table name. A pass over one
+//! table skips the other classes without loading their blocks (`journal/table-scans.md`).
 
 use std::cmp::Ordering;
 
 use smallvec::{SmallVec, smallvec};
 
-use crate::block::{Block, TAG_BITS};
+use crate::block::{Block, CLASS_BITS, TAG_BITS};
 use crate::bytes::{Hasher, is_equal};
 use crate::heap::prefetch;
 
@@ -23,6 +26,8 @@ const RESIZED_LOAD_PERCENT: usize = 72;
 const MIN_LOAD_PERCENT: usize = 12;
 /// How many slots ahead a pass over a segment prefetches.
 const PREFETCH_DISTANCE: usize = 16;
+/// A pass over some classes stops at least at every so many slots, which bounds each of its steps.
+const MAX_SKIPPED_SLOT_COUNT: usize = 64;
 
 /// Where a group is, or where it would be inserted.
 #[derive(Clone, Copy)]
@@ -128,6 +133,7 @@ impl Table {
     /// Inserts a group at the location that [`Self::find_group`] proposed.
     #[inline(always)]
     pub(crate) fn insert_group(&mut self, location: Location, hash: u64, mut block: Block) {
+        block.set_class(self.compute_class(block.get_group()));
         let segment = &mut self.directory[location.segment_index];
         block.set_tag(segment.compute_tag(hash));
         segment.insert_block(location.slot_index, block);
@@ -188,16 +194,56 @@ impl Table {
         self.depth += 1;
     }
 
+    /// Returns the class of `group`, whose first byte is the length of its table name.
+    #[inline(always)]
+    pub(crate) fn compute_class(&self, group: &[u8]) -> u32 {
+        let name = group.first().and_then(|&length| group.get(..=usize::from(length)));
+        (self.hash_group(name.unwrap_or_default()) >> (u64::BITS - CLASS_BITS)) as u32
+    }
+
+    /// Iterates over the slots of each segment, from the first group that is not before `(hash, group)`.
+    fn iterate_slots<'a>(
+        &'a self,
+        hash: u64,
+        group: &[u8],
+    ) -> impl Iterator<Item = &'a [Option<Block>]> + use<'a> {
+        let (Ok(start) | Err(start)) = self.find_group(hash, group);
+        let first_slots = &self.directory[start.segment_index].slots[start.slot_index..];
+        let later_slots = self.directory[start.segment_index + 1..].iter().map(|next| &*next.slots);
+        std::iter::once(first_slots).chain(later_slots)
+    }
+
+    /// Like [`Self::iterate_from`], but omits most groups whose class has no bit in `class_mask`.
+    pub(crate) fn iterate_classes<'a>(
+        &'a self,
+        hash: u64,
+        group: &[u8],
+        class_mask: u32,
+    ) -> impl Iterator<Item = &'a Block> + use<'a> {
+        self.iterate_slots(hash, group).flat_map(move |slots| {
+            let select_block = |(slot, count): (&'a Option<Block>, usize)| {
+                let is_due = count.is_multiple_of(MAX_SKIPPED_SLOT_COUNT);
+                // An empty slot takes no branch of its own, which would be unpredictable.
+                let class_bit =
+                    u32::from(slot.is_some()) << slot.as_ref().map_or(0, Block::get_class);
+                if class_mask & class_bit != 0 || is_due { slot.as_ref() } else { None }
+            };
+            let blocks: Vec<_> = slots.iter().zip(1..).filter_map(select_block).collect();
+            blocks.iter().take(PREFETCH_DISTANCE).for_each(|block| block.prefetch_header());
+            (0..blocks.len()).map(move |index| {
+                blocks.get(index + PREFETCH_DISTANCE).inspect(|block| block.prefetch());
+                blocks[index]
+            })
+        })
+    }
+
     /// Iterates over the groups in order, from the first that is not before `(hash, group)`.
     pub(crate) fn iterate_from<'a>(
         &'a self,
         hash: u64,
         group: &[u8],
     ) -> impl Iterator<Item = &'a Block> + use<'a> {
-        let (Ok(start) | Err(start)) = self.find_group(hash, group);
-        let first_slots = &self.directory[start.segment_index].slots[start.slot_index..];
-        let later_slots = self.directory[start.segment_index + 1..].iter().map(|next| &*next.slots);
-        std::iter::once(first_slots).chain(later_slots).flat_map(|slots| {
+        self.iterate_slots(hash, group).flat_map(|slots| {
             slots.iter().enumerate().filter_map(|(index, slot)| {
                 if let Some(Some(later_block)) = slots.get(index + PREFETCH_DISTANCE) {
                     later_block.prefetch();

@@ -14,7 +14,7 @@ use crate::context::Context;
 use crate::feed;
 use crate::records::write_metadata;
 use crate::service::AWAITING_RESTORE_GROUP;
-use crate::table_scan::{PAGE_BUDGET_BYTES, ScanSource};
+use crate::table_scan::PageReader;
 
 /// Exceeds the size of every valid request.
 const MAX_FEED_REQUEST_BYTES: usize = 16 << 10;
@@ -25,15 +25,9 @@ pub(crate) fn handle_table_scan(
     request: &TableScanRequest,
 ) -> Result<(), Error> {
     check_capacity(context)?;
-    let state = context.primary.get_state();
-    let source = ScanSource {
-        rows: state.get_store(Space::Rows),
-        clock_ms: context.get_clock_ms(),
-        next_index: context.primary.get_next_index(),
-        oldest_intent_index: state.get_intents().iterate().next().map(|(index, _)| index),
-    };
-    context.policies.budget.charge_work(PAGE_BUDGET_BYTES.min(source.rows.get_byte_count()));
-    let result = source.read_page(request);
+    let mut reader = PageReader::new(request, context.get_clock_ms())?;
+    let result = reader.read_page(&mut context.primary);
+    context.policies.budget.charge_work(reader.examined_bytes);
     hold_result(context, caller, result);
     Ok(())
 }

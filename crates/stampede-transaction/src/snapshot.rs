@@ -14,6 +14,7 @@ use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
     iterate_operations, split_group, validate_operations, validate_row,
 };
+use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
 use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
@@ -27,6 +28,7 @@ use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
 use crate::service::clock::CLOCK_GROUP;
+use crate::table_scan::ScanOrders;
 
 /// Leaves the clock room to advance without overflow.
 const MAX_CLOCK_MS: u64 = 1 << 52;
@@ -85,6 +87,7 @@ pub fn is_settled_record(Mutation { space, group, sort_key, value }: Mutation) -
         Space::Expiry => decode_expiry_key(sort_key).is_some(),
         Space::Metadata if group == MARKER_GROUP => decode::<u64>(value).is_ok(),
         Space::Metadata if group == KEY_HISTORY_GROUP => decode::<KeyHistory>(value).is_ok(),
+        Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
         }

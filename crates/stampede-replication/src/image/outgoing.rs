@@ -60,6 +60,13 @@ impl OutgoingImage {
         }
     }
 
+    /// Lets a pass that has not started skip the rows of all but `tables`.
+    pub fn select_tables(&mut self, tables: &[String]) {
+        if self.stage == Stage::Starting {
+            self.reader = ImageReader::from_tables(tables);
+        }
+    }
+
     /// Returns the index after which the stream still needs the log.
     pub fn get_index(&self) -> LogIndex {
         self.index

@@ -108,6 +108,7 @@ impl ImageSender {
         if let Some(stream) =
             new_streams.find(|stream| (stream.receiver, stream.stream_id) == (receiver, stream_id))
         {
+            stream.image.select_tables(&tables);
             stream.tables = Some(tables);
             if is_full {
                 stream.image.abort();

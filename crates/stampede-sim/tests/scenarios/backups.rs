@@ -11,6 +11,7 @@ use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 mod feeds;
 mod forced_elections;
 mod restores;
+mod table_scans;
 
 use crate::support::*;
 
