@@ -77,6 +77,9 @@ pub struct Settings {
     pub max_pending_requests: usize,
     /// How long idempotency keys are kept, unless a key has its own retention.
     pub key_retention: Duration,
+    /// Whether the client sends a transaction's operations to all of its partitions at once. That saves
+    /// one hop, and takes more packets from the client.
+    pub uses_direct_attempts: bool,
 }
 
 impl Default for Settings {
@@ -88,6 +91,7 @@ impl Default for Settings {
             connection_timeout: Duration::from_secs(2),
             max_pending_requests: 1 << 18,
             key_retention: DEFAULT_KEY_RETENTION,
+            uses_direct_attempts: true,
         }
     }
 }

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{PlannerRequest, PlannerResponse, ServerRequest, ServerResponse};
+use crate::commit::HomeToken;
 use crate::comparison::{ComparisonId, ComparisonStatus};
 use crate::error::Error;
-use crate::id::ClientGeneration;
+use crate::id::{ClientGeneration, PartitionId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
 use crate::routing::{Route, RoutingTable};
-use crate::transaction::{TransactionRequest, TransactionResponse};
+use crate::transaction::{DeclineReason, TransactionRequest, TransactionResponse};
 
 /// The `request_id` of a response that answers no request.
 pub const NOTIFICATION_ID: u64 = 0;
@@ -57,6 +58,8 @@ pub enum RequestBody<'a> {
         /// At most [`MAX_IMAGE_TABLE_COUNT`](crate::image::MAX_IMAGE_TABLE_COUNT) names.
         tables: Vec<String>,
     },
+    /// For the server. Answered by one [`ResponseBody::Tokens`] from each of its workers.
+    GetTokens,
 }
 
 /// A frame to a client. Its header repeats the partition of the request.
@@ -96,4 +99,8 @@ pub enum ResponseBody<'a> {
     Image(#[serde(borrow)] ImageMessage<'a>),
     /// The answer to [`RequestBody::CompareCopies`].
     Comparison(ComparisonStatus),
+    /// The tokens of one worker's primaries.
+    Tokens(Vec<(PartitionId, HomeToken)>),
+    /// A notification that advises against further direct attempts. It says nothing about any outcome.
+    Declined(DeclineReason),
 }

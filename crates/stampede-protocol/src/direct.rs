@@ -4,13 +4,15 @@
 //! A reader returns `None` for any other message, and its caller then uses the derived codec.
 
 use crate::client::{Response, ResponseBody};
+use crate::commit::AttemptId;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, encode};
 use crate::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
-use crate::transaction::{Execute, Priority, TransactionResponse};
+use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
-/// The variant indexes of [`Execute`] in a request, and of `Committed` in a response.
+/// The variant indexes of `Execute` and `Prepare` in a request, and of `Committed` in a response.
 const EXECUTE_TAGS: [u8; 2] = [0, 0];
+const PREPARE_TAGS: [u8; 2] = [0, 9];
 const COMMITTED_TAGS: [u8; 2] = [0, 0];
 
 /// Decodes the body of a client's frame, if it is an [`Execute`]. Returns it with its request id.
@@ -27,8 +29,28 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
         is_resend: read_bool(input)?,
         reservation: read_option(input)?,
         operations: read_slice(input)?,
+        attempt: if !input.is_empty() && read_bool(input)? {
+            Some(read_attempt(input)?)
+        } else {
+            None
+        },
     };
     Some((request_id, execute))
+}
+
+/// Like [`read_execute`], for a [`DirectPrepare`].
+#[inline(always)]
+pub fn read_prepare(mut body: &[u8]) -> Option<(u64, DirectPrepare<'_>)> {
+    let request_id = read_varint(&mut body)?;
+    let input = &mut body.strip_prefix(&PREPARE_TAGS)?;
+    let prepare = DirectPrepare {
+        home: PartitionId(read_integer(input)?),
+        attempt: read_attempt(input)?,
+        id: if read_bool(input)? { Some(read_transaction_id(input)?) } else { None },
+        priority: Priority(read_fixed(input)?),
+        operations: read_slice(input)?,
+    };
+    Some((request_id, prepare))
 }
 
 impl FrameBody for Response<'_> {
@@ -52,6 +74,11 @@ fn read_transaction_id(input: &mut &[u8]) -> Option<TransactionId> {
         home: PartitionId(read_integer(input)?),
         sequence: read_varint(input)?,
     })
+}
+
+#[inline(always)]
+fn read_attempt(input: &mut &[u8]) -> Option<AttemptId> {
+    Some(AttemptId { issuer: read_fixed(input)?, number: read_fixed(input)? })
 }
 
 #[inline(always)]
@@ -95,7 +122,8 @@ mod tests {
         let bytes = postcard::to_stdvec(message).unwrap();
         assert_eq!(read(&bytes), Some(format!("{message:?}")));
         for index in 0..bytes.len() {
-            assert_eq!(read(&bytes[..index]), None);
+            let prefix = &bytes[..index];
+            assert!(read(prefix).is_none_or(|text| Some(text) == expected_read(prefix)));
             for byte in [0, 1, 2, 0x7f, 0x80, 0xff] {
                 let changed = [&bytes[..index], &[byte], &bytes[index + 1..]].concat();
                 assert!(read(&changed).is_none_or(|text| Some(text) == expected_read(&changed)));
@@ -113,6 +141,10 @@ mod tests {
         Request { request_id, body: RequestBody::Transaction(TransactionRequest::Execute(execute)) }
     }
 
+    fn to_prepare_request((request_id, prepare): (u64, DirectPrepare<'_>)) -> Request<'_> {
+        Request { request_id, body: RequestBody::Transaction(TransactionRequest::Prepare(prepare)) }
+    }
+
     #[test]
     fn requests_and_responses_match_the_derived_codec() {
         for number in NUMBERS {
@@ -122,6 +154,7 @@ mod tests {
                 home: PartitionId(number as u16),
                 sequence: number / 2,
             };
+            let attempt = AttemptId { issuer: !number, number };
             let execute = Execute {
                 id: (number > 0).then_some(id),
                 priority: Priority(number / 3),
@@ -130,7 +163,16 @@ mod tests {
                 is_resend: number % 2 == 1,
                 reservation: number.checked_sub(128),
                 operations: b"operations",
+                attempt: Some(attempt).filter(|_| number > 127),
             };
+            let Execute { priority, operations, .. } = execute;
+            let prepare =
+                DirectPrepare { home: id.home, attempt, id: execute.id, priority, operations };
+            assert_same_decoding(
+                &to_prepare_request((number, prepare)),
+                |bytes| Some(format!("{:?}", to_prepare_request(read_prepare(bytes)?))),
+                |bytes| Some(format!("{:?}", decode::<Request>(bytes).ok()?)),
+            );
             assert_same_decoding(
                 &to_request((number, execute)),
                 |bytes| Some(format!("{:?}", to_request(read_execute(bytes)?))),

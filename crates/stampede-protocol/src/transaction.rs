@@ -1,11 +1,12 @@
 //! The transaction requests of a client and their responses.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::commit::AttemptId;
 use crate::encoding::{ShortBuffer, read_byte, read_varint};
 use crate::error::Error;
 use crate::frame::FrameError;
-use crate::id::{LogIndex, TransactionId};
+use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::table_scan::TableScanRequest;
 
 /// The group of the record in [`Space::Metadata`](crate::mutation::Space::Metadata) that holds the
@@ -46,6 +47,8 @@ pub enum TransactionRequest<'a> {
     Feed(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Makes an empty partition refuse all other requests until it is restored, or ends that.
     SetAwaitingRestore(bool),
+    /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
+    Prepare(#[serde(borrow)] DirectPrepare<'a>),
 }
 
 /// A transaction to run.
@@ -67,6 +70,45 @@ pub struct Execute<'a> {
     /// The encoded operations.
     #[serde(with = "serde_bytes")]
     pub operations: &'a [u8],
+    /// The direct attempt whose `Prepare`s the client has sent. The message may end before this field.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_trailing_attempt")]
+    pub attempt: Option<AttemptId>,
+}
+
+fn read_trailing_attempt<'a, D: Deserializer<'a>>(input: D) -> Result<Option<AttemptId>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or_default())
+}
+
+/// One participant's share of the [`Execute`] that has the same `attempt`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DirectPrepare<'a> {
+    /// The partition that gets the `Execute`.
+    pub home: PartitionId,
+    /// A direct attempt.
+    pub attempt: AttemptId,
+    /// Repeats [`Execute::id`].
+    pub id: Option<TransactionId>,
+    /// Repeats [`Execute::priority`].
+    pub priority: Priority,
+    /// The encoded operations of the addressed partition, in the order of the transaction.
+    #[serde(with = "serde_bytes")]
+    pub operations: &'a [u8],
+}
+
+impl DirectPrepare<'_> {
+    /// The largest size of `operations`. Larger ones cost more to send twice than a hop saves.
+    pub const MAX_OPERATION_BYTES: usize = 8 << 10;
+}
+
+/// Why a client should leave the `Prepare`s of its next transactions to their homes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeclineReason {
+    /// The partition has another token now.
+    StaleToken,
+    /// The partition's transactions fail or wait, so their intents would be wasted.
+    Contention,
+    /// The server has a backlog, which the homes should meter.
+    Overload,
 }
 
 /// Rows to reserve for one more attempt of an interactive transaction.

@@ -15,11 +15,15 @@ struct Arguments {
     /// Replaces the send policy's factor; 0 holds no frame that a transaction waits for
     #[arg(long)]
     interval_factor: Option<f32>,
+    /// Leaves every `Prepare` to the home
+    #[arg(long)]
+    no_direct_attempts: bool,
 }
 
 fn main() {
-    let Arguments { experiment, seed, interval_factor } = Arguments::parse();
+    let Arguments { experiment, seed, interval_factor, no_direct_attempts } = Arguments::parse();
     let mut options = experiment.create_options(seed);
+    options.client_settings.uses_direct_attempts = !no_direct_attempts;
     if let Some(factor) = interval_factor {
         options.settings.send.interval_factor = factor;
     }

@@ -5,6 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use rand::Rng;
+use stampede_client::Settings;
 use stampede_client::machine::{ClientMachine, ConnectionId, MachineOptions, Output, Reply};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
@@ -19,7 +20,7 @@ use crate::workload::WorkloadRequest;
 /// The time between an input and the turn that processes it.
 const TURN_DELAY: Duration = Duration::from_micros(5);
 /// The wall clock at the start of a simulation.
-const WALL_CLOCK_ORIGIN_US: u64 = 1 << 50;
+pub(crate) const WALL_CLOCK_ORIGIN_US: u64 = 1 << 50;
 
 /// Who waits for the reply to a request.
 #[derive(Clone, Copy, Debug)]
@@ -47,13 +48,19 @@ pub(crate) struct Client {
 
 impl Client {
     /// Starts a process whose wall clock is ahead by `clock_offset_us`.
-    pub fn new(index: usize, seeds: &[ServerId], clock_offset_us: i64, io: &mut Io) -> Self {
+    pub fn new(
+        index: usize,
+        seeds: &[ServerId],
+        settings: Settings,
+        clock_offset_us: i64,
+        io: &mut Io,
+    ) -> Self {
         let now = io.scheduler.now;
         let options = MachineOptions {
             addresses: seeds.iter().copied().map(format_address).collect(),
             seed: io.scheduler.rng.random(),
             wall_clock_us: (WALL_CLOCK_ORIGIN_US + now.0).saturating_add_signed(clock_offset_us),
-            settings: Default::default(),
+            settings,
         };
         Self {
             index,

@@ -43,6 +43,8 @@ pub struct Options {
     pub scatter_width: u16,
     /// The number of clients. Each has its own connections and routing table.
     pub client_count: usize,
+    /// The settings of every client.
+    pub client_settings: stampede_client::Settings,
     /// The settings of every worker.
     pub settings: Settings,
     /// The sizes of every server's log. Its durability and seed are set at each start.
@@ -71,6 +73,7 @@ impl Options {
             partition_count: 4,
             scatter_width: DEFAULT_SCATTER_WIDTH,
             client_count: 3,
+            client_settings: stampede_client::Settings::default(),
             settings: Settings::default(),
             log: LogOptions {
                 segment_bytes: 64 << 10,
@@ -133,6 +136,7 @@ impl Options {
         options.settings.client_generation_period = Duration::from_secs(choose_value(rng, [2, 60]));
         options.network_delay = Duration::from_millis(choose_value(rng, [0, 0, 2, 10]));
         shrink_budgets(&mut options.settings, rng);
+        options.client_settings.uses_direct_attempts = !seed.is_multiple_of(5);
         options.settings.comparison_period = Duration::from_millis(100 << (seed % 8));
         options
     }

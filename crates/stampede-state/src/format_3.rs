@@ -28,7 +28,8 @@ pub(crate) fn apply_keyed_item(
 ) -> Option<()> {
     let mut payload = Vec::new();
     let existing = if mutation.space == Space::Intents {
-        let (home, attempt): (PartitionId, AttemptId) = decode(mutation.group).ok()?;
+        let (home, issuer, number): (PartitionId, u64, u64) = decode(mutation.group).ok()?;
+        let attempt = AttemptId { issuer, number };
         if let Some(value) = mutation.value {
             let StoredPrepare { order, operations, .. } = decode(value).ok()?;
             let header = IntentHeader { home, attempt, order: u64::from_le_bytes(order) };

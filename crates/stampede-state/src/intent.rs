@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{Epoch, LogIndex, PartitionId, TransactionId};
+use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -133,11 +133,11 @@ impl Decision {
 
 #[inline(always)]
 fn write_attempt(output: &mut Vec<u8>, attempt: AttemptId) {
-    write_varint(output, attempt.epoch.0);
+    write_varint(output, attempt.issuer);
     write_varint(output, attempt.number);
 }
 
 #[inline(always)]
 fn read_attempt(input: &mut &[u8]) -> Option<AttemptId> {
-    Some(AttemptId { epoch: Epoch(read_varint(input)?), number: read_varint(input)? })
+    Some(AttemptId { issuer: read_varint(input)?, number: read_varint(input)? })
 }

@@ -7,7 +7,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use stampede_protocol::Row;
 use stampede_protocol::commit::AttemptId;
-use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::{
@@ -96,7 +96,7 @@ impl Primary {
     fn write_entries(&mut self, entry_count: usize) {
         for _ in 0..entry_count {
             let (index, accesses) = (self.history.len() as LogIndex, self.draw_accesses());
-            let attempt = AttemptId { epoch: Epoch(1), number: index };
+            let attempt = AttemptId { issuer: 1, number: index };
             let [intent_index, decision_index] =
                 [self.state.get_intents(), self.state.get_decisions()]
                     .map(|table| table.iterate().map(|(index, _)| index).choose(&mut self.rng));

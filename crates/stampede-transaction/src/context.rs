@@ -1,9 +1,13 @@
 //! What both roles of two-phase commit work with during one call.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
+use stampede_protocol::client::NOTIFICATION_ID;
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
 use stampede_store::Key;
 
@@ -16,6 +20,9 @@ use crate::retry::TimeoutEstimator;
 use crate::service::reservations::LeaseExtension;
 use crate::work_budget::WorkBudget;
 use crate::{Messenger, PartitionService, Statistics};
+
+/// The queue delay of requests from which a worker has a backlog.
+const BACKLOG_DELAY: Duration = Duration::from_millis(20);
 
 /// The estimates and budgets of one worker. Safety depends on none of them.
 #[derive(Default)]
@@ -76,6 +83,20 @@ impl Context<'_> {
 
     pub fn send_response(&mut self, caller: Caller, response: ImmediateResponse) {
         self.messenger.send_response(self.service.partition, caller, response);
+    }
+
+    /// Advises the client of `caller` to leave the `Prepare`s to the homes for a while.
+    #[cold]
+    pub fn decline_direct_attempts(&mut self, caller: Caller, reason: DeclineReason) {
+        self.record_mark(Mark::DirectAttemptsDeclined);
+        let caller = Caller { request_id: NOTIFICATION_ID, ..caller };
+        self.send_response(caller, ImmediateResponse::Declined(reason));
+    }
+
+    /// Returns whether requests wait long before this worker admits them.
+    #[inline]
+    pub fn has_backlog(&self) -> bool {
+        self.messenger.turn.pressure.queue_delay >= BACKLOG_DELAY
     }
 
     /// Counts `execution` against the budget of the turn.

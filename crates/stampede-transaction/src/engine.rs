@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 
 use stampede_protocol::admin::status::InDoubtRow;
-use stampede_protocol::commit::{CommitBody, CommitMessage};
+use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken};
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::encode;
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::{Execute, TransactionRequest, TransactionResponse};
+use stampede_protocol::transaction::{
+    DirectPrepare, Execute, TransactionRequest, TransactionResponse,
+};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 
@@ -21,7 +23,7 @@ use crate::coordinator::Coordinator;
 use crate::job::{Job, JobKind};
 use crate::marker::log_marker;
 use crate::messenger::{Address, ImmediateResponse};
-use crate::participant::Participant;
+use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
     Messenger, PartitionService, Statistics, TICK_PERIOD, bulk_requests, compute_next_tick, expiry,
@@ -108,6 +110,11 @@ impl Engine {
         self.coordinator.get_active_task_count()
     }
 
+    /// Returns the token of each primary, with which clients issue direct attempts (R16).
+    pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
+        self.coordinator.list_tokens()
+    }
+
     /// Returns whether this turn has budget left to attach a partition with `state`.
     pub fn can_attach_partition(&self, state: &PartitionState) -> bool {
         state.get_intents().is_empty() || !self.policies.budget.is_exhausted()
@@ -120,7 +127,7 @@ impl Engine {
         expiry::record_recovery(&mut context);
         context.finish_entry();
         participant.recover_intents(&mut context);
-        coordinator.recover_decisions(&mut context);
+        coordinator.attach_home(&mut context);
         run_timers(&mut context);
     }
 
@@ -153,12 +160,15 @@ impl Engine {
         caller: Caller,
         request: &TransactionRequest,
     ) {
-        let (coordinator, _, mut context) = self.split_roles(partition);
+        let (coordinator, participant, mut context) = self.split_roles(partition);
         let context = &mut context;
         let result =
             check_request(context, caller.client.access, request).and_then(|()| match *request {
                 TransactionRequest::Execute(ref execute) => {
                     coordinator.handle_execute(context, caller, execute)
+                }
+                TransactionRequest::Prepare(ref prepare) => {
+                    participant.handle_direct_prepare(context, caller, prepare)
                 }
                 TransactionRequest::QueryStatus(id) => {
                     coordinator.handle_status_query(context, caller, id)
@@ -202,6 +212,22 @@ impl Engine {
         if let Err(error) = result {
             context.send_response(caller, ImmediateResponse::Refused(error));
         }
+    }
+
+    /// Sends a client's `prepare` toward the primary of `partition`, which this worker does not serve.
+    pub fn relay_prepare(
+        &self,
+        mut messenger: Messenger,
+        partition: PartitionId,
+        access: AccessLevel,
+        prepare: &DirectPrepare,
+    ) -> Result<(), Error> {
+        access.require_level(get_required_access(&TransactionRequest::Prepare(*prepare)))?;
+        let partition_count = messenger.view.cluster.map_or(1, |cluster| cluster.partition_count);
+        let home = messenger.locate_primary(prepare.home, prepare.attempt);
+        let prepare = validate_prepare(prepare, partition, partition_count, &self.policies.period)?;
+        messenger.relay_prepare(partition, home, prepare);
+        Ok(())
     }
 
     /// Handles a message from the primary of another partition.
@@ -315,18 +341,25 @@ fn check_request(
     access: AccessLevel,
     request: &TransactionRequest,
 ) -> Result<(), Error> {
-    let required_access = match request {
+    access.require_level(get_required_access(request))?;
+    if matches!(request, TransactionRequest::SetAwaitingRestore(_)) {
+        return Ok(());
+    }
+    bulk_requests::check_restored(context)
+}
+
+#[inline]
+fn get_required_access(request: &TransactionRequest) -> AccessLevel {
+    match request {
         TransactionRequest::Execute(Execute { id: None, .. })
+        | TransactionRequest::Prepare(DirectPrepare { id: None, .. })
         | TransactionRequest::GetKeyHorizon
         | TransactionRequest::ScanTable(_)
         | TransactionRequest::Feed(_)
         | TransactionRequest::LogMarker(..=MAX_READER_MARKER) => AccessLevel::ReadOnly,
-        TransactionRequest::SetAwaitingRestore(_) => {
-            return access.require_level(AccessLevel::Admin);
+        TransactionRequest::SetAwaitingRestore(_) | TransactionRequest::LogMarker(_) => {
+            AccessLevel::Admin
         }
-        TransactionRequest::LogMarker(_) => AccessLevel::Admin,
         _ => AccessLevel::ReadWrite,
-    };
-    access.require_level(required_access)?;
-    bulk_requests::check_restored(context)
+    }
 }

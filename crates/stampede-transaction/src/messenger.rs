@@ -7,7 +7,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::routing::Route;
-use stampede_protocol::transaction::TransactionResponse;
+use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 use stampede_replication::PrimaryHandle;
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 
@@ -19,6 +19,7 @@ use crate::marks::Mark;
 pub(crate) enum GatedMessage<'a> {
     Prepared {
         intent_index: LogIndex,
+        digest: u32,
         results: &'a [u8],
     },
     Rejected(Error),
@@ -57,6 +58,7 @@ pub(crate) enum ImmediateResponse {
     /// This copy of the request was not executed (R12).
     Refused(Error),
     Redirect(Route),
+    Declined(DeclineReason),
     /// The result of a request to the scheduler.
     Scheduled(Result<(), Error>),
 }
@@ -99,6 +101,23 @@ impl<'a> Messenger<'a> {
         Self { turn, view, peers, outbox }
     }
 
+    /// Passes a client's validated `prepare` to this server's replica of `partition`, as if `home` had
+    /// sent it. It depends on no state, and so needs no marker.
+    pub(crate) fn relay_prepare(
+        &mut self,
+        partition: PartitionId,
+        home: Address,
+        prepare: Prepare,
+    ) {
+        self.turn.record_mark(Mark::DirectPrepareRelayed);
+        let own_server = self.turn.member.server;
+        let server = home.server.unwrap_or(own_server);
+        let relay = Relay { server, partition: home.partition, hop_count: 0 };
+        let message =
+            CommitMessage { marker: 0, attempt: home.attempt, body: CommitBody::Prepare(prepare) };
+        self.outbox.send(Destination::Server(own_server), partition, &(relay, message));
+    }
+
     #[inline]
     pub(crate) fn locate_primary(&self, partition: PartitionId, attempt: AttemptId) -> Address {
         let server = self.view.locate_primary(partition, self.peers, self.turn.now);
@@ -124,6 +143,7 @@ impl<'a> Messenger<'a> {
                 ResponseBody::Refused(error)
             }
             ImmediateResponse::Redirect(route) => ResponseBody::Redirect(route),
+            ImmediateResponse::Declined(reason) => ResponseBody::Declined(reason),
             ImmediateResponse::Scheduled(Ok(())) => {
                 ResponseBody::Transaction(TransactionResponse::Committed { results: &[] })
             }
@@ -168,8 +188,8 @@ impl<'a> Messenger<'a> {
     ) {
         let is_deferred = matches!(message, GatedMessage::Acknowledge);
         let body = match message {
-            GatedMessage::Prepared { intent_index, results } => {
-                CommitBody::Prepared { intent_index, results }
+            GatedMessage::Prepared { intent_index, digest, results } => {
+                CommitBody::Prepared { intent_index, digest, results }
             }
             GatedMessage::Rejected(error) => CommitBody::Rejected(error),
             GatedMessage::Commit(intent_index) => CommitBody::Commit(intent_index),

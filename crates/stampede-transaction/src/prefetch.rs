@@ -55,8 +55,14 @@ impl<'a> Prefetcher<'a> {
         target: PrefetchTarget<'a>,
         request: &TransactionRequest,
     ) -> Option<usize> {
-        let TransactionRequest::Execute(execute) = request else { return None };
         let state = target.state;
+        let execute = match request {
+            TransactionRequest::Execute(execute) => execute,
+            TransactionRequest::Prepare(prepare) => {
+                return Some(self.prefetch_prepare(depth, state, prepare.operations));
+            }
+            _ => return None,
+        };
         match depth {
             0 => {
                 self.is_probably_local(target.partition, execute.operations).then_some(())?;
@@ -92,9 +98,8 @@ impl<'a> Prefetcher<'a> {
                 coordinator.prefetch_task(partition, sender.attempt);
                 state.prefetch_stores();
             }
-            (CommitBody::Prepare(_), 0) => {
-                state.prefetch_rows();
-                prefetch_value(state.get_intents());
+            (CommitBody::Prepare(prepare), _) => {
+                return Some(self.prefetch_prepare(depth, state, prepare.operations));
             }
             (CommitBody::Commit(_), 0) => {
                 participant.prefetch_intent(partition, sender);
@@ -109,11 +114,6 @@ impl<'a> Prefetcher<'a> {
                 } else {
                     prefetch_rows(state, operations, &mut self.lookups);
                 }
-            }
-            (CommitBody::Prepare(prepare), 1) => {
-                prefetch_rows(state, prepare.operations, &mut self.lookups);
-                state.get_intents().prefetch_end(prepare.operations.len());
-                return Some(prepare.operations.len() + ENTRY_BYTES);
             }
             (CommitBody::Commit(_), 1) => {
                 participant.prefetch_commit(partition, sender, state, locks, &mut self.lookups);
@@ -132,6 +132,29 @@ impl<'a> Prefetcher<'a> {
     #[inline(always)]
     pub fn finish_pass(&mut self, depth: Depth) {
         while self.lookups.advance_lookups() && depth + 1 == Self::PASS_COUNT {}
+    }
+
+    /// Makes the pass `depth` for a participant's `operations`. Returns how many bytes they will log.
+    #[inline(always)]
+    fn prefetch_prepare(
+        &mut self,
+        depth: Depth,
+        state: &'a PartitionState,
+        operations: &[u8],
+    ) -> usize {
+        match depth {
+            0 => {
+                state.prefetch_rows();
+                prefetch_value(state.get_intents());
+            }
+            1 => {
+                prefetch_rows(state, operations, &mut self.lookups);
+                state.get_intents().prefetch_end(operations.len());
+                return operations.len() + ENTRY_BYTES;
+            }
+            _ => {}
+        }
+        ENTRY_BYTES
     }
 
     /// A home with participants touches none of its rows before the votes.

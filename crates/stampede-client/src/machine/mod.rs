@@ -10,6 +10,7 @@ mod backoff;
 mod cluster_change;
 mod continuation;
 mod diagnosis;
+mod direct;
 mod executor;
 mod home;
 mod idempotency;

@@ -1,6 +1,7 @@
 //! The table of unfinished requests.
 
 use serde::Serialize;
+use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
@@ -94,6 +95,8 @@ pub(super) struct PendingRequest<C> {
     /// `None` until the home is chosen.
     pub partition: Option<PartitionId>,
     pub id: Option<TransactionId>,
+    /// The attempt for which the client has sent `Prepare`s.
+    pub direct_attempt: Option<AttemptId>,
     pub session: Session,
     pub attempt_count: u32,
     /// Why the previous attempt failed.
@@ -148,6 +151,7 @@ impl<C> RequestTable<C> {
             history: History::NotExecuted,
             partition: None,
             id: None,
+            direct_attempt: None,
             session,
             attempt_count: 1,
             last_error: None,

@@ -16,7 +16,7 @@ use stampede_protocol::transaction::TransactionRequest;
 use super::marks::Mark;
 use super::restore::handle_restore_request;
 use super::{LocalEvent, Worker};
-use crate::{ClientHandle, Destination, Origin};
+use crate::{ClientHandle, Destination, Environment, Origin};
 
 impl Worker {
     /// Reports whether much output waits for the socket of `client`. While it does, no worker of the
@@ -256,6 +256,7 @@ impl Worker {
                     generation,
                 )));
             }
+            RequestBody::GetTokens => return Ok(Some(self.collect_tokens(client, frame))),
             RequestBody::Server(request) => {
                 if request.get_required_access() == AccessLevel::Admin {
                     require_admin(client, "creating a cluster")?;
@@ -338,6 +339,17 @@ impl Worker {
             }
         }
         Ok(None)
+    }
+
+    /// Returns this worker's tokens. The worker of the connection also has the others answer `frame`.
+    fn collect_tokens(&mut self, client: ClientHandle, frame: Frame<'_>) -> ResponseBody<'static> {
+        let Environment { turn, view, outbox, .. } = &mut self.environment;
+        if client.worker_index == turn.worker_index && frame.partition == PartitionId::NONE {
+            for index in (0..view.info.worker_count).filter(|&index| index != turn.worker_index) {
+                outbox.forward_frame(index, Origin::Client(client), frame);
+            }
+        }
+        ResponseBody::Tokens(self.engine.list_tokens())
     }
 
     #[cold]

@@ -86,6 +86,15 @@ impl Partition {
             self.request_count += 1;
             return;
         }
+        if let TransactionRequest::Prepare(prepare) = request {
+            let (messenger, id) = (environment.borrow_messenger(), frame.partition);
+            return match engine.relay_prepare(messenger, id, client.access, prepare) {
+                Ok(()) => self.redirect_or_refuse(client, request_id, environment),
+                Err(error) => {
+                    environment.outbox.respond(client, id, request_id, ResponseBody::Refused(error))
+                }
+            };
+        }
         // A write that is parked beyond its timeout would end as `outcome_unknown`.
         let park_ms = environment.turn.settings.park_timeout.as_millis();
         let is_urgent = matches!(request, TransactionRequest::Execute(execute)

@@ -4,7 +4,7 @@ use arrayvec::ArrayVec;
 use stampede_base::prefetch::Depth;
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::{CommitMessage, read_commit_message};
-use stampede_protocol::direct::read_execute;
+use stampede_protocol::direct::{read_execute, read_prepare};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
@@ -45,6 +45,12 @@ impl Worker {
                     if let Some((request_id, execute)) = read_execute(frame.get_body()) =>
                 {
                     let request = TransactionRequest::Execute(execute);
+                    window.push((frame, Message::Transaction(client, request_id, request)));
+                }
+                Origin::Client(client)
+                    if let Some((request_id, prepare)) = read_prepare(frame.get_body()) =>
+                {
+                    let request = TransactionRequest::Prepare(prepare);
                     window.push((frame, Message::Transaction(client, request_id, request)));
                 }
                 _ => self.decode_uncommon_frame(origin, frame, &mut window),

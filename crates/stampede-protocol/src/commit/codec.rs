@@ -6,7 +6,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{AttemptId, CommitBody, CommitMessage, Prepare};
 use crate::encoding::append_bytes;
 use crate::frame::{FrameBody, decode, decode_next, encode};
-use crate::id::{Epoch, PartitionId, ServerId};
+use crate::id::{PartitionId, ServerId};
 use crate::peer::Relay;
 
 /// The first byte of the body. No other message between servers starts with it.
@@ -37,7 +37,7 @@ struct Header {
     partition: U16,
     server: U32,
     marker: U64,
-    epoch: U64,
+    issuer: U64,
     number: U64,
     /// The first field of the body, if it is a number.
     argument: U64,
@@ -82,7 +82,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             partition: relay.partition.0.into(),
             server: relay.server.0.into(),
             marker: message.marker.into(),
-            epoch: message.attempt.epoch.0.into(),
+            issuer: message.attempt.issuer.into(),
             number: message.attempt.number.into(),
             argument: argument.into(),
         };
@@ -100,7 +100,10 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                 prepare.transaction_id.as_ref().inspect(|id| encode(output, id));
                 append_bytes(output, prepare.operations);
             }
-            CommitBody::Prepared { results, .. } => append_bytes(output, results),
+            CommitBody::Prepared { digest, results, .. } => {
+                output.extend_from_slice(&digest.to_le_bytes());
+                append_bytes(output, results);
+            }
             CommitBody::Rejected(error) => encode(output, error),
             _ => {}
         }
@@ -131,7 +134,10 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
-        PREPARED => CommitBody::Prepared { intent_index: argument, results: remainder },
+        PREPARED => {
+            let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
+            CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
+        }
         REJECTED => CommitBody::Rejected(decode(remainder).ok()?),
         OVERSIZED => CommitBody::Oversized { result_bytes: argument.try_into().ok()? },
         QUEUED => CommitBody::Queued { is_stalled: argument != 0 },
@@ -147,7 +153,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         partition: PartitionId(header.partition.get()),
         hop_count: header.hop_count,
     };
-    let attempt = AttemptId { epoch: Epoch(header.epoch.get()), number: header.number.get() };
+    let attempt = AttemptId { issuer: header.issuer.get(), number: header.number.get() };
     Some((relay, CommitMessage { marker: header.marker.get(), attempt, body }))
 }
 
@@ -174,7 +180,7 @@ mod tests {
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,
-            CommitBody::Prepared { intent_index: 5, results: b"row" },
+            CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
             CommitBody::Rejected(Error::new(ErrorCode::Conflict, "cause").with_operation_index(6)),
             CommitBody::Oversized { result_bytes: 7 },
             CommitBody::Queued { is_stalled: true },
@@ -185,7 +191,7 @@ mod tests {
             CommitBody::Replicating,
         ] {
             let relay = Relay { server: ServerId(10), partition: PartitionId(11), hop_count: 12 };
-            let attempt = AttemptId { epoch: Epoch(13), number: 14 };
+            let attempt = AttemptId { issuer: 13, number: 14 };
             let (message, mut bytes) =
                 ((relay, CommitMessage { marker: 15, attempt, body }), Vec::new());
             message.write_body(&mut bytes);

@@ -3,23 +3,14 @@
 //! Any message may be lost, delayed or duplicated. The sending partition is in the
 //! [`Relay`](crate::peer::Relay).
 
+mod attempt;
 mod codec;
 
-use serde::Deserialize;
-
+pub use self::attempt::{AttemptId, HomeToken};
 pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
 use crate::error::Error;
-use crate::id::{Epoch, LogIndex, TransactionId};
-
-/// Identifies one attempt of a transaction among those of its home.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-pub struct AttemptId {
-    /// The epoch of the only primary that may commit the attempt (R8).
-    pub epoch: Epoch,
-    /// Unique within the epoch.
-    pub number: u64,
-}
+use crate::id::{LogIndex, TransactionId};
 
 /// A message from the primary of one data partition to the primary of another.
 #[derive(Clone, Debug)]
@@ -50,6 +41,8 @@ pub enum CommitBody<'a> {
     Prepared {
         /// The log index of the intent.
         intent_index: LogIndex,
+        /// See [`AttemptId::compute_digest`].
+        digest: u32,
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },

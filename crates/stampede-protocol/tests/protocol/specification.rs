@@ -23,6 +23,7 @@ fn example_matches_the_encoding() {
         timeout_ms: 100,
         confirmed_sequence: 0,
         is_resend: false,
+        attempt: None,
         reservation: None,
         operations: transaction.as_bytes(),
     }));

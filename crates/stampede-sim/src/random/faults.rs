@@ -13,9 +13,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use stampede_core::Durability;
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::transaction::{Execute, TransactionRequest};
 
 use crate::options::choose_value;
 use crate::{Body, Direction, DiskCondition, DiskDamage, DiskSnapshot, Node, Simulation, Verdict};
@@ -46,6 +48,8 @@ enum Fault {
     ResetConnections,
     FilterMessages,
     RestartClient,
+    /// Clients freeze between the sends of their direct attempts, and then go on or die.
+    InterruptSends,
     Migrate,
     Drain,
     AddServer,
@@ -61,7 +65,7 @@ impl Fault {
 }
 
 /// Each fault with its weight when it is enabled.
-const FAULT_WEIGHTS: [(Fault, u32); 22] = [
+const FAULT_WEIGHTS: [(Fault, u32); 23] = [
     (Fault::Kill, 6),
     (Fault::CutPower, 4),
     (Fault::CutAllPower, 2),
@@ -80,6 +84,7 @@ const FAULT_WEIGHTS: [(Fault, u32); 22] = [
     (Fault::ResetConnections, 4),
     (Fault::FilterMessages, 3),
     (Fault::RestartClient, 1),
+    (Fault::InterruptSends, 5),
     (Fault::Migrate, 12),
     (Fault::Drain, 1),
     (Fault::AddServer, 1),
@@ -233,6 +238,7 @@ impl FaultInjector {
                 let offset_s = choose_value(&mut self.rng, [0, -2, 2, -8 * 3600, 8 * 3600]);
                 simulation.restart_client(client_index, offset_s * 1_000_000);
             }
+            Fault::InterruptSends => self.interrupt_sends(simulation),
             Fault::Migrate => self.migrate_partition(server, simulation),
             Fault::Drain => {
                 simulation.start_planner_request(0, PlannerRequest::SetDraining(server, true));
@@ -348,6 +354,35 @@ impl FaultInjector {
         });
         self.schedule_repair(simulation, |simulation| {
             simulation.clear_filter();
+            simulation.release_held_messages();
+        });
+    }
+
+    fn interrupt_sends(&mut self, simulation: &mut Simulation) {
+        let mut rng = SmallRng::from_rng(&mut self.rng);
+        let probability = choose_value(&mut rng, [0.05, 0.5]);
+        let client_index = rng.random_range(0..simulation.get_options().client_count);
+        let is_fatal = rng.random_bool(0.2);
+        simulation.set_filter(move |message| {
+            let Body::Request(Request { body: RequestBody::Transaction(request), .. }) =
+                message.body
+            else {
+                return Verdict::Deliver;
+            };
+            match request {
+                _ if !rng.random_bool(probability) => Verdict::Deliver,
+                TransactionRequest::Execute(Execute { attempt: Some(_), .. }) => Verdict::Hold,
+                TransactionRequest::Prepare(_) => {
+                    choose_value(&mut rng, [Verdict::Drop, Verdict::Hold, Verdict::Duplicate])
+                }
+                _ => Verdict::Deliver,
+            }
+        });
+        self.schedule_repair(simulation, move |simulation| {
+            simulation.clear_filter();
+            if is_fatal {
+                simulation.restart_client(client_index, 0);
+            }
             simulation.release_held_messages();
         });
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stampede_core::Resources;
-use stampede_protocol::frame::write_frame;
+use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::peer::PeerMessage;
@@ -174,7 +174,13 @@ impl Simulation {
     /// requests of the old process get no reply.
     pub fn restart_client(&mut self, client_index: usize, clock_offset_us: i64) {
         info!(time_us = self.get_time().0, clock_offset_us, "restart client {client_index}");
-        let client = Client::new(client_index, &self.list_servers(), clock_offset_us, &mut self.io);
+        let client = Client::new(
+            client_index,
+            &self.list_servers(),
+            self.options.client_settings,
+            clock_offset_us,
+            &mut self.io,
+        );
         for requester in
             std::mem::replace(&mut self.clients[client_index], client).kill(&mut self.io)
         {
@@ -328,7 +334,7 @@ impl Simulation {
         message: &PeerMessage,
     ) {
         let mut frame = Vec::new();
-        write_frame(&mut frame, partition, message);
+        message.write_frame(&mut frame, partition);
         let process = self.servers[get_index(source)].process.as_mut().expect("the source runs");
         process.send_to_peer(destination, frame, &mut self.io);
     }

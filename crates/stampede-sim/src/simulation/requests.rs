@@ -14,7 +14,7 @@ use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::{Row, RowKey, Transaction};
 
 use super::{LIVENESS_TIMEOUT, Simulation};
-use crate::client::{Client, Requester};
+use crate::client::{Client, Requester, WALL_CLOCK_ORIGIN_US};
 
 /// The pause between two rounds of probe writes.
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
@@ -28,13 +28,24 @@ impl Simulation {
     /// Starts a client that knows `seeds` only, waits until it is connected and returns its index.
     pub fn add_client(&mut self, seeds: &[ServerId]) -> usize {
         let client_index = self.clients.len();
-        self.clients.push(Client::new(client_index, seeds, 0, &mut self.io));
+        self.clients.push(Client::new(
+            client_index,
+            seeds,
+            self.options.client_settings,
+            0,
+            &mut self.io,
+        ));
         let ticket = self.start_request(client_index, |machine, token| {
             machine.await_readiness(Some(LIVENESS_TIMEOUT), token);
         });
         let reply = self.wait_for_reply(ticket);
         assert!(matches!(reply, Reply::Readiness(Ok(()))), "the client is not ready: {reply:?}");
         client_index
+    }
+
+    /// Returns the wall clock of a client without an offset.
+    pub fn get_wall_clock_us(&self) -> u64 {
+        WALL_CLOCK_ORIGIN_US + self.get_time().0
     }
 
     /// Starts any request: `start` makes one call of the client's machine with the given token.

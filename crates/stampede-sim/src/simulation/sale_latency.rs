@@ -16,7 +16,6 @@ use crate::{Options, Simulation};
 
 /// How often each client sends the requests that have arrived, as the benchmark's generators do.
 const SEND_INTERVAL: Duration = Duration::from_millis(2);
-const ZIPF_EXPONENT: f64 = 0.99;
 const LOADED_ROWS_PER_INTERVAL: u32 = 100;
 
 /// An open-loop run of the `flash-sale` mix.
@@ -34,6 +33,9 @@ pub struct SaleExperiment {
     /// The number of stock rows, and of shoppers.
     #[arg(long, default_value_t = 100_000)]
     pub rows: u32,
+    /// The Zipf exponent of item popularity. 0 is uniform.
+    #[arg(long, default_value_t = 0.99)]
+    pub zipf: f64,
     /// Transactions per second.
     #[arg(long, default_value_t = 100_000.0)]
     pub rate: f64,
@@ -86,7 +88,7 @@ impl SaleExperiment {
         let tables = Tables::new("");
         self.load_stock(simulation, &tables);
         let mut mix =
-            SaleMix::new(Population::First(self.rows), ZIPF_EXPONENT, Population::First(self.rows));
+            SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
         let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::new(0));
         let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
         let client_count = simulation.options.client_count;

@@ -8,6 +8,7 @@ mod commit_recovery;
 mod comparison;
 mod cutover;
 mod deletions;
+mod direct_attempts;
 mod elections;
 mod exhaustion;
 mod failover;

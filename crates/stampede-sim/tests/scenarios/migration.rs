@@ -316,7 +316,8 @@ fn link_slower_than_the_write_rate_ends_the_move_with_a_reason() {
 
 #[test]
 fn long_move_to_a_server_without_a_shared_partition_survives_a_lost_prepare() {
-    let options = Options { partition_count: 12, scatter_width: 2, ..Options::new(7, 6) };
+    let mut options = Options { partition_count: 12, scatter_width: 2, ..Options::new(7, 6) };
+    options.client_settings.uses_direct_attempts = false;
     let mut migration = Migration::new(options);
     migration.simulation.load_rows(PARTITION, 700, 10_000);
     migration.throttle_target(500_000);

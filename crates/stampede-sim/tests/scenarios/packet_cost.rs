@@ -9,6 +9,7 @@ const SALE: SaleExperiment = SaleExperiment {
     workers: 4,
     partitions: 64,
     rows: 2000,
+    zipf: 0.99,
     rate: 5000.0,
     duration_ms: 500,
     latency_us: 650,
@@ -17,6 +18,7 @@ const SALE: SaleExperiment = SaleExperiment {
 
 fn measure_sale(sale: SaleExperiment, change_options: impl FnOnce(&mut Options)) -> SaleLatency {
     let mut options = sale.create_options(1);
+    options.client_settings.uses_direct_attempts = false;
     change_options(&mut options);
     sale.measure_latency(&mut Simulation::new(options))
 }

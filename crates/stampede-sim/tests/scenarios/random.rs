@@ -5,12 +5,15 @@ use stampede_sim::{run_seed, run_seeds};
 const SEED_COUNT: u64 = 2000;
 
 /// The rare branches that the seeds must reach, so that a weaker simulator cannot pass unnoticed.
-const REQUIRED_MARKS: [&str; 21] = [
+const REQUIRED_MARKS: [&str; 25] = [
     "abandoned image superseded",
     "attempt wounded",
+    "closed attempts forgotten",
     "copies compared",
     "decision recovered",
+    "direct prepare relayed",
     "duplicate commit ignored",
+    "execute timed out",
     "forced election won",
     "handover abandoned",
     "image installed",
@@ -18,6 +21,7 @@ const REQUIRED_MARKS: [&str; 21] = [
     "intent recovered",
     "intent stalled",
     "joint configuration rolled back",
+    "message preceded its execute",
     "partition moved between workers",
     "replica of a lower lineage fenced",
     "replica removed",

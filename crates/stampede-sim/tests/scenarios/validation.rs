@@ -25,6 +25,7 @@ fn invalid_operations_are_refused_before_they_are_logged() {
         timeout_ms: 1000,
         confirmed_sequence: 0,
         is_resend: false,
+        attempt: None,
         reservation: None,
         operations: transaction.as_bytes(),
     }));

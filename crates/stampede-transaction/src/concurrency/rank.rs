@@ -27,11 +27,10 @@ impl Rank {
     /// Follows the rank of every attempt.
     pub const LAST: Self = Self { order: u64::MAX, tiebreak: u64::MAX };
 
-    /// Each primary numbers its attempts from 1 and a resend keeps its order, so the attempts before
-    /// and after a failover may differ only in the epoch.
+    /// Each primary and each client numbers its own attempts, so two may differ only in the issuer.
     pub fn new(order: u64, home: PartitionId, attempt: AttemptId) -> Self {
-        let epoch_bits = u64::from(attempt.epoch.0 as u8);
-        Self { order, tiebreak: attempt.number << 24 | epoch_bits << 16 | u64::from(home.0) }
+        let attempt_bits = (attempt.number << 8).wrapping_add(attempt.issuer);
+        Self { order, tiebreak: attempt_bits << 16 | u64::from(home.0) }
     }
 }
 

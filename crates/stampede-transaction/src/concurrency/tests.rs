@@ -1,7 +1,7 @@
 //! The lock manager by itself, without the tick that would hide a missed wake-up.
 
 use stampede_protocol::commit::AttemptId;
-use stampede_protocol::id::{Epoch, PartitionId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Scan, Transaction};
 use stampede_state::PartitionState;
@@ -39,8 +39,7 @@ impl Contender {
         let mut execution = Execution::new(&mut results);
         execution.run_operations(&source, self.transaction.as_bytes()).unwrap();
         let (partition, slot) = (PartitionId(0), Slot(self.number));
-        let rank =
-            Rank::new(self.number.into(), partition, AttemptId { epoch: Epoch(1), number: 1 });
+        let rank = Rank::new(self.number.into(), partition, AttemptId { issuer: 1, number: 1 });
         let requester = Requester { partition, rank, keeps_locks: true, reservation: None };
         let is_free = locks.test_execution(&mut execution, &requester) == Verdict::Free;
         if is_free {

@@ -13,12 +13,12 @@ pub(super) const SLOT_BITS: u32 = 20;
 pub(super) fn issue_attempt_id(service: &mut PartitionService, slot: Slot) -> AttemptId {
     service.attempt_count += 1;
     AttemptId {
-        epoch: service.epoch,
+        issuer: service.epoch.0,
         number: service.attempt_count << SLOT_BITS | u64::from(slot.0),
     }
 }
 
-/// Returns the slot that `attempt` had on the worker that started it.
+/// Returns the slot that `attempt` had on the worker that issued its id.
 #[inline]
 pub(super) fn get_slot(attempt: AttemptId) -> Slot {
     Slot(attempt.number as u32 % (1 << SLOT_BITS))

@@ -6,9 +6,11 @@
 mod attempt_id;
 mod conclusion;
 mod decision;
+mod early;
 mod plan;
 mod table;
 mod task;
+mod tokens;
 mod voter;
 mod votes;
 mod window;
@@ -17,21 +19,23 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_protocol::admin::latency::TransactionKind;
-use stampede_protocol::commit::{AttemptId, CommitBody};
+use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::{Execute, Reserve, TransactionResponse};
+use stampede_protocol::transaction::{DeclineReason, Execute, Reserve, TransactionResponse};
 use stampede_state::Decision;
 use stampede_store::prefetch::prefetch_value;
 
-use self::attempt_id::{get_slot, issue_attempt_id};
+use self::attempt_id::issue_attempt_id;
 use self::conclusion::{Identity, conclude_transaction, finish_trace, pace_callers, start_trace};
 use self::decision::PendingDecision;
+use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
 use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
+use self::tokens::TokenTable;
 use self::votes::Votes;
 use crate::admission::{check_congestion, check_key_use, check_queue, create_overload_error};
 use crate::caller::Caller;
@@ -41,7 +45,7 @@ use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
-use crate::messenger::{Address, GatedMessage, ImmediateResponse};
+use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{admit_reply, check_id, create_cancelled_error, respond_if_decided};
 use crate::retry::ISOLATION_DELAY;
 use crate::{Departure, MIN_CHECKED_AGE, Messenger, PartitionService};
@@ -53,6 +57,7 @@ const MAX_CALLER_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Coordinator {
     attempts: AttemptTable,
+    tokens: TokenTable,
     results: Vec<u8>,
 }
 
@@ -77,6 +82,10 @@ impl Coordinator {
         self.attempts.window.poll_job()
     }
 
+    pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
+        self.tokens.list_tokens()
+    }
+
     /// An error is a refusal, which is not logged.
     #[inline]
     pub fn handle_execute(
@@ -84,6 +93,34 @@ impl Coordinator {
         context: &mut Context,
         caller: Caller,
         execute: &Execute,
+    ) -> Result<(), Error> {
+        let Some(attempt) = execute.attempt else {
+            return self.run_request(context, caller, execute, None);
+        };
+        let home = context.service.partition;
+        if !self.tokens.has_current_token(home, attempt) {
+            context.decline_direct_attempts(caller, DeclineReason::StaleToken);
+        } else if context.has_backlog() {
+            context.decline_direct_attempts(caller, DeclineReason::Overload);
+        }
+        // R16. Whatever becomes of this request, no other one can start its attempt.
+        let was_open = self.tokens.close_attempt(home, attempt, context.messenger.turn);
+        let early = self.attempts.take_early_messages(home, attempt);
+        let result = self.run_request(context, caller, execute, was_open.then_some(attempt));
+        if let Some(early) = early {
+            self.replay_early_messages(context, &early);
+        }
+        result
+    }
+
+    /// Runs `execute`, as `direct_attempt` if that suits it.
+    #[inline]
+    fn run_request(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        execute: &Execute,
+        direct_attempt: Option<AttemptId>,
     ) -> Result<(), Error> {
         let Execute { id, reservation, operations, .. } = *execute;
         if let Some(id) = id {
@@ -111,11 +148,11 @@ impl Coordinator {
         }
         check_key_use(context, operations)?;
         if !runs.is_local(context.service.partition) {
-            self.start_task(context, caller, execute, &mut runs, Phase::Testing)
+            self.start_task(context, caller, execute, &mut runs, Phase::Testing, direct_attempt)
         } else if self.execute_at_once(context, caller, execute)? {
             Ok(())
         } else {
-            self.start_task(context, caller, execute, &mut runs, Phase::Deciding)
+            self.start_task(context, caller, execute, &mut runs, Phase::Deciding, None)
         }
     }
 
@@ -151,8 +188,9 @@ impl Coordinator {
             is_resend: false,
             reservation,
             operations,
+            attempt: None,
         };
-        self.start_task(context, caller, &execute, &mut runs, Phase::Reserving)
+        self.start_task(context, caller, &execute, &mut runs, Phase::Reserving, None)
     }
 
     pub fn handle_status_query(
@@ -199,6 +237,10 @@ impl Coordinator {
                 return;
             }
             Some((_, Attempt::Decided(pending))) => pending.find_intent(sender.partition),
+            Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
+            None if self.tokens.is_open(context.service.partition, sender.attempt) => {
+                return self.keep_early_message(context, sender, body);
+            }
             None => None,
         };
         // R10. A participant that has acknowledged has resolved the listed intent. Any intent that it
@@ -219,10 +261,14 @@ impl Coordinator {
     }
 
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
-        let Self { attempts, results } = self;
-        if attempts.slots.get_item(job.partition, job.slot).is_none() {
-            return;
+        match self.attempts.slots.get_item(job.partition, job.slot) {
+            None => return,
+            Some(Attempt::Early(early)) if early.deadline <= context.now => {
+                return self.abort_unstarted_attempt(context, early.attempt);
+            }
+            Some(_) => {}
         }
+        let Self { attempts, results, .. } = self;
         if let Attempt::Decided(pending) = &mut attempts.slots[job.slot]
             && pending.timer.poll_due(context.now, context.policies.timeouts.get_retry_interval())
         {
@@ -248,6 +294,7 @@ impl Coordinator {
     ) {
         self.attempts.slots.visit_items(|partition, slot, attempt| {
             let is_due = match attempt {
+                Attempt::Early(early) => early.deadline <= now,
                 Attempt::Running(task) => {
                     task.phase != Phase::Deferred && now - task.start_time >= MIN_CHECKED_AGE
                         || now >= task.deadline
@@ -261,8 +308,9 @@ impl Coordinator {
         crate::shrink_buffer(&mut self.results);
     }
 
-    /// Reads the decisions of earlier primaries, and sends them again.
-    pub fn recover_decisions(&mut self, context: &mut Context) {
+    /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.
+    pub fn attach_home(&mut self, context: &mut Context) {
+        self.tokens.draw_token(context.service.partition, context.messenger.turn);
         let decode_decision = |(index, payload)| {
             let decision = Decision::decode(payload).expect("a primary logs valid decisions");
             PendingDecision::new(index, decision, context.now)
@@ -283,8 +331,20 @@ impl Coordinator {
         service: &mut PartitionService,
         departure: &Departure,
     ) {
-        for slot in self.attempts.slots.list_slots(service.partition) {
+        let home = service.partition;
+        if !departure.is_provisional {
+            self.tokens.remove_token(home);
+        }
+        for slot in self.attempts.slots.list_slots(home) {
             match &self.attempts.slots[slot] {
+                &Attempt::Early(EarlyMessages { attempt, .. }) => {
+                    self.tokens.close_attempt(home, attempt, messenger.turn);
+                    let early = self.attempts.take_early_messages(home, attempt);
+                    for (sender, _) in early.iter().flat_map(EarlyMessages::iterate_messages) {
+                        messenger.send_message(service, sender, ImmediateMessage::Abort);
+                    }
+                    continue;
+                }
                 Attempt::Decided(_) if departure.is_provisional => continue,
                 Attempt::Decided(_) => {}
                 Attempt::Running(task) => {
@@ -303,7 +363,7 @@ impl Coordinator {
     /// Starts to load the task of `attempt`.
     #[inline]
     pub fn prefetch_task(&self, home: PartitionId, attempt: AttemptId) {
-        if let Some(attempt) = self.attempts.slots.get_item(home, get_slot(attempt)) {
+        if let Some(attempt) = self.attempts.predict_attempt(home, attempt) {
             prefetch_value(attempt);
         }
     }
@@ -311,9 +371,7 @@ impl Coordinator {
     /// Starts to load the decision of `attempt`.
     #[inline]
     pub fn prefetch_acknowledgement(&self, home: PartitionId, attempt: AttemptId) {
-        if let Some(Attempt::Decided(pending)) =
-            self.attempts.slots.get_item(home, get_slot(attempt))
-        {
+        if let Some(Attempt::Decided(pending)) = self.attempts.predict_attempt(home, attempt) {
             prefetch_value(pending);
         }
     }
@@ -326,12 +384,39 @@ impl Coordinator {
         home: PartitionId,
         voter: Address,
     ) -> Option<(&[u8], Option<TransactionId>)> {
-        let Attempt::Running(task) = self.attempts.slots.get_item(home, get_slot(voter.attempt))?
-        else {
+        let Attempt::Running(task) = self.attempts.predict_attempt(home, voter.attempt)? else {
             return None;
         };
         let is_last = task.votes.get_voters().last()?.share.partition == voter.partition;
         is_last.then(|| (task.plan.get_home_operations(), task.identity.id))
+    }
+
+    /// Keeps a message of a direct attempt for its `Execute`, unless that is overdue.
+    #[cold]
+    fn keep_early_message(&mut self, context: &mut Context, sender: Address, body: &CommitBody) {
+        context.record_mark(Mark::MessagePrecededExecute);
+        if !self.attempts.insert_early_message(context, sender, body)
+            || matches!(body, CommitBody::Inquire(_))
+        {
+            self.abort_unstarted_attempt(context, sender.attempt);
+        }
+    }
+
+    /// Gives up a direct attempt whose `Execute` is missing. If that arrives, it starts another attempt.
+    fn abort_unstarted_attempt(&mut self, context: &mut Context, attempt: AttemptId) {
+        context.record_mark(Mark::ExecuteTimedOut);
+        self.tokens.close_attempt(context.service.partition, attempt, context.messenger.turn);
+        if let Some(early) = self.attempts.take_early_messages(context.service.partition, attempt) {
+            self.replay_early_messages(context, &early);
+        }
+    }
+
+    /// Handles the kept messages of an attempt that is now closed. Unless it is running, R10 answers them.
+    #[cold]
+    fn replay_early_messages(&mut self, context: &mut Context, early: &EarlyMessages) {
+        for (sender, body) in early.iterate_messages() {
+            self.handle_message(context, sender, &body);
+        }
     }
 
     /// Adds `caller` to the running attempt of `id`, if there is one (R11).
@@ -409,6 +494,7 @@ impl Coordinator {
         execute: &Execute,
         runs: &mut Runs,
         mut phase: Phase,
+        direct_attempt: Option<AttemptId>,
     ) -> Result<(), Error> {
         let Execute { id, confirmed_sequence, reservation, operations, .. } = *execute;
         let Some(slot) = self.attempts.get_next_slot() else {
@@ -453,7 +539,34 @@ impl Coordinator {
             });
             phase = Phase::Deferred;
         }
+        match direct_attempt {
+            None => {}
+            Some(_) if phase == Phase::Deferred => {
+                context.decline_direct_attempts(caller, DeclineReason::Overload);
+            }
+            // The participants have computed the order from the client's priority and id.
+            Some(_)
+                if is_stalled
+                    || reservation.is_some()
+                    || priority != execute.priority
+                    || runs.has_writes() != id.is_some() =>
+            {
+                context.decline_direct_attempts(caller, DeclineReason::Contention);
+            }
+            Some(attempt) => votes.attempt = attempt,
+        }
+        // R10. The new attempt would wait for the intents of the closed one.
+        let replaced_attempt = execute.attempt.filter(|&attempt| attempt != votes.attempt);
+        if let Some(attempt) = replaced_attempt
+            && self.attempts.find_attempt(home, attempt).is_none()
+        {
+            for voter in votes.get_voters() {
+                let address = context.messenger.locate_primary(voter.share.partition, attempt);
+                context.hold_message(address, GatedMessage::Aborted);
+            }
+        }
         let task = Task {
+            slot,
             identity: Identity { id, confirmed_sequence, reservation },
             callers: SmallVec::from_buf([caller]),
             priority,
@@ -461,6 +574,7 @@ impl Coordinator {
             deadline: context.now + Duration::from_millis(execute.timeout_ms.into()),
             phase,
             is_blocked: false,
+            replaces_direct_attempt: replaced_attempt.is_some(),
             timeout_count: 0,
             waiter: None,
             trace: start_trace(context, plan.get_home_operations()),

@@ -10,10 +10,10 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::result::check_results_length;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::Priority;
+use stampede_protocol::transaction::{DeclineReason, Priority};
 use stampede_state::Decision;
 
-use super::attempt_id::{get_slot, issue_attempt_id};
+use super::attempt_id::issue_attempt_id;
 use super::conclusion::{
     Identity, conclude_transaction, finish_trace, name_first_row, pace_callers,
 };
@@ -33,6 +33,7 @@ use crate::marks::Mark;
 use crate::messenger::{Address, ImmediateMessage};
 use crate::outcomes::admit_reply;
 use crate::retry::ISOLATION_DELAY;
+use crate::slots::Slot;
 
 /// The vote timeout doubles with each attempt that it ends, so that a slow participant still commits.
 const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 6;
@@ -68,6 +69,7 @@ pub(super) enum Progress {
 }
 
 pub(super) struct Task {
+    pub slot: Slot,
     pub identity: Identity,
     /// The senders of the latest copies of the request.
     pub callers: SmallVec<[Caller; 1]>,
@@ -78,6 +80,8 @@ pub(super) struct Task {
     /// The task has waited long for a lock or for an unavailable partition. It uses no CPU time, and
     /// must not keep other requests from being admitted.
     pub is_blocked: bool,
+    /// The client's attempt did not run here. Its intents may have stalled, but are about to abort.
+    pub replaces_direct_attempt: bool,
     /// The number of attempts that ended because a participant did not answer.
     pub timeout_count: u32,
     /// The task's positions in the queues of the home's rows. A contended task keeps them while it
@@ -93,7 +97,16 @@ impl Task {
     /// they run only once, after the votes.
     #[inline]
     pub fn start_attempt(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
-        if context.now < context.service.early_test_deadline || self.votes.has_suspects() {
+        let needs_test = context.now < context.service.early_test_deadline;
+        if self.votes.attempt.is_direct() {
+            if needs_test {
+                context.decline_direct_attempts(self.callers[0], DeclineReason::Contention);
+            }
+            self.phase = Phase::Voting;
+            self.votes.await_direct_votes(context);
+            return Progress::Running;
+        }
+        if needs_test || self.votes.has_suspects() {
             return self.run_phase(context, results);
         }
         self.send_prepares(context)
@@ -136,8 +149,7 @@ impl Task {
         if !matches!(evaluation, Evaluation::Ready) && !self.votes.get_voters().is_empty() {
             context.service.early_test_deadline = context.now + EARLY_TEST_PERIOD;
         }
-        let job =
-            Job { partition, slot: get_slot(self.votes.attempt), kind: JobKind::ResumeAttempt };
+        let job = Job { partition, slot: self.slot, kind: JobKind::ResumeAttempt };
         let is_stalled = match (evaluation, self.phase) {
             (Evaluation::Ready, Phase::Deciding) => {
                 let result = self.commit_attempt(context, &mut execution);
@@ -186,6 +198,9 @@ impl Task {
                 context.record_mark(Mark::AttemptYieldedAtItsDecision);
                 return self.restart_attempt(context, results);
             }
+            Phase::Deciding if self.is_direct_read() => {
+                return self.restart_direct_read(context, results);
+            }
             _ => {}
         }
         self.is_blocked |= is_stalled || self.phase == Phase::Reserving;
@@ -205,9 +220,12 @@ impl Task {
     ) -> Progress {
         let voter = &self.votes.get_voters()[index];
         match *body {
-            CommitBody::Prepared { intent_index, results: vote_results }
+            CommitBody::Prepared { intent_index, digest, results: vote_results }
                 if voter.is_awaited() && intent_index > voter.revoked_index =>
             {
+                if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
+                    return self.abort_transaction(context, create_mismatch_error(sender));
+                }
                 self.record_vote(context, sender, index, intent_index, vote_results);
                 self.count_votes(context, results)
             }
@@ -406,11 +424,16 @@ impl Task {
         index: usize,
         is_stalled: bool,
     ) -> Progress {
+        if self.is_direct_read() {
+            return self.restart_direct_read(context, results);
+        }
         self.votes.record_queued(context, index);
         self.trace.set_row(|| {
             name_first_row(self.plan.get_operations(&self.votes.get_voters()[index].share))
         });
-        if is_stalled && self.isolate_participant(context, index) {
+        let may_await_itself =
+            self.replaces_direct_attempt && context.now - self.start_time < ISOLATION_DELAY;
+        if is_stalled && !may_await_itself && self.isolate_participant(context, index) {
             return self.restart_attempt(context, results);
         }
         let progress = self.yield_intents(context);
@@ -433,9 +456,20 @@ impl Task {
         context.statistics.counters.restart_count += 1;
         context.locks.remove_waiter(&mut self.waiter);
         self.votes.send_aborts(&mut context.messenger, context.service);
-        self.votes.replace_attempt(issue_attempt_id(context.service, get_slot(self.votes.attempt)));
+        self.votes.replace_attempt(issue_attempt_id(context.service, self.slot));
         self.phase = Phase::Testing;
         self.run_phase(context, results)
+    }
+
+    /// Each partition of a direct read computes the read's order from its own period, so wound-wait
+    /// could miss a deadlock. Such an attempt therefore never waits.
+    fn restart_direct_read(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+        context.decline_direct_attempts(self.callers[0], DeclineReason::Contention);
+        self.restart_attempt(context, results)
+    }
+
+    fn is_direct_read(&self) -> bool {
+        self.votes.attempt.is_direct() && self.identity.id.is_none()
     }
 
     fn handle_vote_timeout(
@@ -494,4 +528,12 @@ impl Task {
         };
         Error::new(code, format!("timeout_ms passed while {cause}"))
     }
+}
+
+#[cold]
+fn create_mismatch_error(Address { partition, .. }: Address) -> Error {
+    let message = format!(
+        "the operations of the Prepare for partition {partition} differ from those of the Execute"
+    );
+    Error::new(ErrorCode::InvalidRequest, message)
 }

@@ -112,6 +112,18 @@ impl Votes {
         }
     }
 
+    /// Awaits the votes on the `Prepare`s that the client has sent.
+    #[inline]
+    pub fn await_direct_votes(&mut self, context: &Context) {
+        for voter in &mut self.voters {
+            voter.vote = Vote::Awaited;
+            voter.server =
+                context.messenger.locate_primary(voter.share.partition, self.attempt).server;
+            voter.last_contact = context.now;
+        }
+        self.counts.swap(Vote::Unsent as usize, Vote::Awaited as usize);
+    }
+
     pub fn send_prepare(&mut self, context: &mut Context, plan: &Plan, index: usize) {
         self.set_vote(index, Vote::Awaited);
         let share_bytes = SHARED_RESULT_BYTES / self.voters.len() as u32;

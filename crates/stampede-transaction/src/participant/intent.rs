@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::id::LogIndex;
+use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader};
 use stampede_store::{GroupHash, Key};
@@ -26,6 +26,8 @@ pub(super) struct InstalledIntent {
     pub index: LogIndex,
     pub held: HeldLocks,
     pub timer: RetryTimer,
+    /// Where the vote or the last inquiry went.
+    pub home_server: Option<ServerId>,
     /// The first groups that the commit writes, each with whether the row has a sort key.
     pub written_groups: ArrayVec<(GroupHash, bool), 3>,
     /// The work of the commit, if it needs the budget of a turn, or else 0.
@@ -52,6 +54,7 @@ impl InstalledIntent {
             index,
             held: HeldLocks::default(),
             timer: RetryTimer::new(context.now),
+            home_server: None,
             written_groups: ArrayVec::new(),
             work_bytes: if execution.is_large() { execution.get_work_bytes() as u32 } else { 0 },
             unanswered_count: 0,
@@ -157,12 +160,19 @@ impl InstalledIntent {
                 let home = context.messenger.locate_primary(header.home, header.attempt);
                 context.send_message(home, ImmediateMessage::Replicating);
             }
+        } else if let Some(route) = context.messenger.view.routing.get_route(header.home)
+            && route.primary != self.home_server
+            && route.primary == context.messenger.locate_primary(header.home, header.attempt).server
+        {
+            // A new primary does not know the attempt, whose retry may already wait for this intent.
+            self.send_inquiry(context, header);
         }
         self.send_wound(context, header);
     }
 
-    pub fn send_inquiry(&self, context: &mut Context, header: &IntentHeader) {
+    pub fn send_inquiry(&mut self, context: &mut Context, header: &IntentHeader) {
         let home = context.messenger.locate_primary(header.home, header.attempt);
+        self.home_server = home.server;
         context.hold_message(home, GatedMessage::Inquire(self.index));
     }
 

@@ -1,5 +1,6 @@
 //! The participant's role in two-phase commit: log an intent, vote, and resolve it as the home says.
 
+mod direct;
 mod intent;
 mod table;
 
@@ -13,13 +14,16 @@ use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionState};
 use stampede_store::Key;
 
+pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
+use crate::caller::Caller;
 use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
@@ -34,6 +38,9 @@ use crate::{MIN_CHECKED_AGE, Messenger, PartitionService};
 /// The age from which `status` reports an intent.
 const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
 const MAX_IN_DOUBT_ROW_COUNT: usize = 10;
+/// The intents and queued `Prepare`s from which a worker takes no `Prepare` from a client. No home's
+/// admission has counted those.
+const MAX_DIRECT_ENTRY_COUNT: usize = 8192;
 
 /// What has become of a `Prepare` in one evaluation.
 enum Preparation {
@@ -68,6 +75,29 @@ impl Participant {
         if let Err(error) = self.admit_prepare(context, home, prepare) {
             context.send_message(home, ImmediateMessage::Refused(error));
         }
+    }
+
+    /// Handles a client's `Prepare`. An error means that `request` is invalid.
+    #[inline]
+    pub fn handle_direct_prepare(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        request: &DirectPrepare,
+    ) -> Result<(), Error> {
+        let (partition, partition_count) =
+            (context.service.partition, context.get_partition_count());
+        let mut prepare =
+            validate_prepare(request, partition, partition_count, &context.policies.period)?;
+        prepare.transaction_id.take_if(|_| context.service.feeds.is_none());
+        let home = context.messenger.locate_primary(request.home, request.attempt);
+        if context.has_backlog() || self.entries.slots.get_item_count() >= MAX_DIRECT_ENTRY_COUNT {
+            context.decline_direct_attempts(caller, DeclineReason::Overload);
+            context.send_message(home, ImmediateMessage::Dropped);
+        } else {
+            self.handle_prepare(context, home, &prepare);
+        }
+        Ok(())
     }
 
     /// Applies the intent at `intent_index` and acknowledges. Any other intent of the attempt stays (R9).
@@ -149,7 +179,7 @@ impl Participant {
                 Intent::decode(&payload).expect("a primary logs valid intents");
             let (requester, slot) =
                 (create_requester(context, &header, None), self.entries.slots.get_next_slot());
-            let intent = InstalledIntent::recover_locks(context, body, &requester, slot, index);
+            let mut intent = InstalledIntent::recover_locks(context, body, &requester, slot, index);
             intent.send_inquiry(context, &header);
             self.entries
                 .insert_entry(context.service, Entry { header, stage: Stage::Installed(intent) });
@@ -371,12 +401,14 @@ fn evaluate_prepare(
             }
             Evaluation::Ready => {
                 let intent_index = log_intent(context, header, &execution, prepare);
+                let digest = home.attempt.compute_digest(prepare.operations);
                 context.hold_message(
                     home,
-                    GatedMessage::Prepared { intent_index, results: execution.results },
+                    GatedMessage::Prepared { intent_index, digest, results: execution.results },
                 );
                 let mut intent =
                     InstalledIntent::new(context, &execution, &requester, slot, intent_index);
+                intent.home_server = home.server;
                 // The owner of a reservation may have passed older waiters.
                 if requester.reservation.is_some() {
                     intent.send_wound(context, &header);

@@ -110,13 +110,15 @@ impl EntryTable {
     }
 }
 
-/// No client chooses an attempt number, so one multiplication is enough.
 #[inline]
 fn hash_attempt(partition: PartitionId, home: PartitionId, attempt: AttemptId) -> u32 {
     /// 2^64 divided by the golden ratio.
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let partitions = u64::from(partition.0) << 16 | u64::from(home.0);
-    (attempt.number.wrapping_add(partitions.wrapping_mul(MULTIPLIER)).wrapping_mul(MULTIPLIER)
+    (attempt
+        .number
+        .wrapping_add((partitions ^ attempt.issuer).wrapping_mul(MULTIPLIER))
+        .wrapping_mul(MULTIPLIER)
         >> 32) as u32
 }
 

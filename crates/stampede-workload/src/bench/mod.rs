@@ -120,7 +120,10 @@ impl<'a> Bench<'a> {
     ) -> Result<Self, BenchError> {
         let timeout = Duration::from_millis(options.generator.timeout_ms);
         let server_count = scenarios::get_min_server_count(scenario, options);
-        let deployment = Deployment::start(source, &options.local, server_count, timeout).await?;
+        let mut deployment =
+            Deployment::start(source, &options.local, server_count, timeout).await?;
+        deployment.client_options.settings.uses_direct_attempts =
+            !options.generator.no_direct_attempts;
         Ok(Self { scenario, options, deployment, progress })
     }
 

@@ -80,6 +80,9 @@ pub struct GeneratorOptions {
     /// The shortest time between two sends of one thread; the wait counts as latency
     #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(..=100_000))]
     pub send_interval_us: u64,
+    /// Let the home send the operations to the other partitions, which takes one more hop
+    #[arg(long)]
+    pub no_direct_attempts: bool,
     /// The number of stock rows
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(1..))]
     pub stock_rows: u32,

@@ -92,6 +92,7 @@ fn encode_read(home: PartitionId, read: &Transaction) -> Vec<u8> {
         timeout_ms: 1000,
         confirmed_sequence: 0,
         is_resend: false,
+        attempt: None,
         reservation: None,
         operations: read.as_bytes(),
     };

@@ -186,7 +186,7 @@ impl<C> Executor<C> {
     #[inline]
     fn send_request(&mut self, slot: Slot, link: LinkIndex) {
         let request_id = self.requests.set_state(slot, State::Sent(link));
-        let request = &self.requests[slot];
+        let request = &mut self.requests[slot];
         let partition = request.partition.unwrap_or(PartitionId::NONE);
         let (session, operations) = (request.session, request.body.as_slice());
         let remaining_ms = (session.cutoff - self.now).as_millis();
@@ -210,7 +210,7 @@ impl<C> Executor<C> {
             (Kind::Schedule, _) => TransactionRequest::Schedule(create_reserve()),
             (kind, id) => {
                 let ids = if kind == Kind::Write { &mut self.ids } else { &mut self.prepared_ids };
-                TransactionRequest::Execute(Execute {
+                let mut execute = Execute {
                     id,
                     is_resend: request.history != History::NotExecuted,
                     priority: session.priority,
@@ -218,7 +218,18 @@ impl<C> Executor<C> {
                     confirmed_sequence: id.map_or(0, |id| ids.get_confirmed_sequence(id)),
                     reservation: session.reservation,
                     operations,
-                })
+                    attempt: None,
+                };
+                // A later copy repeats the attempt, so that another primary frees its intents at once.
+                if request.attempt_count == 1 {
+                    if request.direct_attempt.is_none() && !execute.is_resend {
+                        let Self { direct_attempts, router, now, .. } = self;
+                        request.direct_attempt =
+                            direct_attempts.send_prepares(router, partition, link, &execute, *now);
+                    }
+                    execute.attempt = request.direct_attempt;
+                }
+                TransactionRequest::Execute(execute)
             }
         };
         let frame = Request { request_id: request_id.0, body: RequestBody::Transaction(body) };

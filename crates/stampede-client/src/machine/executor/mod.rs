@@ -18,6 +18,7 @@ use stampede_protocol::time::Timestamp;
 
 use self::dispatch::WaitKey;
 use super::backoff::RetryPolicy;
+use super::direct::DirectAttempts;
 use super::home::HomeSelector;
 use super::ids::IdAllocator;
 use super::links::{ConnectionId, LinkIndex};
@@ -79,6 +80,7 @@ pub(super) struct Executor<C> {
     /// Separate, because a prepared id that is held for long blocks the confirmation of later ones.
     prepared_ids: IdAllocator,
     homes: HomeSelector,
+    direct_attempts: DirectAttempts,
     retry_policy: RetryPolicy,
     /// The requests that wait for a route, a connection or a client generation, oldest first. A pass
     /// tries only the head of each queue, so an unavailable partition does not slow the others.
@@ -113,6 +115,7 @@ impl<C> Executor<C> {
             prepared_ids: IdAllocator::new(ClientId(rng.random())),
             homes: HomeSelector::new(),
             retry_policy: RetryPolicy::new(rng.random(), now),
+            direct_attempts: DirectAttempts::new(rng.random(), settings.uses_direct_attempts),
             waiting: BTreeMap::new(),
             waiting_count: 0,
             next_waiting_pass_at: now,
@@ -158,6 +161,7 @@ impl<C> Executor<C> {
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
         if let Some(link) = self.router.links.find_link(connection) {
             self.router.handle_connected(link, identity, self.now);
+            self.direct_attempts.handle_connected(&mut self.router, link, self.now);
             self.handle_routing_event();
         }
     }

@@ -10,7 +10,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
-use stampede_protocol::transaction::TransactionResponse;
+use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 
 use super::{Answer, Executor};
 use crate::machine::interactive::is_contended_check;
@@ -64,6 +64,12 @@ impl<C> Executor<C> {
             ResponseBody::Refused(error) if error.code == ErrorCode::Unavailable => {
                 self.router.invalidate_primary(frame.partition, link, self.now);
             }
+            ResponseBody::Tokens(tokens) => {
+                return self.direct_attempts.handle_tokens(link, &tokens);
+            }
+            ResponseBody::Declined(reason) => {
+                return self.direct_attempts.handle_decline(frame.partition, reason, self.now);
+            }
             _ => return,
         }
         self.handle_routing_event();
@@ -75,6 +81,9 @@ impl<C> Executor<C> {
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
+                } else if error.code == ErrorCode::Overloaded {
+                    let reason = DeclineReason::Overload;
+                    self.direct_attempts.handle_decline(frame.partition, reason, self.now);
                 }
                 self.handle_refusal(slot, error);
             }
