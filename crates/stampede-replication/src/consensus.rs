@@ -235,6 +235,10 @@ impl Consensus {
         if vote.is_granted && !vote.is_pre_vote && vote.epoch > copy.get_epoch() {
             return context.record_mark(Mark::VoteOvertookHandover);
         }
+        if matches!(&self.role, Role::Candidate(candidate) if candidate.is_refusal_of_repeat(voter, vote))
+        {
+            return;
+        }
         // A voter that refuses because it has a primary is in that primary's epoch, so adopting the
         // epoch disturbs nobody.
         self.observe_epoch(vote.epoch, copy, context);

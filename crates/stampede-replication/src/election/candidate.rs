@@ -80,6 +80,14 @@ impl Candidate {
         is_relevant
     }
 
+    /// Returns whether `voter` has granted this pre-vote, and refuses a repetition because its unasked
+    /// vote has taken it to the requested epoch. Adopting that epoch would waste the vote.
+    pub fn is_refusal_of_repeat(&self, voter: Member, vote: &Vote) -> bool {
+        self.kind == ElectionKind::PreVote
+            && vote.epoch == self.epoch
+            && self.grants.iter().any(|&(other, _)| other == voter)
+    }
+
     /// Returns the kind of election that the grants of a pre-vote would win, if any.
     pub fn find_winnable_kind(&self) -> Option<ElectionKind> {
         if self.has_member_quorum() {

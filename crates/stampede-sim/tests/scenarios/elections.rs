@@ -176,3 +176,18 @@ fn old_members_cannot_elect_a_primary_in_a_joint_configuration() {
     simulation.audit();
     assert_eq!(read_balances(&mut simulation), [1, 0]);
 }
+
+/// The candidate's own grant waits for its disk, so it repeats the pre-vote after the other's vote.
+#[test]
+fn repeated_pre_vote_does_not_waste_the_unasked_vote() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [primary, candidate, _] = simulation.get_members(HOME);
+    let old_epoch = simulation.get_replica_status(primary, HOME).unwrap().epoch;
+    simulation.set_disk_condition(candidate, DiskCondition::Stalled);
+    simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+    simulation.kill_server(primary);
+    simulation.run_for(to_millis(40));
+    simulation.set_disk_condition(candidate, DiskCondition::Healthy);
+    assert_eq!(wait_for_new_primary(&mut simulation, HOME, primary), candidate);
+    assert_eq!(simulation.get_replica_status(candidate, HOME).unwrap().epoch, old_epoch.to_next());
+}
