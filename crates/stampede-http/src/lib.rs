@@ -1,7 +1,8 @@
 //! The HTTP API and the dashboard.
 //!
 //! The API is a gateway: an ordinary [client](stampede_client) that any server embeds. It shares no
-//! state with the server's workers except through a [`Monitor`].
+//! state with the server's workers except through a [`Monitor`]. Under load it shares their threads,
+//! through an [`EventLoopHost`].
 
 mod access;
 mod body;
@@ -10,6 +11,8 @@ mod bulk_reads;
 mod cluster;
 mod connections;
 mod dashboard;
+mod event_loop;
+mod host;
 mod latency;
 mod listener;
 mod monitoring;
@@ -28,6 +31,8 @@ use crate::budget::MemoryBudget;
 use crate::listener::{accept_connections, enforce_timeouts};
 use crate::thread::GatewayThread;
 
+pub use event_loop::EventLoop;
+pub use host::EventLoopHost;
 pub use monitoring::{Monitor, MonitorFuture};
 
 /// What [`serve_api`] needs.
@@ -40,8 +45,8 @@ pub struct HttpOptions {
     pub credentials: Option<Arc<Credentials>>,
     /// The source of metrics and readiness.
     pub monitor: Arc<dyn Monitor>,
-    /// The number of event loops, at least 1.
-    pub thread_count: usize,
+    /// The loops that share the connections, at least 1.
+    pub event_loops: Vec<Arc<EventLoop>>,
     /// The largest number of connections. A further one replaces an idle one, or is refused.
     pub max_connection_count: usize,
     /// The memory for large requests and responses.
@@ -52,13 +57,14 @@ pub struct HttpOptions {
 struct Gateway {
     client: Client,
     policy: access::AccessPolicy,
+    event_loop: Arc<EventLoop>,
     monitor: Arc<dyn Monitor>,
 }
 
 /// Serves the API until `shutdown` completes and the requests in progress have been answered.
 pub async fn serve_api(options: HttpOptions, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let (table, budget) = (Arc::default(), Arc::new(MemoryBudget::new(options.max_buffered_bytes)));
-    let threads = (0..options.thread_count)
+    let threads = (0..options.event_loops.len())
         .map(|index| GatewayThread::spawn(index, &options, &budget))
         .collect::<io::Result<Vec<_>>>()?;
     options.listener.set_nonblocking(true)?;

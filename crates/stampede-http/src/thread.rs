@@ -18,7 +18,6 @@ use hyper_util::service::TowerToHyperService;
 use stampede_client::{Client, Error};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::runtime::Builder;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -28,7 +27,7 @@ use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::create_router;
-use crate::{Gateway, HttpOptions};
+use crate::{EventLoop, Gateway, HttpOptions};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,28 +54,10 @@ impl GatewayThread {
         options: &HttpOptions,
         budget: &Arc<MemoryBudget>,
     ) -> io::Result<Self> {
-        // One blocking thread bounds the large bodies that are parsed or encoded at once.
-        let runtime = Builder::new_current_thread()
-            .max_blocking_threads(1)
-            .thread_name("http-json")
-            .enable_all()
-            .build()?;
-        let context = runtime.enter();
-        let service = ConnectionService::new(options, Arc::clone(budget));
-        drop(context);
-        let service = match service {
-            Ok(service) => service,
-            Err(error) => {
-                runtime.shutdown_background();
-                return Err(error);
-            }
-        };
+        let event_loop = &options.event_loops[index];
+        let service = ConnectionService::new(options, event_loop, Arc::clone(budget))?;
         let (sockets, receiver) = mpsc::unbounded_channel();
-        let (exit_sender, exit) = oneshot::channel();
-        std::thread::Builder::new().name(format!("http-{index}")).spawn(move || {
-            runtime.block_on(service.serve_sockets(receiver));
-            drop(exit_sender);
-        })?;
+        let exit = event_loop.spawn_thread(format!("http-{index}"), service.serve_sockets(receiver))?;
         Ok(Self { sockets, exit })
     }
 
@@ -99,11 +80,13 @@ struct ConnectionService {
 }
 
 impl ConnectionService {
-    fn new(options: &HttpOptions, budget: Arc<MemoryBudget>) -> io::Result<Self> {
+    fn new(options: &HttpOptions, event_loop: &Arc<EventLoop>, budget: Arc<MemoryBudget>) -> io::Result<Self> {
+        let _context = event_loop.handle.enter();
         let credentials = &options.credentials;
         let gateway = Gateway {
             client: Client::new(options.client_options.clone()).map_err(io::Error::other)?,
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),
+            event_loop: Arc::clone(event_loop),
             monitor: Arc::clone(&options.monitor),
         };
         let tls = credentials.as_ref().map(|credentials| credentials.get_http_tls_config().into());

@@ -48,6 +48,7 @@ pub(crate) async fn execute_transaction(
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         }
     }
+    gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;

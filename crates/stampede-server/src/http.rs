@@ -2,12 +2,14 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mio::Registry;
 use stampede_client::ClientOptions;
 use stampede_credentials::Credentials;
-use stampede_http::HttpOptions;
+use stampede_http::{EventLoop, EventLoopHost, HttpOptions};
 use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 
@@ -23,6 +25,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct HttpService {
     pub monitor: Arc<ServerMonitor>,
+    /// One for each worker.
+    event_loops: Vec<Arc<EventLoop>>,
     stop_sender: oneshot::Sender<()>,
     exit: oneshot::Receiver<io::Result<()>>,
 }
@@ -50,12 +54,15 @@ impl HttpService {
             client_options.tls = Some(credentials.get_peer_tls_config());
         }
         let monitor = Arc::new(ServerMonitor::default());
+        let event_loops = (0..server_options.worker_count)
+            .map(|_| EventLoop::new().map(Arc::new))
+            .collect::<io::Result<Vec<_>>>()?;
         let options = HttpOptions {
             listener,
             client_options,
             credentials,
             monitor: monitor.clone(),
-            thread_count: server_options.worker_count.into(),
+            event_loops: event_loops.clone(),
             max_connection_count: budgets.max_http_connection_count,
             max_buffered_bytes: budgets.max_http_buffered_bytes,
         };
@@ -63,7 +70,13 @@ impl HttpService {
         let (stop_sender, stop_receiver) = oneshot::channel();
         let serve = stampede_http::serve_api(options, async { stop_receiver.await.unwrap_or(()) });
         let exit = spawn_thread("http".to_owned(), move || runtime.block_on(serve))?;
-        Ok(Self { monitor, stop_sender, exit })
+        Ok(Self { monitor, event_loops, stop_sender, exit })
+    }
+
+    /// Creates the host through which the worker `index`, which polls `registry`, runs its event loop.
+    pub fn create_host(&self, index: u16, registry: &Registry) -> io::Result<EventLoopHost> {
+        let event_loop = Arc::clone(&self.event_loops[usize::from(index)]);
+        Ok(EventLoopHost::new(event_loop, registry.as_fd().try_clone_to_owned()?))
     }
 
     /// Waits until the service ends without a call to [`Self::stop`].

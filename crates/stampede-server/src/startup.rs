@@ -136,7 +136,7 @@ async fn start_threads(
         let report = |index, report| disk_state.send_message(index, Message::Synced(report));
         disk_state.disk.run_disk_thread(log, disk_state.info.worker_count, report)
     })?;
-    let worker_exits = spawn_workers(&state, cores, inputs)?;
+    let worker_exits = spawn_workers(&state, cores, inputs, &http)?;
     let acceptor =
         tokio::spawn(accept_connections(Arc::clone(&state), listener, budgets.max_handshake_count));
     let ServerInfo { address, http_address, zone, worker_count, .. } = &state.info;
@@ -164,10 +164,12 @@ fn spawn_workers(
     state: &Arc<ServerState>,
     cores: Vec<Worker>,
     inputs: Vec<WorkerInput>,
+    http: &HttpService,
 ) -> io::Result<Vec<oneshot::Receiver<()>>> {
     let cpus = &state.options.cpus;
     let spawn_worker = |((core, input), index): ((Worker, WorkerInput), u16)| {
-        let worker = WorkerLoop::new(index, core, Arc::clone(state), input)?;
+        let gateway = http.create_host(index, input.0.registry())?;
+        let worker = WorkerLoop::new(index, core, Arc::clone(state), gateway, input)?;
         // More workers than CPUs are left to the scheduler.
         let cpu = (cpus.len() >= state.workers.len()).then(|| cpus[usize::from(index)]);
         spawn_thread(format!("worker-{index}"), move || {

@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll};
 use stampede_core::{Durability, LocalBatch, Worker};
+use stampede_http::EventLoopHost;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::SyncReport;
@@ -57,6 +58,7 @@ pub(crate) struct WorkerLoop {
     state: Arc<ServerState>,
     poll: Poll,
     events: Events,
+    gateway: EventLoopHost,
     io: WorkerIo,
     batching: TurnBatching,
     next_load_period: Timestamp,
@@ -68,6 +70,7 @@ impl WorkerLoop {
         index: u16,
         core: Worker,
         state: Arc<ServerState>,
+        gateway: EventLoopHost,
         (poll, mailbox): (Poll, Mailbox<Message>),
     ) -> std::io::Result<Self> {
         let now = state.read_clock();
@@ -79,6 +82,7 @@ impl WorkerLoop {
             state,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
+            gateway,
             next_load_period: now,
             next_sweep: now,
         })
@@ -111,7 +115,7 @@ impl WorkerLoop {
             && self.io.mailbox.prepare_to_sleep();
         let mut timeout = if may_sleep { deadline - start } else { Duration::ZERO };
         loop {
-            let result = self.poll.poll(&mut self.events, Some(timeout));
+            let result = self.poll.poll(&mut self.events, Some(self.gateway.run_tasks(timeout)));
             self.io.mailbox.finish_sleep();
             let now = self.state.read_clock();
             self.io.load.record_idle_time((now - start).min(timeout));
