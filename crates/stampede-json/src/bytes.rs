@@ -11,6 +11,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::quote_bytes;
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, RefOr, Schema, Type};
 
+use crate::collections::Text;
 use crate::create_invalid_error;
 
 /// The only member of an object that stands for bytes.
@@ -67,8 +68,8 @@ impl<'de> Visitor<'de> for BytesVisitor {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        if map.next_key::<String>()?.is_some_and(|name| name == BASE64_TAG) {
-            let bytes = decode_base64(&map.next_value::<String>()?).map_err(de::Error::custom)?;
+        if map.next_key()?.is_some_and(|Text(name)| name == BASE64_TAG) {
+            let bytes = decode_base64(&map.next_value::<Text>()?.0).map_err(de::Error::custom)?;
             if map.next_key::<de::IgnoredAny>()?.is_none() {
                 return Ok(Cow::Owned(bytes));
             }

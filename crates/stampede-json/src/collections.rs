@@ -47,13 +47,18 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for MembersVisitor<T> {
             }
             members.push((name, map.next_value()?));
         }
-        members.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-        if let Some(pair) = members.windows(2).find(|pair| pair[0].0 == pair[1].0) {
-            let name = quote_bytes(pair[0].0.as_bytes());
+        if let Some(name) = sort_by_name(&mut members) {
             return Err(de::Error::custom(format_args!("duplicate field {name}")));
         }
         Ok(Members(members))
     }
+}
+
+/// Sorts `members`. Returns a name that is repeated, quoted for an error message.
+pub(crate) fn sort_by_name<T>(members: &mut [(impl AsRef<str> + Ord, T)]) -> Option<String> {
+    members.sort_unstable_by(|left, right| left.0.cmp(&right.0));
+    let pair = members.windows(2).find(|pair| pair[0].0 == pair[1].0)?;
+    Some(quote_bytes(pair[0].0.as_ref().as_bytes()))
 }
 
 /// An array of at most `MAX_LENGTH` items.

@@ -35,9 +35,12 @@ const EXCESS_PREFIX: &str = "the length exceeds the limit of";
 
 /// Parses one JSON document. An error names the path of its cause.
 pub fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Error> {
+    // One validation of the document is several times faster than one of each string.
+    let text = str::from_utf8(text)
+        .map_err(|cause| create_invalid_error(format!("invalid JSON: {cause}")))?;
     // Tracking the path costs an allocation per field, so only a second pass over bad input does it.
-    serde_json::from_slice(text).map_err(|cause| {
-        let mut deserializer = serde_json::Deserializer::from_slice(text);
+    serde_json::from_str(text).map_err(|cause| {
+        let mut deserializer = serde_json::Deserializer::from_str(text);
         let tracked = serde_path_to_error::deserialize::<_, T>(&mut deserializer).err();
         let path = tracked.as_ref().map(|error| error.path());
         let (message, operation_index) = match path {

@@ -1,21 +1,23 @@
 //! Operations and conditions.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer};
+use smallvec::SmallVec;
 use stampede_protocol::error::Error;
 use stampede_protocol::limits::{MAX_CONDITION_COUNT, MAX_TRANSACTION_BYTES};
 use stampede_protocol::operation::OperationBuilder;
-use stampede_protocol::{Comparison, OperationKind, RowKey, Scan, Transaction, quote_bytes};
+use stampede_protocol::{Comparison, OperationKind, RowKey, Scan, Transaction};
 use utoipa::ToSchema;
 
 use crate::bytes::{JsonBytes, decode_cursor};
-use crate::collections::{BoundedList, MAX_FIELD_COUNT, Members, Text, visit_items};
+use crate::collections::{BoundedList, MAX_FIELD_COUNT, Members, Text, sort_by_name, visit_items};
 use crate::create_invalid_error;
 use crate::value::{CompactValue, EncodedItems, JsonRow, JsonValue};
 
 const MAX_LABEL_BYTES: usize = 255;
+/// Holds a usual checkout without a reallocation.
+const INITIAL_TRANSACTION_BYTES: usize = 512;
 
 /// What an operation does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, ToSchema)]
@@ -111,7 +113,7 @@ pub(crate) struct EncodedOperations(pub Result<Transaction, Error>);
 
 impl<'de> Deserialize<'de> for EncodedOperations {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (mut transaction, mut result) = (Transaction::new(), Ok(()));
+        let (mut transaction, mut result) = (Transaction::with_capacity(INITIAL_TRANSACTION_BYTES), Ok(()));
         visit_items(deserializer, |operation: JsonOperation| {
             if result.is_ok() {
                 let index = transaction.get_operation_count() as u32;
@@ -219,18 +221,16 @@ impl JsonOperation<'_> {
         let adds = self.add.iter().flat_map(|members| &members.0);
         let appends = self.append.iter().flat_map(|members| &members.0);
         let removals = self.remove.iter().flat_map(|fields| &fields.0);
-        let mut changes = BTreeMap::new();
-        for (field, change) in (sets.map(|(field, value)| (field, FieldChange::Set(value))))
+        let mut changes = SmallVec::<[_; 4]>::new();
+        (sets.map(|(field, value)| (field, FieldChange::Set(value))))
             .chain(adds.map(|(field, delta)| (field, FieldChange::Add(*delta))))
             .chain(removals.map(|field| (&field.0, FieldChange::Remove)))
             .chain(appends.map(|(field, items)| (field, FieldChange::Append(items))))
-        {
-            if changes.insert(field, change).is_some() {
-                return Err(create_invalid_error(format!(
-                    "field {} occurs more than once in `set`, `add`, `remove` and `append`",
-                    quote_bytes(field.as_bytes())
-                )));
-            }
+            .for_each(|change| changes.push(change));
+        if let Some(field) = sort_by_name(&mut changes) {
+            return Err(create_invalid_error(format!(
+                "field {field} occurs more than once in `set`, `add`, `remove` and `append`"
+            )));
         }
         for (field, change) in changes {
             match change {

@@ -109,6 +109,7 @@ fn parse_value(raw: &RawValue, enclosure: Enclosure) -> Result<CompactValue<'_>,
     Ok(match text.as_bytes().first() {
         Some(b'n') => CompactValue::Scalar(ValueRef::Null),
         Some(b't' | b'f') => CompactValue::Scalar(ValueRef::Boolean(text == "true")),
+        Some(b'"') if !text.contains('\\') => CompactValue::String(text[1..text.len() - 1].into()),
         Some(b'"') => CompactValue::String(parse_fragment::<Text>(raw)?.0),
         // Validation rejects the enclosing list or map, so the content is irrelevant.
         Some(b'[' | b'{') if enclosure.depth > MAX_NESTING_DEPTH => CompactValue::Map(Row::new()),

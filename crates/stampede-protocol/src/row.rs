@@ -13,6 +13,9 @@ use crate::encoding::{
 use crate::id::LogIndex;
 use crate::value::{EncodeValue, INTEGER_TAG, Value, ValueRef, skip_value};
 
+/// Sizes the first allocation of a collected row.
+const TYPICAL_FIELD_BYTES: usize = 16;
+
 /// A borrowed, encoded row.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct RowRef<'a>(&'a [u8]);
@@ -146,6 +149,11 @@ impl Row {
         Self::default()
     }
 
+    /// Creates a row without fields, with room for `byte_count` encoded bytes.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self(Vec::with_capacity(byte_count))
+    }
+
     /// Returns the row with the field `name` set to `value`.
     #[must_use]
     pub fn with(mut self, name: &str, value: impl EncodeValue) -> Self {
@@ -210,7 +218,7 @@ impl<N: AsRef<str>, V: EncodeValue> FromIterator<(N, V)> for Row {
         fields.reverse();
         fields.sort_by(|left, right| left.0.as_ref().cmp(right.0.as_ref()));
         fields.dedup_by(|left, right| left.0.as_ref() == right.0.as_ref());
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(fields.len() * TYPICAL_FIELD_BYTES);
         for (name, value) in fields {
             write_field(&mut bytes, name.as_ref().as_bytes(), value);
         }

@@ -76,6 +76,11 @@ impl Transaction {
         Self::default()
     }
 
+    /// Creates a transaction without operations, with room for `byte_count` encoded bytes.
+    pub fn with_capacity(byte_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(byte_count), ..Self::default() }
+    }
+
     /// Removes every operation and keeps the allocation.
     #[inline]
     pub fn clear(&mut self) {
