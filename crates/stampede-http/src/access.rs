@@ -31,7 +31,7 @@ impl AccessPolicy {
         Self { credentials, is_loopback_host_required }
     }
 
-    fn authenticate_caller(&self, headers: &HeaderMap) -> Result<AccessLevel, Error> {
+    pub fn authenticate_caller(&self, headers: &HeaderMap) -> Result<AccessLevel, Error> {
         self.check_origin(headers)?;
         let Some(credentials) = &self.credentials else { return Ok(AccessLevel::Admin) };
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());

@@ -1,12 +1,13 @@
 //! Reads request bodies within limits of size, time and total memory.
 
+use std::fmt::Display;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, HttpBody};
+use axum::body::{Bytes, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use http_body_util::BodyExt;
 use stampede_client::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
@@ -30,6 +31,28 @@ pub(crate) struct JsonBody {
 }
 
 impl JsonBody {
+    /// Reads `body`, unless `headers` declare another content type.
+    pub async fn read_request(
+        headers: &HeaderMap,
+        body: impl HttpBody<Data = Bytes, Error: Display> + Unpin,
+        account: &Account,
+    ) -> Result<Self, ApiError> {
+        // A browser sends this type to another origin only after a preflight, which is refused.
+        let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+        let media_type = content_type.and_then(|value| value.split(';').next()).unwrap_or_default();
+        if !media_type.trim().eq_ignore_ascii_case("application/json") {
+            let message = format!("Content-Type is {media_type:?}: application/json is required");
+            return Err(ApiError::from_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
+        }
+        account.connection.begin_wait();
+        let reading = Self::read_body(body, account);
+        let body = tokio::time::timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
+            Error::new(ErrorCode::Timeout, format!("the body took longer than {BODY_TIMEOUT:?}"))
+        })?;
+        account.connection.end_wait();
+        Ok(body?)
+    }
+
     /// Runs `parse` on the body. The caller keeps the charge as long as the parsed value.
     pub async fn parse_with<T: Send + 'static>(
         self,
@@ -53,7 +76,10 @@ impl JsonBody {
 
     /// Reads a refused body to its end too, since many clients read no response until they have
     /// sent it.
-    async fn read_body(mut body: Body, account: &Account) -> Result<Self, Error> {
+    async fn read_body(
+        mut body: impl HttpBody<Data = Bytes, Error: Display> + Unpin,
+        account: &Account,
+    ) -> Result<Self, Error> {
         let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let mut buffered = Self::default().reserve_length(declared_length, account);
         let mut length = 0;
@@ -86,22 +112,8 @@ impl FromRequest<Arc<Gateway>> for JsonBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self, ApiError> {
-        // A browser sends this type to another origin only after a preflight, which is refused.
-        let content_type =
-            request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
-        let media_type = content_type.and_then(|value| value.split(';').next()).unwrap_or_default();
-        if !media_type.trim().eq_ignore_ascii_case("application/json") {
-            let message = format!("Content-Type is {media_type:?}: application/json is required");
-            return Err(ApiError::from_status(StatusCode::UNSUPPORTED_MEDIA_TYPE, message));
-        }
         let (mut parts, body) = request.into_parts();
         let Ok(account) = Account::from_request_parts(&mut parts, gateway).await;
-        account.connection.begin_wait();
-        let reading = Self::read_body(body, &account);
-        let body = tokio::time::timeout(BODY_TIMEOUT, reading).await.map_err(|_| {
-            Error::new(ErrorCode::Timeout, format!("the body took longer than {BODY_TIMEOUT:?}"))
-        })?;
-        account.connection.end_wait();
-        Ok(body?)
+        Self::read_request(&parts.headers, body, &account).await
     }
 }

@@ -4,8 +4,13 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Bytes;
-use axum::http::{Method, StatusCode, Uri};
+use axum::extract::State;
+use axum::http::{Method, Request, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use hyper::body::Incoming;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use stampede_protocol::quote_bytes;
 use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
@@ -14,7 +19,11 @@ use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::access::Caller;
+use crate::body::JsonBody;
+use crate::budget::Account;
 use crate::response::{ApiError, create_response, encode_json};
+use crate::transactions::TRANSACTIONS_PATH;
 use crate::{Gateway, bulk_reads, cluster, dashboard, latency, monitoring, transactions};
 
 /// The errors of every endpoint that takes a token.
@@ -36,7 +45,48 @@ const BODY_ERRORS: [(&str, &str); 2] =
 ))]
 struct ApiDescription;
 
-pub(crate) fn create_router(gateway: Arc<Gateway>) -> Router {
+/// Passes each request to its endpoint.
+#[derive(Clone)]
+pub(crate) struct Dispatcher {
+    gateway: Arc<Gateway>,
+    router: TowerToHyperService<Router>,
+}
+
+impl Dispatcher {
+    pub fn new(gateway: Gateway) -> Self {
+        let gateway = Arc::new(gateway);
+        Self { router: TowerToHyperService::new(create_router(Arc::clone(&gateway))), gateway }
+    }
+
+    pub async fn handle_request(
+        &self,
+        mut request: Request<Incoming>,
+        account: &Account,
+    ) -> Response {
+        // The router allocates for each of its layers, so the busiest endpoint is called directly.
+        if request.method() == Method::POST && request.uri().path() == TRANSACTIONS_PATH {
+            return self.call_transaction_endpoint(request, account).await.into_response();
+        }
+        request.extensions_mut().insert(account.clone());
+        Box::pin(self.router.call(request)).await.into_response()
+    }
+
+    async fn call_transaction_endpoint(
+        &self,
+        request: Request<Incoming>,
+        account: &Account,
+    ) -> Result<Response, ApiError> {
+        let (parts, body) = request.into_parts();
+        let caller = Caller(self.gateway.policy.authenticate_caller(&parts.headers)?);
+        let body = JsonBody::read_request(&parts.headers, body, account).await?;
+        // The headers share the connection's read buffer, which is reallocated while they exist.
+        drop(parts);
+        let state = State(Arc::clone(&self.gateway));
+        transactions::execute_transaction(state, caller, account.clone(), body).await
+    }
+}
+
+fn create_router(gateway: Arc<Gateway>) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(transactions::execute_transaction))
         .routes(routes!(transactions::query_status))

@@ -6,15 +6,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::response::IntoResponse;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use hyper_util::service::TowerToHyperService;
 use stampede_client::{Client, Error};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -26,7 +24,7 @@ use crate::access::AccessPolicy;
 use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
-use crate::routes::create_router;
+use crate::routes::Dispatcher;
 use crate::{EventLoop, Gateway, HttpOptions};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -57,7 +55,8 @@ impl GatewayThread {
         let event_loop = &options.event_loops[index];
         let service = ConnectionService::new(options, event_loop, Arc::clone(budget))?;
         let (sockets, receiver) = mpsc::unbounded_channel();
-        let exit = event_loop.spawn_thread(format!("http-{index}"), service.serve_sockets(receiver))?;
+        let exit =
+            event_loop.spawn_thread(format!("http-{index}"), service.serve_sockets(receiver))?;
         Ok(Self { sockets, exit })
     }
 
@@ -75,12 +74,16 @@ impl GatewayThread {
 #[derive(Clone)]
 struct ConnectionService {
     tls: Option<TlsAcceptor>,
-    router: TowerToHyperService<Router>,
+    dispatcher: Dispatcher,
     budget: Arc<MemoryBudget>,
 }
 
 impl ConnectionService {
-    fn new(options: &HttpOptions, event_loop: &Arc<EventLoop>, budget: Arc<MemoryBudget>) -> io::Result<Self> {
+    fn new(
+        options: &HttpOptions,
+        event_loop: &Arc<EventLoop>,
+        budget: Arc<MemoryBudget>,
+    ) -> io::Result<Self> {
         let _context = event_loop.handle.enter();
         let credentials = &options.credentials;
         let gateway = Gateway {
@@ -90,7 +93,7 @@ impl ConnectionService {
             monitor: Arc::clone(&options.monitor),
         };
         let tls = credentials.as_ref().map(|credentials| credentials.get_http_tls_config().into());
-        Ok(Self { tls, router: TowerToHyperService::new(create_router(Arc::new(gateway))), budget })
+        Ok(Self { tls, dispatcher: Dispatcher::new(gateway), budget })
     }
 
     async fn serve_sockets(self, mut sockets: mpsc::UnboundedReceiver<AcceptedSocket>) {
@@ -105,7 +108,7 @@ impl ConnectionService {
         let AcceptedSocket { socket, refusal, registration, descriptor } = accepted;
         let connection = &registration.connection;
         let account = Account { budget: self.budget, connection: Arc::clone(connection) };
-        let session = Session { router: self.router, account, refusal, watcher };
+        let session = Session { dispatcher: self.dispatcher, account, refusal, watcher };
         tokio::select! {
             biased;
             result = session.serve_socket(socket, self.tls) => if let Err(error) = result {
@@ -119,7 +122,7 @@ impl ConnectionService {
 
 /// The requests of one connection.
 struct Session {
-    router: TowerToHyperService<Router>,
+    dispatcher: Dispatcher,
     account: Account,
     refusal: Option<Error>,
     watcher: Watcher,
@@ -142,17 +145,16 @@ impl Session {
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
-        let Self { router, account, refusal, watcher } = self;
-        let (router, account, refusal) = (&router, &account, &refusal);
-        let handle_request = move |mut request: Request<Incoming>| async move {
+        let Self { dispatcher, account, refusal, watcher } = self;
+        let (dispatcher, account, refusal) = (&dispatcher, &account, &refusal);
+        let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
                 return Ok::<_, Infallible>(ApiError::from(error.clone()).into_response());
             }
             account.connection.end_wait();
-            request.extensions_mut().insert(account.clone());
-            let response = router.call(request).await;
+            let response = dispatcher.handle_request(request, account).await;
             account.connection.begin_wait();
-            response
+            Ok(response)
         };
         let connection = http1::Builder::new()
             .keep_alive(refusal.is_none())

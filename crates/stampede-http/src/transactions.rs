@@ -15,6 +15,7 @@ use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
+pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
 /// The copies of the results while a response is built: encoded, decoded and as JSON.
 const RESULT_COPY_COUNT: usize = 3;
 
@@ -23,7 +24,7 @@ const RESULT_COPY_COUNT: usize = 3;
 /// A transaction that could write requires an `idempotency_key` and a read-write token.
 #[utoipa::path(
     post,
-    path = "/v1/transactions",
+    path = TRANSACTIONS_PATH,
     request_body = TransactionRequest,
     security(("token" = [])),
     responses(

@@ -113,7 +113,8 @@ pub(crate) struct EncodedOperations(pub Result<Transaction, Error>);
 
 impl<'de> Deserialize<'de> for EncodedOperations {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (mut transaction, mut result) = (Transaction::with_capacity(INITIAL_TRANSACTION_BYTES), Ok(()));
+        let (mut transaction, mut result) =
+            (Transaction::with_capacity(INITIAL_TRANSACTION_BYTES), Ok(()));
         visit_items(deserializer, |operation: JsonOperation| {
             if result.is_ok() {
                 let index = transaction.get_operation_count() as u32;
