@@ -90,3 +90,89 @@ async fn yield_to_tasks(deadline: Instant) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::os::unix::net::UnixStream;
+    use std::sync::mpsc;
+    use std::thread::{self, ThreadId};
+
+    use super::*;
+
+    const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// A host whose descriptor is readable while `input` has unread bytes from `writer`.
+    struct Fixture {
+        host: EventLoopHost,
+        input: UnixStream,
+        writer: Arc<UnixStream>,
+    }
+
+    impl Fixture {
+        fn new() -> Self {
+            let event_loop = Arc::new(EventLoop::new().unwrap());
+            drop(event_loop.spawn_thread("http-0".to_owned(), std::future::pending()).unwrap());
+            let (input, writer) = UnixStream::pair().unwrap();
+            let host = EventLoopHost::new(event_loop, input.try_clone().unwrap().into());
+            Self { host, input, writer: Arc::new(writer) }
+        }
+
+        /// Ends a period of one second with `transaction_count`. The next period outlasts the test.
+        fn set_rate(&mut self, transaction_count: u32) {
+            (0..transaction_count).for_each(|_| self.host.event_loop.count_transaction());
+            self.host.period_start += 10 * TEST_TIMEOUT;
+            self.host.update_registration(self.host.period_start + Duration::from_secs(1));
+        }
+
+        /// Spawns a task that makes the descriptor readable, and returns the thread that runs it.
+        /// The host is called meanwhile with `timeout`, if there is one.
+        fn run_task(&mut self, timeout: Option<Duration>) -> ThreadId {
+            let ((sender, receiver), writer) = (mpsc::channel(), Arc::clone(&self.writer));
+            self.host.event_loop.handle.spawn(async move {
+                (&*writer).write_all(&[0]).unwrap();
+                sender.send(thread::current().id()).unwrap();
+            });
+            let start = Instant::now();
+            let thread_id = loop {
+                assert!(start.elapsed() < TEST_TIMEOUT, "no thread ran the task");
+                timeout.inspect(|&timeout| _ = self.host.run_tasks(timeout));
+                if let Ok(thread_id) = receiver.recv_timeout(MAX_PAUSE) {
+                    break thread_id;
+                }
+            };
+            self.input.read_exact(&mut [0]).unwrap();
+            thread_id
+        }
+
+        /// The loop's own thread runs the tasks until it has seen the host's signal.
+        fn wait_until_hosted(&mut self, timeout: Duration) {
+            let start = Instant::now();
+            while self.run_task(Some(timeout)) != thread::current().id() {
+                assert!(start.elapsed() < TEST_TIMEOUT, "the host ran no task");
+            }
+            assert!(start.elapsed() < TEST_TIMEOUT, "a readable descriptor did not end the wait");
+        }
+    }
+
+    #[test]
+    fn only_a_busy_loop_runs_in_the_host_thread() {
+        let mut fixture = Fixture::new();
+        for timeout in [TEST_TIMEOUT, Duration::ZERO] {
+            fixture.set_rate(1000);
+            fixture.wait_until_hosted(timeout);
+            fixture.set_rate(999);
+            assert_eq!(fixture.host.run_tasks(timeout), timeout);
+            assert_ne!(fixture.run_task(Some(timeout)), thread::current().id());
+        }
+    }
+
+    #[test]
+    fn own_thread_takes_over_from_a_stalled_host() {
+        let mut fixture = Fixture::new();
+        fixture.set_rate(1000);
+        fixture.wait_until_hosted(TEST_TIMEOUT);
+        assert_ne!(fixture.run_task(None), thread::current().id());
+        fixture.wait_until_hosted(TEST_TIMEOUT);
+    }
+}
