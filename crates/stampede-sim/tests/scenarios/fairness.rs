@@ -7,7 +7,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{FAILOVER_LIMIT, Options, Simulation, WorkloadOptions};
 
-use crate::support::create_cluster;
+use crate::support::{HOME, PARTICIPANT, create_cluster, create_deposit};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -109,4 +109,28 @@ fn shed_request_does_not_starve_at_a_congested_partition() {
     assert!(shed_count > 4000, "only {shed_count} requests were shed");
     assert!(gap <= FAILOVER_LIMIT, "a probe took {gap:?}");
     simulation.audit();
+}
+
+/// Transactions whose votes are slow fill the window of their home without any contention.
+#[test]
+fn slow_votes_do_not_starve_transactions_on_a_contended_partition() {
+    let options = Options { worker_counts: vec![1; 3], partition_count: 3, ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let distant = PartitionId(2);
+    let [slow, mut contended] =
+        [distant, PARTICIPANT].map(|other| create_deposit(&simulation, &[HOME, HOME, other]));
+    simulation.execute(0, &slow).unwrap();
+    let [home, server] = [HOME, distant].map(|id| simulation.find_primary(id).unwrap());
+    simulation.delay_link(home, server, 80 * MILLISECOND);
+    contended.put(("carts", &simulation.find_key(PARTICIPANT)), &Row::new());
+    let mut tickets = Vec::new();
+    for step in 0..400 {
+        (0..16).for_each(|_| _ = simulation.start_transaction(0, &slow));
+        if step % 20 == 0 && step < 350 {
+            tickets.extend([(); 2].map(|()| simulation.start_transaction(0, &contended)));
+        }
+        simulation.run_for(MILLISECOND);
+    }
+    tickets.retain(|&ticket| !simulation.has_reply(ticket));
+    assert!(tickets.is_empty(), "{} transactions still wait", tickets.len());
 }

@@ -222,9 +222,7 @@ impl Coordinator {
         let listed_index = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
                 let Some(index) = task.votes.find_voter(sender.partition) else { return };
-                if matches!(body, CommitBody::Queued { is_stalled: false }) {
-                    self.attempts.window.record_contention(sender.partition, context.now);
-                }
+                self.attempts.window.record_message(sender.partition, body, context.now);
                 return self.attempts.advance_task(context, slot, |task, context| {
                     task.handle_message(context, &mut self.results, sender, index, body)
                 });
@@ -305,6 +303,7 @@ impl Coordinator {
                 schedule(Job { partition, slot, kind: JobKind::CheckAttempt });
             }
         });
+        self.attempts.window.adapt_limit();
         crate::shrink_buffer(&mut self.results);
     }
 

@@ -3,37 +3,76 @@
 //! A waiting attempt is not free: each of its participants reports to the home at the retry interval,
 //! and each intent that it holds blocks others. With a long backlog, that work leaves no time for the
 //! commits that would end it. So the backlog waits at its home, where it holds and sends nothing.
+//!
+//! The home of a hot row on a slow network has thousands of `Prepare`s in flight without any backlog.
+//! So the limit is low only while waiting causes more messages than voting does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::votes::Votes;
 use crate::job::Job;
 
-/// The outstanding `Prepare`s from which tasks for contended partitions are deferred.
-const MAX_PREPARE_COUNT: usize = 1024;
+/// The outstanding `Prepare`s below which no task is deferred.
+const MIN_LIMIT: usize = 1024;
 /// The deferred tasks beyond which requests for contended partitions are refused.
 const MAX_DEFERRED_COUNT: usize = 4096;
 /// How long a partition counts as contended after it has queued a `Prepare`.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
 pub(super) struct PrepareWindow {
     /// The participants that the running attempts have sent a `Prepare`.
     pub prepare_count: usize,
+    /// The `prepare_count` from which tasks for contended partitions are deferred.
+    limit: usize,
+    /// The yes votes since the limit was last adapted, less the messages that waiting has caused.
+    vote_surplus: isize,
     /// When each contended partition stops counting as such.
     contention_deadlines: FxHashMap<PartitionId, Timestamp>,
     /// The jobs that start the deferred tasks, oldest first.
     deferred_jobs: VecDeque<Job>,
 }
 
+impl Default for PrepareWindow {
+    fn default() -> Self {
+        Self {
+            prepare_count: 0,
+            limit: MIN_LIMIT,
+            vote_surplus: 0,
+            contention_deadlines: FxHashMap::default(),
+            deferred_jobs: VecDeque::new(),
+        }
+    }
+}
+
 impl PrepareWindow {
-    pub fn record_contention(&mut self, partition: PartitionId, now: Timestamp) {
-        self.contention_deadlines.insert(partition, now + CONTENTION_PERIOD);
+    /// Counts the message `body` of the participant `partition` of a running attempt.
+    #[inline]
+    pub fn record_message(&mut self, partition: PartitionId, body: &CommitBody, now: Timestamp) {
+        match body {
+            CommitBody::Prepared { .. } => self.vote_surplus += 1,
+            CommitBody::Inquire(_) | CommitBody::Wound(_) => self.vote_surplus -= 1,
+            CommitBody::Queued { is_stalled: false } => {
+                self.vote_surplus -= 1;
+                self.contention_deadlines.insert(partition, now + CONTENTION_PERIOD);
+            }
+            _ => {}
+        }
+    }
+
+    /// Adapts the limit to the messages since the last tick.
+    pub fn adapt_limit(&mut self) {
+        let limit = if std::mem::take(&mut self.vote_surplus) >= 0 {
+            self.prepare_count * 5 / 4
+        } else {
+            self.limit / 2
+        };
+        self.limit = limit.max(MIN_LIMIT);
     }
 
     /// Returns whether a new task with the participants of `votes` has to wait for its turn.
@@ -65,6 +104,6 @@ impl PrepareWindow {
 
     #[inline]
     fn is_full(&self) -> bool {
-        self.prepare_count >= MAX_PREPARE_COUNT
+        self.prepare_count >= self.limit
     }
 }
