@@ -1,5 +1,7 @@
 //! Contention on a few rows: everyone makes progress, and a sell-out is exact.
 
+mod passive_reads;
+
 use std::time::Duration;
 
 use stampede_protocol::client::{Request, RequestBody};

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
 use super::Rank;
+use super::addition::ClaimNumber;
 use super::escrow::LedgerEntry;
 use super::lock::Lock;
 use super::lock_table::{LockId, LockTable};
@@ -26,13 +27,14 @@ pub(crate) struct HeldLocks {
     is_stalled: bool,
 }
 
-/// One holder's use of one lock. The claims on a lock form a doubly linked list.
+/// One holder's use of one lock. The claims on a lock form a doubly linked list, the newest first.
 #[derive(Default)]
 pub(super) struct Claim {
     /// The intent, or `None` for a reservation.
     pub intent: Option<Slot>,
     pub rank: Rank,
     pub mode: Mode,
+    number: ClaimNumber,
     previous: Option<u32>,
     next: Option<u32>,
     ledger_entries: SmallVec<[LedgerEntry; 1]>,
@@ -41,6 +43,8 @@ pub(super) struct Claim {
 #[derive(Default)]
 pub(super) struct Holders {
     claims: Pool<Claim>,
+    /// The number of the next claim.
+    pub next_number: ClaimNumber,
 }
 
 impl Holders {
@@ -67,15 +71,21 @@ impl Holders {
         claim.intent = if let Holder::Intent(slot) = holder { Some(slot) } else { None };
         claim.rank = rank;
         claim.mode = mode;
+        claim.number = self.next_number;
         claim.previous = None;
         claim.next = next;
         claim.ledger_entries.clear();
         for field in access.get_escrow_fields() {
             claim.ledger_entries.push(lock.ledger.insert_term(&field.term));
         }
-        if let Some(next) = next {
-            self.claims[next].previous = Some(claim_index);
+        if mode == Mode::Add {
+            lock.addition.record_fields(access.get_escrow_fields(), self.next_number);
         }
+        match next {
+            Some(next) => self.claims[next].previous = Some(claim_index),
+            None => lock.oldest_claim_number = self.next_number,
+        }
+        self.next_number += 1;
         if let Holder::Reservation(reservation) = holder {
             lock.reservation = Some(reservation);
         }
@@ -102,6 +112,8 @@ impl Holders {
         }
         if let Some(next) = next {
             self.claims[next].previous = previous;
+        } else if let Some(previous) = previous {
+            lock.oldest_claim_number = self.claims[previous].number;
         }
         self.claims.free_item(claim_index);
         Some((id, mode))
@@ -138,7 +150,7 @@ impl Holders {
     pub fn prefetch_held(&self, table: &LockTable, held: &HeldLocks) {
         for (id, claim) in self.iterate_held(held).take(2) {
             prefetch_value(claim);
-            prefetch_prefix(&table[id], std::mem::offset_of!(Lock, reservation));
+            prefetch_prefix(&table[id], std::mem::offset_of!(Lock, addition));
         }
     }
 

@@ -2,9 +2,10 @@
 
 use smallvec::SmallVec;
 
+use super::addition::{ClaimNumber, LatestAddition};
 use super::escrow::Ledger;
 use super::target::{Extent, GroupId};
-use super::wait_queue::WaitQueue;
+use super::wait_queue::{WaitQueue, WaiterClass};
 use super::{Rank, Requester, Verdict};
 use crate::claims::{FieldClaim, KeyRange, Mode};
 
@@ -23,12 +24,16 @@ pub(super) struct Lock {
     pub holder_counts: [u32; Mode::ALL.len()],
     /// The start of the list of the holders' claims.
     pub first_claim: Option<u32>,
+    /// The number of the last claim in that list, if there is one.
+    pub oldest_claim_number: ClaimNumber,
     /// No holder is younger.
     pub youngest_rank: Rank,
     /// Empty for a range.
     pub sort_key: SortKey,
     pub ledger: Ledger,
-    /// Only a conflict reads the fields from here on. This is the holder in [`Mode::Reserve`].
+    /// A release reads none of the fields from here on.
+    pub addition: LatestAddition,
+    /// The holder in [`Mode::Reserve`].
     pub reservation: Option<u64>,
     /// Indexed by mode.
     pub stalled_counts: [u32; Mode::ALL.len()],
@@ -84,6 +89,17 @@ impl Lock {
     pub fn can_admit_fields(&self, fields: &[FieldClaim], is_failure: bool) -> bool {
         let get_delta = |claim: &FieldClaim| if is_failure { 0 } else { claim.term.delta };
         fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
+    }
+
+    /// Returns whether a passive read that arrived after the claim `number` may read the row (R20).
+    #[inline]
+    pub fn permits_passive_read(&self, number: ClaimNumber) -> bool {
+        self.oldest_claim_number > number && self.addition.is_unchanged_since(number)
+    }
+
+    #[inline]
+    pub fn has_blocked_waiter(&self, class: WaiterClass) -> bool {
+        self.queue.as_ref().is_some_and(|queue| queue.get_blocked_waiter(class, 0).is_some())
     }
 
     /// Returns whether a waiter for one of `modes` is older than `rank`.

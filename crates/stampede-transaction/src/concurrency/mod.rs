@@ -1,7 +1,8 @@
-//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14).
+//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14, R20).
 //!
 //! All of it is derived state. A new primary rebuilds its part from the replicated intents.
 
+mod addition;
 mod escrow;
 mod holders;
 mod lock;
@@ -15,6 +16,8 @@ mod wait_queue;
 mod waiters;
 
 use std::time::Duration;
+
+use smallvec::smallvec;
 
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
@@ -48,9 +51,10 @@ impl LockManager {
     /// The memory that one holder of a lock of its own occupies.
     pub const BYTES_PER_LOCK: usize = size_of::<lock::Lock>() + size_of::<holders::Claim>();
 
-    /// Tests whether `requester` can perform the accesses of `execution`, or report its failure.
+    /// Tests whether `requester` can perform the accesses of `execution`, or report its failure. Every
+    /// addition passes this test first, so it is recorded here.
     #[inline]
-    pub fn test_execution(&self, execution: &mut Execution, requester: &Requester) -> Verdict {
+    pub fn test_execution(&mut self, execution: &mut Execution, requester: &Requester) -> Verdict {
         let is_failure = execution.has_failed();
         let requester =
             Requester { keeps_locks: requester.keeps_locks && !is_failure, ..*requester };
@@ -58,16 +62,30 @@ impl LockManager {
         let mut lock_count = 0;
         for access in execution.get_accesses() {
             let (group, extent) = requester.locate_access(access);
+            let mut row_lock = None;
             self.table.visit_extent(group, extent, |id| {
                 let lock = &self.table[id];
                 lock_count += 1;
+                if lock.range.is_none() {
+                    row_lock = Some(id);
+                }
                 verdict = verdict.max(lock.test_mode(access.mode, &requester));
                 if !lock.can_admit_fields(access.get_escrow_fields(), is_failure) {
                     verdict = verdict.max(lock.test_holders(Mode::Write, &requester));
                 }
             });
+            if let Some(id) = row_lock.filter(|_| access.mode == Mode::Add)
+                && (self.table[id].addition)
+                    .record_fields(access.get_escrow_fields(), self.holders.next_number)
+                && self.table[id].has_blocked_waiter(WaiterClass::PASSIVE)
+            {
+                self.waiters.record_change(&mut self.table, id);
+            }
         }
         execution.add_work(lock_count * WORK_BYTES_PER_LOCK);
+        if verdict != Verdict::Free && self.can_read_passively(execution, &requester) {
+            return Verdict::Free;
+        }
         verdict
     }
 
@@ -115,11 +133,10 @@ impl LockManager {
         self.set_stalled(held, false);
         while let Some((id, mode)) = self.holders.pop_claim(&mut self.table, held) {
             let lock = &self.table[id];
-            // Among hundreds of adds, only the last one unblocks a reader.
+            // Among hundreds of adds, only the last one unblocks a reader that holds them back.
             if lock.holder_counts[mode as usize] == 0
-                || (lock.queue.as_ref()).is_some_and(|queue| {
-                    queue.get_blocked_waiter(WaiterClass::INDIVIDUAL, 0).is_some()
-                })
+                || lock.has_blocked_waiter(WaiterClass::PASSIVE)
+                || lock.has_blocked_waiter(WaiterClass::INDIVIDUAL)
             {
                 self.waiters.record_change(&mut self.table, id);
             }
@@ -163,7 +180,7 @@ impl LockManager {
             let lock = self.table.add_user(group, extent);
             let fields = access.get_escrow_fields();
             let awaits_escrow = !self.table[lock].can_admit_fields(fields, execution.has_failed());
-            Demand { lock, mode: access.mode, awaits_escrow }
+            Demand { lock, mode: access.mode, awaits_escrow, passive_after: None }
         };
         let demands = execution.get_accesses().iter().map(create_demand).collect();
         let id = self.waiters.insert_waiter(&mut self.table, job, requester, demands);
@@ -173,6 +190,36 @@ impl LockManager {
         // The new positions come first, so that the old ones free nobody.
         self.remove_waiter(waiter);
         *waiter.insert(id)
+    }
+
+    /// Queues the blocked `execution` as a [passive read](addition), if it only reads one row whose
+    /// pending additions are all equal. It must be a whole transaction.
+    pub fn enqueue_passive_read(
+        &mut self,
+        execution: &Execution,
+        requester: Requester,
+        job: Job,
+    ) -> Option<WaiterId> {
+        let (group, extent) = requester.locate_access(get_single_read(execution)?);
+        let id = self.table.add_user(group, extent);
+        let lock = &self.table[id];
+        if lock.holder_counts[Mode::Add as usize] == 0
+            || !lock.addition.is_unchanged_since(lock.oldest_claim_number)
+        {
+            self.table.remove_user(id);
+            return None;
+        }
+        let number = self.holders.next_number - 1;
+        let demand = Demand {
+            lock: id,
+            mode: Mode::Read,
+            awaits_escrow: false,
+            passive_after: Some(number),
+        };
+        let requester = Requester { rank: Rank::from_order(number), ..requester };
+        let waiter = self.waiters.insert_waiter(&mut self.table, job, requester, smallvec![demand]);
+        self.block_waiter(waiter);
+        Some(waiter)
     }
 
     /// Returns whether the waiter `id` only awaits the turn of its mode on rows that it can share.
@@ -258,6 +305,12 @@ impl LockManager {
         assert_eq!(user_count, self.holders.count_claims() + self.waiters.count_demands());
     }
 
+    fn can_read_passively(&self, execution: &Execution, requester: &Requester) -> bool {
+        let read = requester.waiter.and_then(|id| self.waiters.get_waiter(id).get_passive_read());
+        read.is_some_and(|(lock, number)| self.table[lock].permits_passive_read(number))
+            && get_single_read(execution).is_some()
+    }
+
     /// An older waiter of the same mode has already wounded every younger holder, so only the oldest
     /// one looks for them.
     fn publish_ranks(&mut self, id: WaiterId) {
@@ -279,4 +332,11 @@ impl LockManager {
             });
         });
     }
+}
+
+/// Returns the only access of `execution`, if it has succeeded and reads one row.
+fn get_single_read<'a, 'input>(execution: &'a Execution<'input>) -> Option<&'a Access<'input>> {
+    let [access] = execution.get_accesses() else { return None };
+    (access.mode == Mode::Read && access.range.is_none() && !execution.has_failed())
+        .then_some(access)
 }

@@ -32,6 +32,11 @@ impl Rank {
         let attempt_bits = (attempt.number << 8).wrapping_add(attempt.issuer);
         Self { order, tiebreak: attempt_bits << 16 | u64::from(home.0) }
     }
+
+    /// Returns a rank for a waiter that nobody waits for, and that therefore needs no tiebreak.
+    pub(super) fn from_order(order: u64) -> Self {
+        Self { order, tiebreak: 0 }
+    }
 }
 
 /// Orders a reader after the writers of its period. So the additions of one period share a hot row,

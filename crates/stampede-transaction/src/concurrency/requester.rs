@@ -4,6 +4,7 @@ use stampede_protocol::id::PartitionId;
 
 use super::rank::Rank;
 use super::target::{Extent, GroupId};
+use super::wait_queue::WaiterId;
 use crate::execution::Access;
 
 /// Who asks for access.
@@ -16,6 +17,8 @@ pub(crate) struct Requester {
     pub keeps_locks: bool,
     /// The reservation that the requester holds in this partition.
     pub reservation: Option<u64>,
+    /// The requester's positions in the queues. Only those of a passive read affect a verdict.
+    pub waiter: Option<WaiterId>,
 }
 
 impl Requester {

@@ -40,7 +40,7 @@ impl Contender {
         execution.run_operations(&source, self.transaction.as_bytes()).unwrap();
         let (partition, slot) = (PartitionId(0), Slot(self.number));
         let rank = Rank::new(self.number.into(), partition, AttemptId { issuer: 1, number: 1 });
-        let requester = Requester { partition, rank, keeps_locks: true, reservation: None };
+        let requester = Requester { partition, rank, keeps_locks: true, ..Requester::default() };
         let is_free = locks.test_execution(&mut execution, &requester) == Verdict::Free;
         if is_free {
             locks.acquire_locks(&execution, &requester, Holder::Intent(slot), &mut self.held);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use slab::Slab;
 use smallvec::SmallVec;
 
+use super::addition::ClaimNumber;
 use super::lock_table::{LockId, LockTable};
 use super::wait_queue::{WaitQueue, WaiterClass, WaiterId};
 use super::{Requester, Verdict};
@@ -24,6 +25,8 @@ pub(super) struct Demand {
     pub mode: Mode,
     /// Escrow bounds block the waiter, so it also waits for holders of compatible modes.
     pub awaits_escrow: bool,
+    /// For a passive read, the last claim before its arrival.
+    pub passive_after: Option<ClaimNumber>,
 }
 
 impl Demand {
@@ -33,6 +36,9 @@ impl Demand {
     }
 
     fn get_class(&self, requester: &Requester) -> WaiterClass {
+        if self.passive_after.is_some() {
+            return WaiterClass::PASSIVE;
+        }
         if self.awaits_escrow || requester.reservation.is_some() {
             return WaiterClass::INDIVIDUAL;
         }
@@ -41,6 +47,13 @@ impl Demand {
 
     /// Escrow bounds need a new execution, and are not tested.
     fn test_locks(&self, table: &LockTable, requester: &Requester) -> Verdict {
+        let lock = &table[self.lock];
+        // After a different addition, a passive read is woken to queue like any other.
+        if self.passive_after.is_some_and(|number| {
+            lock.permits_passive_read(number) || !lock.addition.is_unchanged_since(number)
+        }) {
+            return Verdict::Free;
+        }
         let mut verdict = Verdict::Free;
         table.visit_overlapping(self.lock, |id| {
             verdict = verdict.max(table[id].test_mode(self.mode, requester));
@@ -56,8 +69,16 @@ pub(super) struct Waiter {
     /// The index of the demand that wakes the waiter. `None` once it is woken, and for a waiter that
     /// only keeps its position.
     blocker_index: Option<usize>,
-    /// A stalled waiter holds nobody back and wounds nobody.
+    /// A stalled waiter holds nobody back and wounds nobody. A passive read stays so.
     pub is_stalled: bool,
+}
+
+impl Waiter {
+    /// Returns the lock of a passive read, and the last claim before its arrival.
+    pub fn get_passive_read(&self) -> Option<(LockId, ClaimNumber)> {
+        let demand = self.demands.first()?;
+        Some((demand.lock, demand.passive_after?))
+    }
 }
 
 #[derive(Default)]
@@ -123,7 +144,7 @@ impl Waiters {
         mut visit: impl FnMut(&LockTable, &Demand),
     ) {
         let waiter = &mut self.waiters[id.0 as usize];
-        if std::mem::take(&mut waiter.is_stalled) {
+        if waiter.get_passive_read().is_none() && std::mem::take(&mut waiter.is_stalled) {
             for demand in &waiter.demands {
                 let queue = get_queue(table, demand.lock);
                 if queue.insert_rank(demand.get_queue_mode(), waiter.requester.rank) {

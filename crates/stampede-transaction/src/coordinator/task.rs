@@ -136,6 +136,7 @@ impl Task {
             rank: Rank::new(self.votes.order, partition, self.votes.attempt),
             keeps_locks: self.phase == Phase::Reserving,
             reservation: context.service.find_held_reservation(self.identity.reservation),
+            waiter: self.waiter,
         };
         let mut execution = Execution::new(results);
         let operations = self.plan.get_home_operations();
@@ -184,6 +185,12 @@ impl Task {
             (Evaluation::Ready, Phase::Voting | Phase::Deferred) => false,
             (Evaluation::Blocked { is_stalled }, _) => is_stalled,
         };
+        if self.waiter.is_none() && self.votes.get_voters().is_empty() && !is_stalled {
+            self.waiter = context.locks.enqueue_passive_read(&execution, requester, job);
+            if self.waiter.is_some() {
+                return Progress::Running;
+            }
+        }
         let waiter =
             context.locks.enqueue_waiter(&mut self.waiter, &execution, requester, job, is_stalled);
         let may_succeed = !execution.has_failed() && !is_stalled;

@@ -375,6 +375,7 @@ fn create_requester(
         rank: Rank::new(header.order, header.home, header.attempt),
         keeps_locks: true,
         reservation: context.service.find_held_reservation(reservation),
+        waiter: None,
     }
 }
 
