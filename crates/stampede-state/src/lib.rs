@@ -33,7 +33,9 @@ pub use self::access::{AccessKind, AccessRecord, Term};
 use self::apply::apply_batch;
 use self::digest::DigestPass;
 pub use self::expiry_index::decode_expiry_key;
-pub use self::image::{ImageReader, select_table_records, write_image_changes};
+pub use self::image::{
+    ImageReader, iterate_before_images, select_table_records, write_image_changes,
+};
 pub use self::intent::{Decision, Intent, IntentBody, IntentHeader, IntentList};
 pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
 pub use self::log_record::LogRecord;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{FrameError, decode};
-use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
@@ -169,18 +169,11 @@ impl Snapshot {
                         )?
                     }
                 };
-                self.state.settle_accesses(accesses, self.settled_version);
-                if let Some(feeds) = &mut feeds {
-                    let writes =
-                        AccessRecord::iterate(accesses).filter(|access| access.kind.is_write());
-                    let (keys, id) =
-                        (writes.map(|access| access.key), Intent::decode_transaction_id(payload));
-                    self.settled_changes.extend(feeds.create_settled_records(
-                        &self.state,
-                        keys,
-                        id,
-                    ));
-                }
+                self.apply_accesses(
+                    accesses,
+                    feeds.as_deref_mut(),
+                    Intent::decode_transaction_id(payload),
+                );
             }
         }
         Ok(())
@@ -216,6 +209,29 @@ impl Snapshot {
             Ok(SnapshotRow { key: record.key, row, ttl_ms })
         });
         rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
+    }
+
+    /// Applies the encoded `accesses` of the transaction `id`, and adds its changes to `feeds`.
+    fn apply_accesses(
+        &mut self,
+        accesses: &[u8],
+        feeds: Option<&mut Feeds>,
+        id: Option<TransactionId>,
+    ) {
+        let (state, version) = (&mut self.state, self.settled_version);
+        let Some(feeds) = feeds else { return state.settle_accesses(accesses, version) };
+        let iterate_keys = || {
+            AccessRecord::iterate(accesses)
+                .filter_map(|access| access.kind.is_write().then_some(access.key))
+        };
+        for key in iterate_keys() {
+            let replaced = state.get_store(Space::Rows).get(key);
+            if let Some(change) = replaced.and_then(|replaced| feeds.move_row(state, replaced)) {
+                state.apply_record(VersionedMutation { version, mutation: change.to_mutation() });
+            }
+        }
+        state.settle_accesses(accesses, version);
+        self.settled_changes.extend(feeds.create_settled_records(state, iterate_keys(), id));
     }
 
     fn read_clock_ms(&self) -> Result<u64, FrameError> {

@@ -9,6 +9,7 @@ use stampede_protocol::feed::{
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
+use stampede_protocol::{Row, RowRef};
 
 use super::start_call;
 use crate::{Simulation, Ticket};
@@ -18,6 +19,8 @@ use crate::{Simulation, Ticket};
 pub struct FeedContent {
     /// The position of each change.
     pub positions: Vec<ChangePosition>,
+    /// The row of each change.
+    pub rows: Vec<Option<Row>>,
     /// The number of changes that were dropped.
     pub lost_count: u64,
 }
@@ -44,9 +47,10 @@ pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &st
         content.lost_count += page.lost_count;
         receipt = Some(page.receipt);
         while !page.changes.is_empty() {
-            let (position, _): (_, QueuedChange) =
+            let (position, change): (_, QueuedChange) =
                 decode_next(&mut page.changes).expect("the change is valid");
             content.positions.push(position);
+            content.rows.push(change.row.map(|row| RowRef::from_trusted_bytes(row).to_row()));
         }
     }
 }

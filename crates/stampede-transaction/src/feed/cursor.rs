@@ -13,7 +13,8 @@ use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
-use super::queue::{MAX_STEP_COUNT, QueueItem, QueuePoint, find_item, iterate_after};
+use super::item::{QueueItem, QueuePoint};
+use super::queue::MAX_STEP_COUNT;
 use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
@@ -99,7 +100,7 @@ impl FeedCursor {
 
     /// A receipt may date from before a restore, so it moves the cursor only to a change that exists.
     pub fn apply_receipt(&mut self, state: &PartitionState, receipt: Receipt) {
-        if let Some(last) = find_item(state, receipt.position.sequence)
+        if let Some(last) = QueueItem::find(state, receipt.position.sequence)
             && last.get_position() == receipt.position
         {
             self.advance_to(last.point);
@@ -117,8 +118,7 @@ impl FeedCursor {
         let mut items = self.iterate_backlog(state);
         for item in items.by_ref().take(MAX_STEP_COUNT) {
             position = item.get_position();
-            encode(&mut changes, &position);
-            changes.extend_from_slice(item.change);
+            item.write_change(state, &mut changes);
             if changes.len() >= PAGE_BYTES {
                 break;
             }
@@ -169,7 +169,7 @@ impl FeedCursor {
         state: &'a PartitionState,
     ) -> impl Iterator<Item = QueueItem<'a>> + use<'a> {
         let queues: SmallVec<[_; 2]> = SmallVec::from_slice(&self.points);
-        (queues.into_iter().map(|point| iterate_after(state, point)))
+        (queues.into_iter().map(|point| QueueItem::iterate_after(state, point)))
             .kmerge_by(|first, second| first.get_position() < second.get_position())
     }
 }

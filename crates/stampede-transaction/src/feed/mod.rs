@@ -6,6 +6,7 @@
 
 mod change;
 mod cursor;
+mod item;
 mod queue;
 
 use std::ops::Bound;
@@ -17,18 +18,19 @@ use stampede_protocol::feed::{
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::TransactionId;
-use stampede_protocol::mutation::Space;
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
-use stampede_state::PartitionState;
-use stampede_store::Key;
+use stampede_state::{PartitionState, iterate_before_images};
+use stampede_store::{Key, Record};
 
 use self::change::ChangeReader;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
-pub(crate) use self::queue::ChangeRecord;
-use self::queue::{Queue, QueuePoint};
+pub(crate) use self::item::ChangeRecord;
+use self::item::{QueuePoint, RowLocation};
+use self::queue::Queue;
 use crate::records::{decode_record, delete_record};
 
 /// The feeds of one primary, which are at least one.
@@ -72,10 +74,15 @@ impl Feeds {
         now: Timestamp,
     ) {
         let mut reader = ChangeReader::new(removal_kind, transaction_id);
+        let (entry_index, mut change_count) = (primary.get_next_index(), 0);
         for key in keys {
             let Some(queue_index) = self.find_group_queue(key.group) else { continue };
             let change = reader.read_change(primary.get_state(), key);
-            let byte_count = self.queues[queue_index].append_change(&change, &mut self.record);
+            let queue = &mut self.queues[queue_index];
+            let (location, byte_count) =
+                (queue.choose_location(&change, entry_index), queue.append_change(&change));
+            self.record.set_change(queue.end, location, &change);
+            change_count += 1;
             for index in 0..self.cursors.len() {
                 if self.cursors[index].find_point(&self.queues[queue_index].table).is_some() {
                     self.enforce_retention(primary, index, partition_count, now);
@@ -86,6 +93,15 @@ impl Feeds {
             primary.open_entry().write_mutation(self.record.to_mutation());
             self.record.clear_value();
         }
+        if change_count > 0 {
+            self.move_replaced_rows(primary, change_count);
+        }
+    }
+
+    /// Returns the new record of the change that refers to the row `replaced`, if one does. It must be
+    /// stored with the write that replaces the row.
+    pub fn move_row(&self, state: &PartitionState, replaced: Record) -> Option<ChangeRecord> {
+        self.queues[self.find_group_queue(replaced.key.group)?].move_row(state, replaced)
     }
 
     /// Returns the records that queue the changes of a transaction which a backup has applied to the
@@ -99,10 +115,28 @@ impl Feeds {
         let mut reader = ChangeReader::new(ChangeKind::Delete, transaction_id);
         let create_record = |key: Key| {
             let (index, mut record) = (self.find_group_queue(key.group)?, ChangeRecord::default());
-            self.queues[index].append_change(&reader.read_change(state, key), &mut record);
+            let (queue, change) = (&mut self.queues[index], reader.read_change(state, key));
+            queue.append_change(&change);
+            record.set_change(queue.end, RowLocation::Change, &change);
             Some(record)
         };
         keys.filter_map(create_record).collect()
+    }
+
+    /// Applies [`Self::move_row`] to what the last `change_count` changes of the open entry have replaced.
+    fn move_replaced_rows(&self, primary: &mut PrimaryHandle, change_count: usize) {
+        let state = primary.get_state();
+        let is_change = |image: &VersionedMutation| {
+            image.mutation.space == Space::Rows && self.has_group(image.mutation.group)
+        };
+        let move_row = |VersionedMutation { version, mutation }| {
+            let Mutation { group, sort_key, value, .. } = mutation;
+            self.move_row(state, Record { key: Key { group, sort_key }, version, value: value? })
+        };
+        let images = iterate_before_images(state, primary.get_next_index()).filter(is_change);
+        for record in Vec::from_iter(images.take(change_count).filter_map(move_row)) {
+            primary.open_entry().write_mutation(record.to_mutation());
+        }
     }
 
     /// Adds `cursor`, and the queues of its tables that no other feed has.
@@ -285,7 +319,7 @@ pub(crate) fn handle_request(
 pub(crate) fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
     match key.group {
         CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.is_valid_record(key)),
-        group if group.starts_with(CHANGE_GROUP_PREFIX) => queue::is_valid_value(value),
+        group if group.starts_with(CHANGE_GROUP_PREFIX) => item::is_valid_value(value),
         _ => true,
     }
 }

@@ -1,9 +1,11 @@
-//! The bounds on the memory of a change feed that nobody reads.
+//! What a change feed retains while nobody reads it.
 
-use stampede_protocol::Transaction;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{call_feed, create_feed, drain_feed};
 use stampede_sim::{Options, Simulation};
 
@@ -79,6 +81,50 @@ fn feeds_with_a_common_table_keep_their_order_and_retention_across_a_failover() 
     assert_eq!((all.positions.len(), all.lost_count), (641, 0));
     assert!(all.positions.is_sorted_by(|first, second| first < second));
     assert!(simulation.count_records(HOME, Space::Metadata) < 10);
+    simulation.audit();
+}
+
+#[test]
+fn each_change_keeps_its_row_when_that_is_replaced_deleted_or_expired() {
+    let (mut simulation, mut rng) =
+        (create_cluster(Options::new(1, 3)), SmallRng::seed_from_u64(1));
+    create_feed(&mut simulation, "all", &[TABLE], u64::MAX);
+    let key = simulation.find_key(PARTICIPANT);
+    let sort_keys: Vec<_> = (0..12).map(|number| format!("{number:02}")).collect();
+    for round in 0..6 {
+        let (mut expected_rows, mut is_present) = (Vec::new(), [false; 12]);
+        for number in 0..30 {
+            // With a row in `HOME`, the other rows are written by an intent.
+            let mut transaction = Transaction::new();
+            if rng.random() {
+                transaction.update(("clicks", &simulation.find_key(HOME))).add(FIELD, 1);
+            }
+            for (sort_key, is_present) in
+                sort_keys.iter().zip(&mut is_present).skip(rng.random_range(0..12))
+            {
+                let note = "x".repeat([10, 200, 3000][rng.random_range(0..3)]);
+                let row =
+                    Row::new().with(FIELD, number).with("note", &*note).with("key", &**sort_key);
+                *is_present = !*is_present || rng.random_bool(0.7);
+                if *is_present {
+                    transaction.put((TABLE, &key, sort_key), &row).set_ttl_ms(3000);
+                } else {
+                    transaction.delete((TABLE, &key, sort_key));
+                }
+                expected_rows.push(is_present.then_some(row));
+            }
+            simulation.execute(1, &transaction).unwrap();
+            if number == 5 * round {
+                simulation.migrate(PARTICIPANT, simulation.get_members(PARTICIPANT)[1]);
+            }
+        }
+        simulation.run_for(to_millis(5000));
+        expected_rows.extend(is_present.iter().filter(|&&is_present| is_present).map(|_| None));
+        assert!(
+            drain_feed(&mut simulation, PARTICIPANT, "all").rows == expected_rows,
+            "round {round}"
+        );
+    }
     simulation.audit();
 }
 
