@@ -4,6 +4,7 @@
 //! row is committed, and at least as new as every commit that was acknowledged before the scan began.
 //! The rows are read at different times, so they are no snapshot.
 
+use std::collections::BTreeMap;
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
@@ -17,12 +18,15 @@ use stampede_protocol::{Condition, Row, RowRef, Transaction};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::admin::run_bounded;
 use crate::handshake::create_transport_error;
 use crate::{Client, Target};
 
 /// A page ends at this size or after this time, whichever comes first.
 const PAGE_BYTES: usize = 128 << 10;
 const PAGE_DURATION: Duration = Duration::from_millis(250);
+/// The most partitions that [`Client::read_table_page`] reads at once, where each has few rows.
+const MAX_PAGE_CONCURRENCY: usize = 16;
 /// How long a scan waits for one partition that is unavailable or overloaded.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -157,7 +161,7 @@ impl TableScan {
     fn request_page(&mut self, segment: Segment, cursor: Option<Vec<u8>>) {
         let (client, query) = (self.client.clone(), self.query.clone());
         self.requests.spawn(async move {
-            (segment, client.read_table_page(&query, segment, cursor.as_deref()).await)
+            (segment, client.read_segment_page(&query, segment, cursor.as_deref(), 1).await)
         });
     }
 
@@ -193,6 +197,16 @@ impl Client {
         segment: Segment,
         cursor: Option<&[u8]>,
     ) -> Result<TablePage, Error> {
+        self.read_segment_page(query, segment, cursor, MAX_PAGE_CONCURRENCY).await
+    }
+
+    async fn read_segment_page(
+        &self,
+        query: &TableQuery,
+        segment: Segment,
+        cursor: Option<&[u8]>,
+        mut max_concurrency: usize,
+    ) -> Result<TablePage, Error> {
         let partition_count = self.get_partition_count().await?;
         let (mut partition, mut partition_cursor) = match cursor.map(<[u8]>::split_first_chunk) {
             None => (segment.index, Vec::new()),
@@ -208,41 +222,54 @@ impl Client {
             }
         };
         let (deadline, mut rows, mut byte_count) = (Instant::now() + PAGE_DURATION, Vec::new(), 0);
+        let (mut request_count, mut concurrency) = (0, 1);
         while partition < partition_count && byte_count < PAGE_BYTES && Instant::now() < deadline {
-            byte_count += self
-                .read_partition_page(
-                    query,
-                    PartitionId(partition),
-                    &mut partition_cursor,
-                    &mut rows,
-                )
-                .await?;
-            if partition_cursor.is_empty() {
+            let partitions = (partition..partition_count).step_by(segment.count.into());
+            let reads = run_bounded(partitions.take(concurrency).map(PartitionId), |id| {
+                let (client, query) = (self.clone(), query.clone());
+                let cursor = if id.0 == partition { partition_cursor.clone() } else { Vec::new() };
+                async move { Ok((id, client.read_partition_page(&query, id, cursor).await?)) }
+            });
+            for results in BTreeMap::from_iter(reads.await?).into_values() {
+                let page: PartitionPage = decode(&results).map_err(create_transport_error)?;
+                decode_rows(page.rows, &mut rows)?;
+                (request_count, byte_count) = (request_count + 1, byte_count + page.rows.len());
+                page.cursor.clone_into(&mut partition_cursor);
+                if !page.cursor.is_empty() {
+                    // A cursor is a position in one partition, so the pages of the later ones are discarded.
+                    max_concurrency = 1;
+                    break;
+                }
                 partition = partition.saturating_add(segment.count);
+                if byte_count >= PAGE_BYTES {
+                    break;
+                }
             }
+            let fitting_count =
+                PAGE_BYTES.saturating_sub(byte_count) * request_count / byte_count.max(1);
+            concurrency = fitting_count.clamp(1, max_concurrency.min(4 * request_count));
         }
         let create_cursor = || [&partition.to_be_bytes(), &partition_cursor[..]].concat();
         Ok(TablePage { rows, cursor: (partition < partition_count).then(create_cursor) })
     }
 
-    /// Appends the rows after `cursor` to `rows`, and advances `cursor`. Returns their size.
+    /// Returns the encoded [`PartitionPage`] after `cursor`, once that does not wait.
     async fn read_partition_page(
         &self,
         query: &TableQuery,
         partition: PartitionId,
-        cursor: &mut Vec<u8>,
-        rows: &mut Vec<TableRow>,
-    ) -> Result<usize, Error> {
+        mut cursor: Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
         let mut backoff = Backoff::new();
         loop {
-            let request = TableScanRequest { check: query.check.as_bytes(), cursor };
+            let request = TableScanRequest { check: query.check.as_bytes(), cursor: &cursor };
             let results =
                 self.call_partition(partition, TransactionRequest::ScanTable(request)).await?;
             let page: PartitionPage = decode(&results).map_err(create_transport_error)?;
-            page.cursor.clone_into(cursor);
             if !page.is_waiting {
-                return decode_rows(page.rows, rows).map(|()| page.rows.len());
+                return Ok(results);
             }
+            cursor = page.cursor.to_vec();
             let message = format!("partition {partition} waits for the outcome of a transaction");
             backoff.wait_or_fail(Error::new(ErrorCode::Unavailable, message)).await?;
         }

@@ -19,6 +19,9 @@ use crate::file::BackupWriter;
 
 /// The number of streams that are in their pass at once. It bounds the server's output buffer.
 const MAX_PASS_COUNT: usize = 8;
+/// The same while passes are so short that their round trips would limit the backup.
+const MAX_SHORT_PASS_COUNT: usize = 64;
+const SHORT_PASS_BYTES: u64 = 64 << 10;
 /// Well below the time after which a server drops a silent stream.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 /// The number of keepalive intervals without a response after which the server counts as failed.
@@ -49,6 +52,8 @@ pub(super) struct Source {
     streams: BTreeMap<PartitionId, Stream>,
     /// The number of `streams` that are not following yet.
     pass_count: usize,
+    /// Grows with each short pass, and falls back with any other.
+    max_pass_count: usize,
     /// Whether acknowledgements have been withheld because the output is congested.
     is_withholding: bool,
     unsent_requests: Vec<(PartitionId, RequestBody<'static>)>,
@@ -70,6 +75,7 @@ impl Source {
             queued_streams,
             streams,
             pass_count: 0,
+            max_pass_count: MAX_PASS_COUNT,
             is_withholding: false,
             unsent_requests,
         }
@@ -160,6 +166,11 @@ impl Source {
         let report = |event| drop(self.reports.send(Report { partition, stream_id, event }));
         let was_following = stream.is_following;
         let result = stream.handle_message(&message, &self.writer, |event| report(Ok(event)));
+        if !was_following && message.offset > SHORT_PASS_BYTES {
+            self.max_pass_count = MAX_PASS_COUNT;
+        } else if stream.is_following != was_following {
+            self.max_pass_count = MAX_SHORT_PASS_COUNT.min(self.max_pass_count + 1);
+        }
         self.pass_count -= usize::from(stream.is_following != was_following);
         match result {
             Ok(()) if is_congested(&self.writer) => {
@@ -197,7 +208,7 @@ impl Source {
     }
 
     fn start_streams(&mut self) {
-        while self.pass_count < MAX_PASS_COUNT
+        while self.pass_count < self.max_pass_count
             && let Some((partition, stream_id)) = self.queued_streams.pop_front()
         {
             self.streams.insert(partition, Stream::new(stream_id));
