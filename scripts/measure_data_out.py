@@ -1,6 +1,9 @@
 """Measures table scans, exports, change feeds and archiving on three local servers.
 
-Run it from the repository, with the Python package installed: python -m scripts.measure_data_out
+Run it from the repository, with the Python package installed:
+
+cargo build --release -p stampede --bins --example count_rows
+python -m scripts.measure_data_out reads
 """
 
 import argparse
@@ -63,38 +66,59 @@ def list_readers(cluster: Cluster, table: str) -> dict[str, Callable[[], int | s
     """Return each way to read all rows of `table`. It returns their number."""
     client, archive = stampede.Client(), f"archive {table} --unchanged-for 0 --output-directory"
     scan, feed = {"table": table}, {"feed": f"{table}-http"}
+    rust = cluster.binary.parent / "examples" / "count_rows"
     return {
-        "export": lambda: run_shell(f"stampede export --table {table} | wc -l"),
-        "scan-table": lambda: run_shell(f"stampede scan-table {table} | wc -l"),
-        "Python scan": lambda: sum(1 for _ in client.scan_table(table)),
-        "HTTP scan": lambda: count_http_items(cluster, "/v1/tables/scan", scan, "rows"),
-        "feed read": lambda: run_shell(f"stampede feed read {table}-command | wc -l"),
+        "Rust feed": lambda: run_shell(f"{rust} feed {table}-rust"),
         "Python feed": lambda: count_python_changes(client, f"{table}-python"),
         "HTTP feed": lambda: count_http_items(cluster, "/v1/feeds/read", feed, "changes"),
+        "feed read": lambda: run_shell(f"stampede feed read {table}-command | wc -l"),
+        "Rust scan": lambda: run_shell(f"{rust} scan {table}"),
+        "Python scan": lambda: sum(1 for _ in client.scan_table(table)),
+        "HTTP scan": lambda: count_http_items(cluster, "/v1/tables/scan", scan, "rows"),
+        "scan-table": lambda: run_shell(f"stampede scan-table {table} | wc -l"),
+        "Rust snapshot": lambda: run_shell(f"{rust} snapshot {table}"),
+        "export": lambda: run_shell(f"stampede export --table {table} | wc -l"),
         "archive": lambda: json.loads(run_shell(f"stampede {archive} a --json"))["deleted_count"],
     }
 
 
+def import_table(table: str, row_count: int) -> None:
+    """Write `row_count` rows of 250 bytes to `table`."""
+    with Path("rows.jsonl").open("w") as file:
+        for number in range(row_count):
+            line = {"table": table, "key": f"{number}", "row": {"text": os.urandom(120).hex()}}
+            print(json.dumps(line), file=file)
+    run_shell("stampede import rows.jsonl")
+
+
+def time_reader(name: str, count_rows: Callable[[], int | str], expected_count: int) -> None:
+    """Print the duration of `count_rows`, which must return `expected_count`."""
+    start_time = time.monotonic()
+    if (row_count := int(count_rows())) != expected_count:
+        raise RuntimeError(f"{name} returned {row_count} of {expected_count} rows")
+    print(f"{name}, {row_count} rows: {time.monotonic() - start_time:.2f} s", flush=True)
+
+
+def measure_pipe(cluster: Cluster, row_count: int) -> None:
+    """Time a backup of the `row_count` rows of `cluster` that is piped into a new cluster."""
+    with run_local_cluster(cluster.binary, Path(f"copy-{row_count}").resolve(), []) as (copy, _):
+        restore = f"stampede restore --input - --json --cluster {copy.addresses[0]}"
+        command = f"stampede backup --output - | {restore}"
+        time_reader("pipe", lambda: json.loads(run_shell(command))["row_count"], row_count)
+
+
 def measure_reads(cluster: Cluster, large_count: int) -> None:
     """Time each reader on two tables of one cluster, with one row and `large_count` rows."""
-    row_counts = {"small": 1, "large": large_count}
-    for table, row_count in row_counts.items():
-        for interface in ("command", "python", "http"):
+    import_table("small", 1)
+    measure_pipe(cluster, 1)
+    import_table("large", large_count)
+    measure_pipe(cluster, 1 + large_count)
+    for table, row_count in {"small": 1, "large": large_count}.items():
+        for interface in ("rust", "python", "http", "command"):
             run_shell(f"stampede feed create {table}-{interface} --table {table} --max-bytes 64GB")
-        with Path("rows.jsonl").open("w") as file:
-            for number in range(row_count):
-                line = {"table": table, "key": f"{number}", "row": {"text": os.urandom(120).hex()}}
-                print(json.dumps(line), file=file)
-        run_shell("stampede import rows.jsonl")
-    start_time = time.monotonic()
-    run_shell("stampede backup --output - | stampede restore --input - --verify-only")
-    print(f"backup through a pipe: {time.monotonic() - start_time:.2f} s")
-    for table, row_count in row_counts.items():
+        import_table(table, row_count)
         for name, count_rows in list_readers(cluster, table).items():
-            start_time = time.monotonic()
-            if (actual_count := int(count_rows())) != row_count:
-                raise RuntimeError(f"{name} returned {actual_count} of {row_count} rows")
-            print(f"{name}, {row_count} rows: {time.monotonic() - start_time:.2f} s", flush=True)
+            time_reader(name, count_rows, row_count)
 
 
 def measure_sale(has_feed: bool, bench_arguments: list[str]) -> None:

@@ -88,6 +88,31 @@ async fn scan_returns_each_row_once_although_the_primary_moves_after_each_page()
 }
 
 #[tokio::test]
+async fn pages_return_each_row_once_from_empty_small_and_large_partitions() {
+    let cluster = TestCluster::start_with(|options| options.partition_count = 100).await;
+    let (client, query) = (cluster.connect().await, TableQuery::new(TABLE, &[]).unwrap());
+    load_orders(&client, 200).await;
+    // The orders of three partition keys take several requests each.
+    let large_numbers = (200..60_000).filter(|number| number % 50 < 3);
+    let mut loader = Loader::new(client.clone()).await.unwrap();
+    for number in large_numbers.clone() {
+        loader.add(&create_order(number, "paid")).await.unwrap();
+    }
+    loader.finish().await.unwrap();
+    let (mut cursor, mut numbers) = (None, Vec::new());
+    loop {
+        let page = client.read_table_page(&query, Segment::ALL, cursor.as_deref()).await.unwrap();
+        numbers.extend(page.rows.iter().map(|row| row.row.get_integer("number").unwrap()));
+        cursor = page.cursor;
+        if cursor.is_none() {
+            break;
+        }
+    }
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq((0..200).chain(large_numbers)));
+}
+
+#[tokio::test]
 async fn scan_needs_only_a_read_token_and_sees_each_acknowledged_commit() {
     let cluster = TestCluster::start_with(|options| options.has_tls = true).await;
     let writer = cluster.connect().await;
