@@ -34,6 +34,8 @@ const MAX_FAULT_TIME: Duration = Duration::from_millis(1);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(60);
 const BACKOFF_FACTOR: u32 = 8;
+/// Each fast fault multiplies the backoff by this, so about a hundred make up for a slow one.
+const RECOVERY_FACTOR: f32 = 0.98;
 
 static BACKOFF: Mutex<Backoff> = Mutex::new(Backoff::NEW);
 static IS_AVOIDING_STALLS: AtomicBool = AtomicBool::new(false);
@@ -47,7 +49,7 @@ struct AddressSpace {
     unused_range: Range<usize>,
 }
 
-/// Limits the rate of slow faults. A host that is slow only at first still gets huge pages.
+/// Limits the rate of slow faults. A host that is slow only at first, or rarely, still gets huge pages.
 struct Backoff {
     end: Option<Instant>,
     next_duration: Duration,
@@ -59,6 +61,10 @@ impl Backoff {
     fn record_slow_fault(&mut self, now: Instant) {
         self.end = Some(now + self.next_duration);
         self.next_duration = MAX_BACKOFF.min(BACKOFF_FACTOR * self.next_duration);
+    }
+
+    fn record_fast_fault(&mut self) {
+        self.next_duration = MIN_BACKOFF.max(self.next_duration.mul_f32(RECOVERY_FACTOR));
     }
 
     fn is_active(&self, now: Instant) -> bool {
@@ -153,6 +159,8 @@ fn map_chunk() -> usize {
     unsafe { touch_page(address) };
     if is_huge && start_time.elapsed() > MAX_FAULT_TIME {
         lock_mutex(&BACKOFF).record_slow_fault(Instant::now());
+    } else if is_huge {
+        lock_mutex(&BACKOFF).record_fast_fault();
     }
     address
 }
@@ -206,5 +214,22 @@ mod tests {
             }
         }
         assert_eq!(fault_counts, [5, 1, 1, 1, 1]);
+    }
+
+    #[test]
+    fn host_with_rare_slow_faults_keeps_its_huge_pages() {
+        let (mut backoff, start) = (Backoff::NEW, Instant::now());
+        let mut huge_count = 0;
+        for now in (0..10_000).map(|index| start + Duration::from_millis(20 * index)) {
+            if !backoff.is_active(now) {
+                huge_count += 1;
+                if huge_count % 200 == 0 {
+                    backoff.record_slow_fault(now);
+                } else {
+                    backoff.record_fast_fault();
+                }
+            }
+        }
+        assert!(huge_count > 9900, "{huge_count}");
     }
 }
