@@ -24,6 +24,12 @@ pub fn write_varint(output: &mut Vec<u8>, value: u64) {
     }
 }
 
+/// Returns the length of `value` as a varint.
+#[inline(always)]
+pub(crate) fn count_varint_bytes(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
 /// Returns the encoding of `value`, padded with zeros, and its length.
 #[inline(always)]
 fn encode_long_varint(value: u64) -> ([u8; MAX_VARINT_BYTES], usize) {
@@ -32,7 +38,7 @@ fn encode_long_varint(value: u64) -> ([u8; MAX_VARINT_BYTES], usize) {
         bytes[..2].copy_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]);
         return (bytes, 2);
     }
-    let length = value.ilog2() as usize / 7 + 1;
+    let length = count_varint_bytes(value);
     // Opens a gap after each group of 28 bits, then of 14, then of 7.
     let mut bits = (value & 0x00ff_ffff_f000_0000) << 4 | value & 0x0000_0000_0fff_ffff;
     bits = (bits & 0x0fff_c000_0fff_c000) << 2 | bits & 0x0000_3fff_0000_3fff;
@@ -206,7 +212,7 @@ pub fn replace_varint(buffer: &mut Vec<u8>, offset: usize, value: u64) {
         return;
     }
     let old_length = 1 + buffer[offset..].iter().take_while(|byte| **byte >= 0x80).count();
-    let new_length = (value | 1).ilog2() as usize / 7 + 1;
+    let new_length = count_varint_bytes(value);
     let bytes = (0..new_length)
         .map(|index| (value >> (7 * index)) as u8 & 0x7f | u8::from(index + 1 < new_length) << 7);
     buffer.splice(offset..offset + old_length, bytes);

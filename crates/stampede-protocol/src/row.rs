@@ -71,22 +71,27 @@ impl<'a> RowRef<'a> {
         ValueRef::read(&mut self.skip_to_value(name.as_ref())?)
     }
 
-    /// Returns the bytes of the row that encode the value of the integer field `name`, and their
-    /// replacement after an addition of `delta`, which wraps.
+    /// Returns the bytes of the row that encode the value of the integer field `name`, and appends
+    /// their replacement after an addition of `delta`, which wraps, to `sum`.
     #[inline(always)]
-    pub fn compute_addition(self, name: &[u8], delta: i64) -> Option<(Range<usize>, ShortBuffer)> {
+    pub fn compute_addition(
+        self,
+        name: &[u8],
+        delta: i64,
+        sum: &mut ShortBuffer,
+    ) -> Option<Range<usize>> {
         let mut input = self.skip_to_value(name)?;
         read_byte(&mut input).filter(|&tag| tag == INTEGER_TAG)?;
-        let (start, mut sum) = (self.0.len() - input.len(), ShortBuffer::default());
+        let start = self.0.len() - input.len();
         // A small step mostly changes only the lowest group of 7 bits, whose lowest bit is the sign.
         let low_byte = *input.first()?;
         let step = if low_byte & 1 == 0 { delta } else { delta.wrapping_neg() };
         if let low_bits @ 0..64 = i64::from(low_byte >> 1 & 63).wrapping_add(step) {
             sum.push_byte(low_byte & 0x81 | (low_bits as u8) << 1);
-            return Some((start..start + 1, sum));
+            return Some(start..start + 1);
         }
         sum.push_varint(encode_zigzag(read_signed(&mut input)?.wrapping_add(delta)));
-        Some((start..self.0.len() - input.len(), sum))
+        Some(start..self.0.len() - input.len())
     }
 
     /// Returns the encoding from the value of the field `name` on.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::commit::AttemptId;
-use crate::encoding::{ShortBuffer, read_byte, read_varint};
+use crate::encoding::{append_bytes, count_varint_bytes, read_byte, read_varint, write_varint};
 use crate::error::Error;
 use crate::frame::FrameError;
 use crate::id::{LogIndex, PartitionId, TransactionId};
@@ -185,19 +185,20 @@ impl<'a> StoredRow<'a> {
         Some(Self { expiry_ms, version, row: value })
     }
 
-    /// Returns what precedes the row in the value of the record.
+    /// Returns the length of the value of the record.
     #[inline(always)]
-    pub fn encode_header(self) -> ShortBuffer {
-        let mut header = ShortBuffer::default();
-        let expiry_flag = self.expiry_ms.map_or(0, |_| Self::EXPIRY_FLAG);
-        header.push_byte(expiry_flag | self.version.map_or(0, |_| Self::VERSION_FLAG));
-        self.expiry_ms.into_iter().chain(self.version).for_each(|field| header.push_varint(field));
-        header
+    pub fn get_encoded_length(self) -> usize {
+        let count_bytes = |field: Option<u64>| field.map_or(0, count_varint_bytes);
+        1 + count_bytes(self.expiry_ms) + count_bytes(self.version) + self.row.len()
     }
 
     /// Appends the value of the record to `output`.
+    #[inline(always)]
     pub fn encode(self, output: &mut Vec<u8>) {
-        self.encode_header().append_to(output);
-        output.extend_from_slice(self.row);
+        let expiry_flag = self.expiry_ms.map_or(0, |_| Self::EXPIRY_FLAG);
+        output.push(expiry_flag | self.version.map_or(0, |_| Self::VERSION_FLAG));
+        self.expiry_ms.inspect(|&expiry_ms| write_varint(output, expiry_ms));
+        self.version.inspect(|&version| write_varint(output, version));
+        append_bytes(output, self.row);
     }
 }

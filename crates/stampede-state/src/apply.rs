@@ -2,8 +2,6 @@
 //!
 //! The cache misses of a batch overlap, and an intent or a decision that ends within it is never copied.
 
-use std::collections::VecDeque;
-
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
 use stampede_protocol::id::LogIndex;
@@ -32,12 +30,15 @@ struct Write<'a> {
     is_ordered: bool,
 }
 
+/// The index of an intent or a decision, and its payload unless the batch has removed it again.
+type AddedItem<'a> = (LogIndex, Option<&'a [u8]>);
+
 /// What a batch does to the intents or to the decisions. The table stays unchanged until the batch
 /// ends, so that queued writes can borrow from it.
 #[derive(Default)]
 struct TableChanges<'a> {
-    /// The items that the batch has added and not removed, by index.
-    added: VecDeque<(LogIndex, &'a [u8])>,
+    /// The items that the batch has added, by index.
+    added: SmallVec<[AddedItem<'a>; 32]>,
     /// The indexes of the earlier items that it has removed.
     removed: SmallVec<[LogIndex; 8]>,
     /// The changes of format 3.
@@ -48,13 +49,12 @@ impl<'a> TableChanges<'a> {
     /// Removes the item `index`. Returns its payload if the batch has added it.
     #[inline(always)]
     fn remove_item(&mut self, index: LogIndex) -> Option<&'a [u8]> {
-        let item = self.added.pop_front_if(|(first, _)| *first == index).or_else(|| {
-            self.added.remove(self.added.binary_search_by_key(&index, |&(other, _)| other).ok()?)
-        });
-        if item.is_none() {
+        let position = self.added.binary_search_by_key(&index, |&(other, _)| other);
+        let payload = position.ok().and_then(|position| self.added[position].1.take());
+        if payload.is_none() {
             self.removed.push(index);
         }
-        item.map(|(_, payload)| payload)
+        payload
     }
 
     #[inline]
@@ -66,7 +66,9 @@ impl<'a> TableChanges<'a> {
             table.resolve_item(index, index)?;
         }
         table.reclaim_items(LogIndex::MAX - 1);
-        self.added.iter().for_each(|&(index, payload)| table.insert_item(index, payload));
+        for &(index, payload) in &self.added {
+            payload.inspect(|payload| table.insert_item(index, payload));
+        }
         Some(())
     }
 }
@@ -80,7 +82,7 @@ pub(crate) fn apply_batch<'a>(
 ) -> Option<()> {
     state.intents.prefetch_items();
     state.decisions.prefetch_items();
-    let [mut intents, mut decisions] = Default::default();
+    let (mut intents, mut decisions) = (TableChanges::default(), TableChanges::default());
     let mut batch = Batch {
         stores: &mut state.stores,
         earlier_intents: &state.intents,
@@ -118,8 +120,8 @@ impl<'a, 'input> Batch<'a, 'input> {
             LogRecord::Outcome(outcome) => {
                 self.add_write(record, index, Space::Outcomes, outcome.group, &[])
             }
-            LogRecord::Intent(payload) => self.intents.added.push_back((index, payload)),
-            LogRecord::Decision(payload) => self.decisions.added.push_back((index, payload)),
+            LogRecord::Intent(payload) => self.intents.added.push((index, Some(payload))),
+            LogRecord::Decision(payload) => self.decisions.added.push((index, Some(payload))),
             LogRecord::Commit(distance) => {
                 let intent_index = index.checked_sub(distance)?;
                 let intent = self.intents.remove_item(intent_index);

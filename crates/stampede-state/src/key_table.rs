@@ -142,8 +142,11 @@ impl KeyTable {
     #[inline(always)]
     pub fn find_row<'a>(&self, key: Key<'a>, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
         let packed = self.find_key(Fingerprint::from_key(key)?)?;
-        let stored = StoredRow { expiry_ms: Some(packed.get_expiry_ms()), version: None, row: &[] };
-        *buffer = [&stored.encode_header()[..], ROW_PREFIX, &packed.value[..DIGEST_BYTES]].concat();
+        let stored =
+            StoredRow { expiry_ms: Some(packed.get_expiry_ms()), version: None, row: ROW_PREFIX };
+        buffer.clear();
+        stored.encode(buffer);
+        buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
         Some(Record { key, version: PACKED_VERSION, value: buffer })
     }
 

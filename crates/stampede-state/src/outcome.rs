@@ -24,7 +24,7 @@ pub enum Outcome {
 }
 
 /// Consecutive sequence numbers with one outcome.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 struct Run {
     outcome: Outcome,
     length: u64,
@@ -94,6 +94,13 @@ impl<'a> OutcomeRecord<'a> {
     ) -> Option<Range<usize>> {
         let mut added = Run { outcome: self.outcome, length: 1 };
         let mut remainder = runs;
+        // Most ids extend the only run of their block.
+        let only_run = Run { length: self.offset.into(), ..added };
+        if Run::read(&mut remainder) == Some(only_run) && remainder.is_empty() {
+            replacement.push_varint(Run { length: only_run.length + 1, ..added }.to_bits());
+            return Some(0..runs.len());
+        }
+        remainder = runs;
         // The run before the one that covers the id, and where it is encoded.
         let (mut previous, mut replaced) = (Run::EMPTY, 0..0);
         let mut gap_before = u64::from(self.offset);

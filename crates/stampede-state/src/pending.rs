@@ -78,12 +78,12 @@ impl PendingTable {
         let start = self.payloads.len();
         self.payloads.extend_from_slice(payload);
         let item = Item { index, resolved_index: UNRESOLVED, payload: start..self.payloads.len() };
-        self.unresolved_count += 1;
         if self.items.last().is_none_or(|last| last.index < index) {
             self.items.push(item);
         } else {
             self.insert_out_of_order(item);
         }
+        self.unresolved_count += 1;
     }
 
     /// An image of format 3 lists its items in any order, and may repeat them.
@@ -148,16 +148,15 @@ impl PendingTable {
     pub fn prefetch_end(&self, payload_bytes: usize) {
         let (item_count, byte_count) =
             if self.is_empty() { (0, 0) } else { (self.items.len(), self.payloads.len()) };
-        prefetch_elements(&self.items, item_count, 1);
+        prefetch_elements(&self.items, item_count.saturating_sub(1), 2);
         prefetch_elements(&self.payloads, byte_count, payload_bytes);
     }
 
     /// Starts to load what the lookup of a recent item reads.
     #[inline]
     pub fn prefetch_items(&self) {
-        if let Some((first, last)) = self.items.first().zip(self.items.last()) {
-            prefetch_value(&first.index);
-            prefetch_value(&last.index);
+        if !self.is_empty() {
+            prefetch_elements(&self.items, self.get_recent_start(), 3);
         }
     }
 
@@ -169,9 +168,23 @@ impl PendingTable {
         }
     }
 
+    /// Returns where the unresolved items start if they were resolved in their order, as most are.
+    #[inline]
+    fn get_recent_start(&self) -> usize {
+        self.items.len() - self.get_item_count()
+    }
+
+    /// A search of the whole table would load resolved items, which have left the cache.
     #[inline]
     fn find_unresolved(&self, index: LogIndex) -> Option<usize> {
-        let position = self.items.binary_search_by_key(&index, |item| item.index).ok()?;
+        let (mut start, mut step) = (self.get_recent_start(), 1);
+        while self.items.get(start)?.index > index && start > 0 {
+            (start, step) = (start.saturating_sub(step), 2 * step);
+        }
+        let mut position = start;
+        if self.items[start].index != index {
+            position += self.items[start..].binary_search_by_key(&index, |item| item.index).ok()?;
+        }
         (self.items[position].resolved_index == UNRESOLVED).then_some(position)
     }
 

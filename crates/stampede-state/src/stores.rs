@@ -149,13 +149,15 @@ impl Stores {
             let stored = StoredRow::decode(record.value).ok()?;
             let mut header_length = record.value.len() - stored.row.len();
             if stored.version.is_some() || access.body.is_empty() {
-                let header = StoredRow { version: None, ..stored }.encode_header();
+                let mut header = Vec::new();
+                StoredRow { version: None, row: &[], ..stored }.encode(&mut header);
                 row.splice_value(index, 0..header_length, &header);
                 header_length = header.len();
             }
             for term in Term::iterate(access.body) {
                 let fields = RowRef::from_trusted_bytes(&row.get_record().value[header_length..]);
-                let (range, sum) = fields.compute_addition(term.field, term.delta)?;
+                let mut sum = ShortBuffer::default();
+                let range = fields.compute_addition(term.field, term.delta, &mut sum)?;
                 row.splice_value(
                     index,
                     header_length + range.start..header_length + range.end,
@@ -187,16 +189,24 @@ impl Stores {
         let get_expiry_ms =
             |value| StoredRow::decode_expiry(value).filter(|_| space == Space::Rows);
         let mut old_expiry_ms = None;
-        self.change_store(space, key, |store| {
-            let on_change = |previous: Option<Record>| {
-                old_expiry_ms = previous.and_then(|record| StoredRow::decode_expiry(record.value));
-                undo.save_record(version, space, key, previous);
-            };
-            match value {
-                Some(value) => store.put_with_hash(Record { key, version, value }, hash, on_change),
-                None => store.delete_with_hash(key, hash, on_change),
-            }
-        });
+        self.change_store(
+            space,
+            key,
+            #[inline(always)]
+            |store| {
+                let on_change = |previous: Option<Record>| {
+                    old_expiry_ms =
+                        previous.and_then(|record| StoredRow::decode_expiry(record.value));
+                    undo.save_record(version, space, key, previous);
+                };
+                match value {
+                    Some(value) => {
+                        store.put_with_hash(Record { key, version, value }, hash, on_change)
+                    }
+                    None => store.delete_with_hash(key, hash, on_change),
+                }
+            },
+        );
         let new_expiry_ms = value.and_then(get_expiry_ms);
         if space == Space::Rows && old_expiry_ms != new_expiry_ms {
             let index = &mut self.stores[get_store_index(Space::Expiry)];

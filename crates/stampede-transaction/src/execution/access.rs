@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 use stampede_protocol::admin::status::RowName;
-use stampede_protocol::encoding::{append_bytes, is_same_name, replace_varint};
+use stampede_protocol::encoding::{ShortBuffer, is_same_name, replace_varint};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_ROW_BYTES;
@@ -124,8 +124,8 @@ impl<'a> Access<'a> {
     /// Returns whether the change needs more memory than the stored row. Additions do not count.
     pub fn is_growth(&self) -> bool {
         let Staged::Written { ref row, expiry_ms } = self.staged else { return false };
-        let header = StoredRow { expiry_ms, version: None, row }.encode_header();
-        self.mode != Mode::Add && header.len() + row.len() > self.stored_length as usize
+        let length = StoredRow { expiry_ms, version: None, row }.get_encoded_length();
+        self.mode != Mode::Add && length > self.stored_length as usize
     }
 
     /// Returns the size of the key and the after-image.
@@ -223,10 +223,13 @@ impl<'a> Access<'a> {
     pub(super) fn build_after_image(&mut self, stored: StoredRow) {
         let mut row = stored.row.to_vec();
         for claim in self.fields.iter().filter(|claim| claim.term.delta != 0) {
-            let addition = RowRef::from_trusted_bytes(&row)
-                .compute_addition(claim.term.field, claim.term.delta);
-            let (range, sum) = addition.expect("a claimed field is an integer");
-            row.splice(range, sum.iter().copied());
+            let mut sum = ShortBuffer::default();
+            let range = RowRef::from_trusted_bytes(&row).compute_addition(
+                claim.term.field,
+                claim.term.delta,
+                &mut sum,
+            );
+            row.splice(range.expect("a claimed field is an integer"), sum.iter().copied());
         }
         self.staged = Staged::Written { row: row.into(), expiry_ms: stored.expiry_ms };
     }
@@ -250,10 +253,14 @@ impl<'a> Access<'a> {
             }
             (&Staged::Written { ref row, expiry_ms }, _) => {
                 let version = reported_version.filter(|_| self.is_version_reported);
-                let header = StoredRow { expiry_ms, version, row }.encode_header();
-                AccessRecord::write_header(output, AccessKind::Put, key, header.len() + row.len());
-                header.append_to(output);
-                append_bytes(output, row);
+                let stored = StoredRow { expiry_ms, version, row };
+                AccessRecord::write_header(
+                    output,
+                    AccessKind::Put,
+                    key,
+                    stored.get_encoded_length(),
+                );
+                stored.encode(output);
             }
             (_, Some(KeyRange { start, end: Some(end) })) => {
                 write(AccessKind::ReadBoundedRange, Key { sort_key: start, ..key }, end);
