@@ -67,18 +67,6 @@ impl<'a> Lookups<'a> {
         self.add_hash(store, store.hash_group(group), false)
     }
 
-    /// Calls [`Self::add_hash`] for a group of records with sort keys.
-    #[inline]
-    pub fn add_ordered(&mut self, store: &'a Store, group: &[u8]) -> bool {
-        self.add_hash(store, store.hash_group(group), true)
-    }
-
-    /// Calls [`Self::add`] or [`Self::add_ordered`], as `sort_key` suggests.
-    #[inline]
-    pub fn add_key(&mut self, store: &'a Store, group: &[u8], sort_key: &[u8]) -> bool {
-        self.add_hash(store, store.hash_group(group), !sort_key.is_empty())
-    }
-
     /// Ends a pass: takes the next step of the lookups of earlier passes. Returns whether any
     /// lookup has a step left.
     #[inline]

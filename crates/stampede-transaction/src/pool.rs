@@ -2,6 +2,8 @@
 
 use std::ops::{Index, IndexMut};
 
+use stampede_store::prefetch::prefetch_value;
+
 /// A pool of this length is never shrunk.
 const MIN_SHRUNK_LENGTH: usize = 4096;
 
@@ -53,6 +55,14 @@ impl<T: Default> Pool<T> {
         self.free_indexes.last().copied().unwrap_or(self.items.len() as u32)
     }
 
+    /// Starts to load the item that follows `skipped_count` other allocations.
+    #[inline(always)]
+    pub fn prefetch_free_item(&self, skipped_count: usize) {
+        if let Some(&index) = self.free_indexes.iter().nth_back(skipped_count) {
+            prefetch_value(&self[index]);
+        }
+    }
+
     /// Returns the index of a new item, or of one as its last user has left it.
     #[inline(always)]
     pub fn allocate_item(&mut self) -> u32 {
@@ -65,8 +75,8 @@ impl<T: Default> Pool<T> {
     }
 
     /// Drops the free items at the end of a pool that is mostly free, and has the lowest ones used
-    /// first. Returns whether the pool was mostly free.
-    pub fn release_memory(&mut self) -> bool {
+    /// first.
+    pub fn release_memory(&mut self) {
         let is_sparse = self.items.len() > MIN_SHRUNK_LENGTH.max(16 * self.count_used_items());
         if is_sparse {
             self.free_indexes.sort_unstable();
@@ -81,7 +91,6 @@ impl<T: Default> Pool<T> {
             self.free_indexes.shrink_to_fit();
             self.items.shrink_to_fit();
         }
-        is_sparse
     }
 
     #[cold]

@@ -1,9 +1,14 @@
 //! What requests and commit messages will access, level by level (see [`stampede_base::prefetch`]).
 //!
-//! Pass 0 asks for what lies at a known address. Pass 1 reads that, and asks for the rows that the
-//! message names. Pass 2 asks for the rows of the task that a vote continues.
+//! | Pass | An execution | A vote | A `Commit` |
+//! |---|---|---|---|
+//! | On adding it | The partition's headers | The same, and the index of attempts | The same, and the index of intents |
+//! | First | Its rows and locks | The task | The intent |
+//! | Second | | The task's operations | The intent's rows and locks |
+//! | Last | | The task's rows and locks | |
 
-use stampede_base::prefetch::{Depth, Lookups};
+use arrayvec::ArrayVec;
+use stampede_base::prefetch::Lookups;
 use stampede_protocol::commit::{CommitBody, CommitMessage};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::mutation::Space;
@@ -11,11 +16,17 @@ use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_state::{PartitionState, encode_block_group};
+use stampede_store::GroupHash;
 use stampede_store::prefetch::prefetch_value;
 
 use crate::Engine;
-use crate::messenger::Address;
+use crate::coordinator::hash_attempt;
+use crate::hash_index::KeyHash;
+use crate::participant::hash_entry;
+use crate::slots::Slot;
 
+/// The number of messages whose cache misses overlap.
+pub const WINDOW_LENGTH: usize = 32;
 /// The size of a typical entry, or of its before-images, apart from the operations of its message.
 const ENTRY_BYTES: usize = 64;
 const UNDO_BYTES: usize = 256;
@@ -29,132 +40,223 @@ pub struct PrefetchTarget<'a> {
     pub state: &'a PartitionState,
 }
 
+/// Operations that a partition is about to run.
+struct Share<'a> {
+    state: &'a PartitionState,
+    operations: &'a [u8],
+    logged: Logged<'a>,
+}
+
+/// What an execution logs besides its writes.
+enum Logged<'a> {
+    Nothing,
+    Outcome(&'a TransactionId),
+    Intent,
+}
+
+/// A message that continues an attempt or an intent.
+struct Continuation<'a> {
+    state: &'a PartitionState,
+    hash: KeyHash,
+    /// Known after the first pass.
+    slot: Option<Slot>,
+}
+
 /// Makes the passes over one window of messages.
 pub struct Prefetcher<'a> {
     engine: &'a Engine,
     partition_count: u16,
+    new_task_count: usize,
+    new_intent_count: usize,
+    shares: ArrayVec<Share<'a>, WINDOW_LENGTH>,
+    votes: ArrayVec<Continuation<'a>, WINDOW_LENGTH>,
+    commits: ArrayVec<Continuation<'a>, WINDOW_LENGTH>,
+    acknowledgements: ArrayVec<KeyHash, WINDOW_LENGTH>,
     lookups: Lookups<'a>,
 }
 
 impl<'a> Prefetcher<'a> {
-    /// The number of passes.
-    pub const PASS_COUNT: Depth = 3;
-
     /// Starts a window.
     #[inline(always)]
     pub fn new(engine: &'a Engine, partition_count: u16) -> Self {
-        Self { engine, partition_count, lookups: Lookups::new() }
+        Self {
+            engine,
+            partition_count,
+            new_task_count: 0,
+            new_intent_count: 0,
+            shares: ArrayVec::new(),
+            votes: ArrayVec::new(),
+            commits: ArrayVec::new(),
+            acknowledgements: ArrayVec::new(),
+            lookups: Lookups::new(),
+        }
     }
 
-    /// Makes the pass `depth` for `request`. Returns how many bytes it will log, or `None` if it will
-    /// neither log nor hold anything.
+    /// Adds `request` to the window. Returns how many bytes it will log, or `None` if it will neither
+    /// log nor hold anything.
     #[inline(always)]
-    pub fn prefetch_request(
+    pub fn add_request(
         &mut self,
-        depth: Depth,
         target: PrefetchTarget<'a>,
-        request: &TransactionRequest,
+        request: &'a TransactionRequest,
     ) -> Option<usize> {
-        let state = target.state;
+        let PrefetchTarget { partition, state } = target;
         let execute = match request {
             TransactionRequest::Execute(execute) => execute,
             TransactionRequest::Prepare(prepare) => {
-                return Some(self.prefetch_prepare(depth, state, prepare.operations));
+                let hash = hash_entry(partition, prepare.home, prepare.attempt);
+                return Some(self.add_prepare(state, hash, prepare.operations));
             }
             _ => return None,
         };
-        match depth {
-            0 => {
-                self.is_probably_local(target.partition, execute.operations).then_some(())?;
-                if execute.id.is_some() { state.prefetch_stores() } else { state.prefetch_rows() }
-            }
-            1 => {
-                prefetch_rows(state, execute.operations, &mut self.lookups);
-                prefetch_outcome(state, execute.id, &mut self.lookups);
-            }
-            _ => {}
+        let operations = execute.operations;
+        if execute.attempt.is_some() || !self.is_probably_local(partition, operations) {
+            self.engine.coordinator.attempts.prefetch_insert(
+                partition,
+                execute,
+                self.new_task_count,
+            );
+            self.new_task_count += 1;
+            return None;
         }
-        Some(execute.id.map_or(0, |_| execute.operations.len() + ENTRY_BYTES))
+        let Some(id) = &execute.id else {
+            state.prefetch_rows();
+            self.shares.push(Share { state, operations, logged: Logged::Nothing });
+            return Some(0);
+        };
+        state.prefetch_stores();
+        self.shares.push(Share { state, operations, logged: Logged::Outcome(id) });
+        Some(operations.len() + ENTRY_BYTES)
     }
 
-    /// Like [`Self::prefetch_request`], for a commit message.
+    /// Like [`Self::add_request`], for a commit message.
     #[inline(always)]
-    pub fn prefetch_message(
+    pub fn add_message(
         &mut self,
-        depth: Depth,
         target: PrefetchTarget<'a>,
         relay: Relay,
-        message: &CommitMessage,
+        message: &'a CommitMessage,
     ) -> Option<usize> {
         let PrefetchTarget { partition, state } = target;
-        let Engine { coordinator, participant, locks, .. } = self.engine;
-        let sender = Address::from_sender(relay, message);
-        match (&message.body, depth) {
-            (CommitBody::Acknowledge, _) => {
-                coordinator.prefetch_acknowledgement(partition, sender.attempt);
+        let Engine { coordinator, participant, .. } = self.engine;
+        match &message.body {
+            CommitBody::Prepare(prepare) => {
+                let hash = hash_entry(partition, relay.partition, message.attempt);
+                return Some(self.add_prepare(state, hash, prepare.operations));
+            }
+            CommitBody::Prepared { .. } => {
+                let hash = hash_attempt(partition, message.attempt);
+                coordinator.attempts.index.prefetch_bucket(hash);
+                self.votes.push(Continuation { state, hash, slot: None });
+            }
+            CommitBody::Commit(_) => {
+                let hash = hash_entry(partition, relay.partition, message.attempt);
+                participant.entries.index.prefetch_bucket(hash);
+                state.prefetch_stores();
+                self.commits.push(Continuation { state, hash, slot: None });
+            }
+            CommitBody::Acknowledge => {
+                let hash = hash_attempt(partition, message.attempt);
+                coordinator.attempts.index.prefetch_bucket(hash);
+                self.acknowledgements.push(hash);
                 return None;
-            }
-            (CommitBody::Prepared { .. }, 0) => {
-                coordinator.prefetch_task(partition, sender.attempt);
-                state.prefetch_stores();
-            }
-            (CommitBody::Prepare(prepare), _) => {
-                return Some(self.prefetch_prepare(depth, state, prepare.operations));
-            }
-            (CommitBody::Commit(_), 0) => {
-                participant.prefetch_intent(partition, sender);
-                state.prefetch_stores();
-            }
-            (CommitBody::Prepared { .. }, _) => {
-                let (operations, id) = coordinator.find_deciding_task(partition, sender)?;
-                if depth == 1 {
-                    prefetch_value(operations);
-                    prefetch_outcome(state, id, &mut self.lookups);
-                    state.get_decisions().prefetch_end(ENTRY_BYTES / 2);
-                } else {
-                    prefetch_rows(state, operations, &mut self.lookups);
-                }
-            }
-            (CommitBody::Commit(_), 1) => {
-                participant.prefetch_commit(partition, sender, state, locks, &mut self.lookups);
-                state.get_intents().prefetch_items();
-                state.prefetch_undo(UNDO_BYTES);
-            }
-            (&CommitBody::Commit(intent_index), _) => {
-                state.get_intents().prefetch_payload(intent_index)
             }
             _ => {}
         }
         Some(ENTRY_BYTES)
     }
 
-    /// Ends a pass. After the last one it completes all lookups.
-    #[inline(always)]
-    pub fn finish_pass(&mut self, depth: Depth) {
-        while self.lookups.advance_lookups() && depth + 1 == Self::PASS_COUNT {}
+    /// Reads what adding the messages has asked for.
+    #[inline(never)]
+    pub fn run_first_pass(&mut self) {
+        let Engine { coordinator, participant, .. } = self.engine;
+        let (attempts, entries) = (&coordinator.attempts, &participant.entries);
+        for vote in &mut self.votes {
+            vote.slot = attempts.prefetch_task(vote.hash);
+        }
+        for commit in &mut self.commits {
+            commit.slot = entries.prefetch_entry(commit.hash);
+            commit.state.get_intents().prefetch_items();
+            commit.state.prefetch_undo(UNDO_BYTES);
+        }
+        self.acknowledgements.iter().for_each(|&hash| attempts.prefetch_decision(hash));
+        self.prefetch_shares();
+        self.lookups.advance_lookups();
     }
 
-    /// Makes the pass `depth` for a participant's `operations`. Returns how many bytes they will log.
-    #[inline(always)]
-    fn prefetch_prepare(
-        &mut self,
-        depth: Depth,
-        state: &'a PartitionState,
-        operations: &[u8],
-    ) -> usize {
-        match depth {
-            0 => {
-                state.prefetch_rows();
-                prefetch_value(state.get_intents());
+    /// Reads what the first pass has asked for.
+    #[inline(never)]
+    pub fn run_second_pass(&mut self) {
+        let Engine { coordinator, participant, locks, .. } = self.engine;
+        for (index, &Continuation { state, slot, .. }) in self.votes.iter().enumerate() {
+            let count_votes =
+                || self.votes[..=index].iter().filter(|vote| vote.slot == slot).count();
+            if let Some((operations, id)) =
+                slot.and_then(|slot| coordinator.attempts.find_deciding_task(slot, count_votes))
+            {
+                prefetch_value(operations);
+                state.prefetch_stores();
+                let logged = id.map_or(Logged::Nothing, Logged::Outcome);
+                self.shares.push(Share { state, operations, logged });
             }
-            1 => {
-                prefetch_rows(state, operations, &mut self.lookups);
-                state.get_intents().prefetch_end(operations.len());
-                return operations.len() + ENTRY_BYTES;
-            }
-            _ => {}
         }
-        ENTRY_BYTES
+        for &Continuation { state, slot, .. } in &self.commits {
+            let Some(intent) = slot.and_then(|slot| participant.entries.get_intent(slot)) else {
+                continue;
+            };
+            for &(hash, is_ordered) in &intent.written_groups {
+                prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered);
+            }
+            state.get_intents().prefetch_payload(intent.index);
+            locks.prefetch_held(&intent.held);
+        }
+        self.lookups.advance_lookups();
+    }
+
+    /// Reads what the second pass has asked for, and completes all lookups.
+    #[inline(never)]
+    pub fn run_last_pass(&mut self) {
+        self.prefetch_shares();
+        while self.lookups.advance_lookups() {}
+    }
+
+    /// Returns how many bytes the participant will log.
+    #[inline(always)]
+    fn add_prepare(
+        &mut self,
+        state: &'a PartitionState,
+        hash: KeyHash,
+        operations: &'a [u8],
+    ) -> usize {
+        state.prefetch_rows();
+        prefetch_value(state.get_intents());
+        self.engine.participant.entries.prefetch_insert(hash, self.new_intent_count);
+        self.new_intent_count += 1;
+        self.shares.push(Share { state, operations, logged: Logged::Intent });
+        operations.len() + ENTRY_BYTES
+    }
+
+    fn prefetch_shares(&mut self) {
+        for &Share { state, operations, ref logged } in &self.shares {
+            for operation in iterate_keys(operations) {
+                let hash = state.get_store(Space::Rows).hash_group(operation.group);
+                let is_ordered = !operation.sort_key.is_empty();
+                if !prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered) {
+                    break;
+                }
+            }
+            match *logged {
+                Logged::Nothing => {}
+                Logged::Intent => state.get_intents().prefetch_end(operations.len()),
+                // The entry with an outcome also removes the completed decisions.
+                Logged::Outcome(&id) => {
+                    self.lookups.add(state.get_store(Space::Outcomes), &encode_block_group(id));
+                    state.get_decisions().prefetch_items();
+                    state.prefetch_undo(UNDO_BYTES);
+                }
+            }
+        }
+        self.shares.clear();
     }
 
     /// A home with participants touches none of its rows before the votes.
@@ -166,25 +268,16 @@ impl<'a> Prefetcher<'a> {
     }
 }
 
+/// Starts to load the row of `state` whose group has `hash`, and its locks. Returns false if `lookups`
+/// is full.
 #[inline(always)]
-fn prefetch_rows<'a>(state: &'a PartitionState, operations: &[u8], lookups: &mut Lookups<'a>) {
-    for operation in iterate_keys(operations) {
-        if !lookups.add_key(state.get_store(Space::Rows), operation.group, operation.sort_key) {
-            break;
-        }
-    }
-}
-
-/// The entry with an outcome also removes the completed decisions.
-#[inline(always)]
-fn prefetch_outcome<'a>(
-    state: &'a PartitionState,
-    id: Option<TransactionId>,
+fn prefetch_row<'a>(
+    engine: &Engine,
     lookups: &mut Lookups<'a>,
-) {
-    if let Some(id) = id {
-        lookups.add(state.get_store(Space::Outcomes), &encode_block_group(id));
-        state.get_decisions().prefetch_items();
-        state.prefetch_undo(UNDO_BYTES);
-    }
+    state: &'a PartitionState,
+    hash: GroupHash,
+    is_ordered: bool,
+) -> bool {
+    engine.locks.prefetch_group(hash);
+    lookups.add_hash(state.get_store(Space::Rows), hash, is_ordered)
 }

@@ -112,6 +112,12 @@ impl<T> Slots<T> {
         self.items.release_memory();
     }
 
+    /// Starts to load the slot that follows `skipped_count` other inserts.
+    #[inline(always)]
+    pub fn prefetch_free_slot(&self, skipped_count: usize) {
+        self.items.prefetch_free_item(skipped_count);
+    }
+
     /// Starts to load the first `byte_count` bytes of `slot`, without reading it.
     #[inline(always)]
     pub fn prefetch_slot(&self, slot: Slot, byte_count: usize) {

@@ -1,22 +1,17 @@
 //! Decodes frames, and handles them in prefetched windows (see [`stampede_base::prefetch`]).
 
 use arrayvec::ArrayVec;
-use stampede_base::prefetch::Depth;
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::{CommitMessage, read_commit_message};
 use stampede_protocol::direct::{read_execute, read_prepare};
 use stampede_protocol::frame::Frame;
-use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::transaction::TransactionRequest;
-use stampede_transaction::{PrefetchTarget, Prefetcher};
+use stampede_transaction::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 
-use super::{Partition, Worker};
+use super::Worker;
 use crate::{ClientHandle, Origin};
-
-/// The number of messages whose cache misses overlap.
-const WINDOW_LENGTH: usize = 32;
 
 /// A decoded frame for the engine, and its sender.
 enum Message<'a> {
@@ -120,7 +115,7 @@ impl Worker {
         }
     }
 
-    /// Makes all passes. Pass 0 also asks for the header of each partition.
+    /// Makes the passes of the engine, and those of each partition and its primary between them.
     fn prefetch_window(&self, window: &Window<'_>) {
         let partition_count =
             self.environment.view.cluster.map_or(1, |cluster| cluster.partition_count);
@@ -130,38 +125,26 @@ impl Worker {
             let Some(partition) = self.partitions.get(frame.partition) else { continue };
             partition.prefetch_header();
             partition.prefetch_service();
-            if prefetch_message::<0>(&mut prefetcher, frame.partition, partition, message) {
-                pending.push((frame.partition, partition, message));
+            let replica = &partition.replica;
+            let target = PrefetchTarget { partition: frame.partition, state: replica.get_state() };
+            let logged_bytes = match message {
+                Message::Commit(_, relay, message) => {
+                    prefetcher.add_message(target, *relay, message)
+                }
+                Message::Transaction(_, _, request) => prefetcher.add_request(target, request),
+            };
+            if let Some(logged_bytes) = logged_bytes {
+                pending.push((replica, logged_bytes));
             }
         }
-        for &(id, partition, message) in &pending {
-            prefetch_message::<1>(&mut prefetcher, id, partition, message);
-        }
-        prefetcher.finish_pass(1);
-        for &(id, partition, message) in &pending {
-            prefetch_message::<2>(&mut prefetcher, id, partition, message);
-        }
-        prefetcher.finish_pass(2);
+        pending
+            .iter()
+            .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(1, logged_bytes));
+        prefetcher.run_first_pass();
+        prefetcher.run_second_pass();
+        pending
+            .iter()
+            .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(2, logged_bytes));
+        prefetcher.run_last_pass();
     }
-}
-
-/// Makes the pass `DEPTH` for `message`. Returns whether it needs the later ones.
-#[inline(always)]
-fn prefetch_message<'a, const DEPTH: Depth>(
-    prefetcher: &mut Prefetcher<'a>,
-    id: PartitionId,
-    partition: &'a Partition,
-    message: &Message<'_>,
-) -> bool {
-    let target = PrefetchTarget { partition: id, state: partition.replica.get_state() };
-    let logged_bytes = match message {
-        Message::Commit(_, relay, message) => {
-            prefetcher.prefetch_message(DEPTH, target, *relay, message)
-        }
-        Message::Transaction(_, _, request) => prefetcher.prefetch_request(DEPTH, target, request),
-    };
-    if let Some(logged_bytes) = logged_bytes.filter(|_| DEPTH > 0) {
-        partition.replica.prefetch_primary(DEPTH, logged_bytes);
-    }
-    logged_bytes.is_some()
 }

@@ -65,6 +65,7 @@ impl Holders {
     ) {
         let lock = &mut table[id];
         let claim_index = self.claims.allocate_item();
+        self.claims.prefetch_free_item(1);
         let claim = &mut self.claims[claim_index];
         let next = lock.first_claim.replace(claim_index);
         let mode = access.mode;

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Index, IndexMut};
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use stampede_store::GroupHash;
 
 use super::lock::{Lock, SortKey};
 use super::target::{Extent, GroupId};
 use crate::claims::KeyRange;
+use crate::hash_index::{HashIndex, KeyHash};
 use crate::pool::Pool;
 
 /// Further ranges of a group share one lock on the whole group, so a lookup compares few ranges.
@@ -19,13 +19,16 @@ static FULL_RANGE: KeyRange = KeyRange { start: Vec::new(), end: None };
 pub(super) struct LockId(u32);
 
 /// The locks of one group.
+#[derive(Clone, Copy, PartialEq)]
 enum GroupLocks {
     SingleRow(LockId),
-    Several(Box<GroupIndex>),
+    /// An element of [`LockTable::indexes`].
+    Several(u32),
 }
 
 #[derive(Default)]
 struct GroupIndex {
+    group: GroupId,
     rows: BTreeMap<SortKey, LockId>,
     ranges: Vec<LockId>,
 }
@@ -33,7 +36,8 @@ struct GroupIndex {
 #[derive(Default)]
 pub(super) struct LockTable {
     locks: Pool<Lock>,
-    groups: HashTable<(GroupId, GroupLocks)>,
+    indexes: Pool<GroupIndex>,
+    groups: HashIndex<GroupLocks>,
     range_count: usize,
 }
 
@@ -66,14 +70,14 @@ impl LockTable {
     /// Passes each lock that overlaps `extent` of `group` to `visit`.
     #[inline(always)]
     pub fn visit_extent(&self, group: GroupId, extent: Extent, mut visit: impl FnMut(LockId)) {
-        match self.groups.find(group.hash.to_bits(), |(other, _)| *other == group) {
-            Some(&(_, GroupLocks::SingleRow(id)))
-                if self[id].get_extent().overlaps_extent(extent) =>
-            {
+        match self.find_group(group) {
+            Some(GroupLocks::SingleRow(id)) if self[id].get_extent().overlaps_extent(extent) => {
                 visit(id)
             }
-            None | Some((_, GroupLocks::SingleRow(_))) => {}
-            Some((_, GroupLocks::Several(index))) => self.visit_index(index, extent, &mut visit),
+            None | Some(GroupLocks::SingleRow(_)) => {}
+            Some(GroupLocks::Several(index)) => {
+                self.visit_index(&self.indexes[index], extent, &mut visit)
+            }
         }
     }
 
@@ -105,29 +109,18 @@ impl LockTable {
     /// Counts a holder or a waiter of the lock that covers `extent` of `group`, and returns that lock.
     #[inline]
     pub fn add_user(&mut self, group: GroupId, extent: Extent) -> LockId {
-        let Self { locks, groups, range_count } = self;
-        let is_match = |(other, _): &(GroupId, GroupLocks)| *other == group;
-        let entry = groups.entry(group.hash.to_bits(), is_match, |(other, _)| other.hash.to_bits());
-        let id = match (entry, extent) {
-            (Entry::Vacant(entry), Extent::Row(_)) => {
-                let id = insert_lock(locks, group, extent);
-                entry.insert((group, GroupLocks::SingleRow(id)));
+        let id = match (self.find_group(group), extent) {
+            (None, Extent::Row(_)) => {
+                let id = insert_lock(&mut self.locks, group, extent);
+                self.groups.insert_value(to_key_hash(group.hash), GroupLocks::SingleRow(id));
                 id
             }
-            (Entry::Occupied(entry), Extent::Row(_))
-                if let GroupLocks::SingleRow(id) = entry.get().1
-                    && locks[id.0].get_extent().overlaps_extent(extent) =>
+            (Some(GroupLocks::SingleRow(id)), Extent::Row(_))
+                if self[id].get_extent().overlaps_extent(extent) =>
             {
                 id
             }
-            (entry, _) => {
-                let entry = entry.or_insert_with(|| (group, GroupLocks::Several(Box::default())));
-                let index = entry.into_mut().1.convert_to_index(locks);
-                *range_count -= index.ranges.len();
-                let id = index.find_or_insert_lock(locks, group, extent);
-                *range_count += index.ranges.len();
-                id
-            }
+            (locks, _) => self.add_indexed_lock(locks, group, extent),
         };
         self[id].user_count += 1;
         id
@@ -141,50 +134,91 @@ impl LockTable {
         if lock.user_count > 0 {
             return;
         }
-        let entry =
-            self.groups.find_entry(lock.group.hash.to_bits(), |entry| entry.0 == lock.group);
-        let Ok(mut entry) = entry else { unreachable!("a lock is in the index of its group") };
-        let mut is_group_empty = true;
-        if let GroupLocks::Several(index) = &mut entry.get_mut().1 {
-            if lock.range.take().is_some() {
-                index.ranges.retain(|&other| other != id);
-                self.range_count -= 1;
-            } else {
-                index.rows.remove(&lock.sort_key);
-            }
-            is_group_empty = index.rows.is_empty() && index.ranges.is_empty();
-        }
-        if is_group_empty {
-            entry.remove();
+        let group = lock.group;
+        match self.find_group(group).expect("a lock is in the index of its group") {
+            GroupLocks::Several(index_id) => self.remove_indexed_lock(index_id, id),
+            locks => self.groups.remove_value(to_key_hash(group.hash), locks),
         }
         self.locks.free_item(id.0);
     }
 
+    /// Starts to load what a lookup of the group with `hash` reads first.
+    #[inline(always)]
+    pub fn prefetch_group(&self, hash: GroupHash) {
+        self.groups.prefetch_bucket(to_key_hash(hash));
+    }
+
     /// Frees the memory that a burst has left.
     pub fn release_memory(&mut self) {
-        if self.locks.release_memory() {
-            self.groups.shrink_to_fit(|(group, _)| group.hash.to_bits());
+        self.locks.release_memory();
+        self.indexes.release_memory();
+        self.groups.release_memory();
+    }
+
+    #[inline(always)]
+    fn find_group(&self, group: GroupId) -> Option<GroupLocks> {
+        self.groups.find_value(to_key_hash(group.hash), |locks| match locks {
+            GroupLocks::SingleRow(id) => self[id].group == group,
+            GroupLocks::Several(index_id) => self.indexes[index_id].group == group,
+        })
+    }
+
+    /// Returns the lock that covers `extent` of `group`, after giving the group's `locks` an index.
+    #[inline(never)]
+    fn add_indexed_lock(
+        &mut self,
+        locks: Option<GroupLocks>,
+        group: GroupId,
+        extent: Extent,
+    ) -> LockId {
+        let index_id = match locks {
+            Some(GroupLocks::Several(index_id)) => index_id,
+            _ => {
+                let index_id = self.indexes.allocate_item();
+                self.indexes[index_id].group = group;
+                self.groups.insert_value(to_key_hash(group.hash), GroupLocks::Several(index_id));
+                index_id
+            }
+        };
+        let index = &mut self.indexes[index_id];
+        if let Some(single @ GroupLocks::SingleRow(id)) = locks {
+            self.groups.remove_value(to_key_hash(group.hash), single);
+            index.rows.insert(self.locks[id.0].sort_key.clone(), id);
+        }
+        self.range_count -= index.ranges.len();
+        let id = index.find_or_insert_lock(&mut self.locks, group, extent);
+        self.range_count += index.ranges.len();
+        id
+    }
+
+    #[inline(never)]
+    fn remove_indexed_lock(&mut self, index_id: u32, id: LockId) {
+        let (index, lock) = (&mut self.indexes[index_id], &mut self.locks[id.0]);
+        if lock.range.take().is_some() {
+            index.ranges.retain(|&other| other != id);
+            self.range_count -= 1;
+        } else {
+            index.rows.remove(&lock.sort_key);
+        }
+        if index.rows.is_empty() && index.ranges.is_empty() {
+            *index = GroupIndex::default();
+            self.groups.remove_value(to_key_hash(lock.group.hash), GroupLocks::Several(index_id));
+            self.indexes.free_item(index_id);
         }
     }
+}
+
+#[inline(always)]
+fn to_key_hash(hash: GroupHash) -> KeyHash {
+    KeyHash::from_bits(hash.to_bits())
 }
 
 #[inline]
 fn insert_lock(locks: &mut Pool<Lock>, group: GroupId, extent: Extent) -> LockId {
     let index = locks.allocate_item();
+    locks.prefetch_free_item(1);
     locks[index].assign_extent(group, extent);
     LockId(index)
-}
-
-impl GroupLocks {
-    fn convert_to_index(&mut self, locks: &Pool<Lock>) -> &mut GroupIndex {
-        if let Self::SingleRow(id) = *self {
-            let mut index = Box::<GroupIndex>::default();
-            index.rows.insert(locks[id.0].sort_key.clone(), id);
-            *self = Self::Several(index);
-        }
-        let Self::Several(index) = self else { unreachable!("a single row was converted") };
-        index
-    }
 }
 
 impl GroupIndex {

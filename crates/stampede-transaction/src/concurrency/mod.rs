@@ -19,6 +19,8 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 
+use stampede_store::GroupHash;
+
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
 use self::lock_table::LockTable;
@@ -272,6 +274,12 @@ impl LockManager {
     #[inline]
     pub fn prefetch_held(&self, held: &HeldLocks) {
         self.holders.prefetch_held(&self.table, held);
+    }
+
+    /// Starts to load what a test of the rows whose group has `hash` reads first.
+    #[inline(always)]
+    pub fn prefetch_group(&self, hash: GroupHash) {
+        self.table.prefetch_group(hash);
     }
 
     /// Frees the memory that a burst has left.

@@ -3,7 +3,6 @@
 //! A request that needs no other partition and meets no lock is answered at once. Any other becomes
 //! a [task](task::Task).
 
-mod attempt_id;
 mod conclusion;
 mod decision;
 mod early;
@@ -26,13 +25,12 @@ use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Execute, Reserve, TransactionResponse};
 use stampede_state::Decision;
-use stampede_store::prefetch::prefetch_value;
 
-use self::attempt_id::issue_attempt_id;
 use self::conclusion::{Identity, conclude_transaction, finish_trace, pace_callers, start_trace};
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
+pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
 use self::tokens::TokenTable;
@@ -56,7 +54,7 @@ const MAX_CALLER_COUNT: usize = 4;
 /// Runs the transactions whose home is a primary of one worker.
 #[derive(Default)]
 pub(crate) struct Coordinator {
-    attempts: AttemptTable,
+    pub attempts: AttemptTable,
     tokens: TokenTable,
     results: Vec<u8>,
 }
@@ -304,6 +302,7 @@ impl Coordinator {
             }
         });
         self.attempts.window.adapt_limit();
+        self.attempts.release_memory();
         crate::shrink_buffer(&mut self.results);
     }
 
@@ -357,37 +356,6 @@ impl Coordinator {
             }
             self.attempts.remove_attempt(locks, service, slot);
         }
-    }
-
-    /// Starts to load the task of `attempt`.
-    #[inline]
-    pub fn prefetch_task(&self, home: PartitionId, attempt: AttemptId) {
-        if let Some(attempt) = self.attempts.predict_attempt(home, attempt) {
-            prefetch_value(attempt);
-        }
-    }
-
-    /// Starts to load the decision of `attempt`.
-    #[inline]
-    pub fn prefetch_acknowledgement(&self, home: PartitionId, attempt: AttemptId) {
-        if let Some(Attempt::Decided(pending)) = self.attempts.predict_attempt(home, attempt) {
-            prefetch_value(pending);
-        }
-    }
-
-    /// Returns the home's operations and the id of the task in which `voter` is the last participant.
-    /// The votes of an attempt arrive close together, so a prefetch for one of them serves all.
-    #[inline]
-    pub fn find_deciding_task(
-        &self,
-        home: PartitionId,
-        voter: Address,
-    ) -> Option<(&[u8], Option<TransactionId>)> {
-        let Attempt::Running(task) = self.attempts.predict_attempt(home, voter.attempt)? else {
-            return None;
-        };
-        let is_last = task.votes.get_voters().last()?.share.partition == voter.partition;
-        is_last.then(|| (task.plan.get_home_operations(), task.identity.id))
     }
 
     /// Keeps a message of a direct attempt for its `Execute`, unless that is overdue.
@@ -504,9 +472,10 @@ impl Coordinator {
             .policies
             .period
             .compute_order(priority, phase == Phase::Reserving || runs.has_writes());
-        let mut votes = Votes::new(issue_attempt_id(context.service, slot), order, reservation);
+        let mut votes = Votes::new(context.service.issue_attempt_id(), order, reservation);
         votes.transaction_id = execute.id.filter(|_| context.service.feeds.is_some());
         let (home, partition_count) = (context.service.partition, context.get_partition_count());
+        let operations = self.attempts.spare_buffers.copy_operations(operations);
         let plan =
             Plan::new(operations, runs, home, partition_count, |share| votes.add_voter(share));
         let unresponsive = &context.policies.unresponsive_partitions;

@@ -7,6 +7,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{iterate_operations, validate_operations_with};
 use stampede_protocol::result::split_result;
+use stampede_store::prefetch::prefetch_elements;
 
 /// The operations of one partition.
 #[derive(Clone, Debug)]
@@ -67,6 +68,43 @@ impl Runs {
     }
 }
 
+/// The buffers of ended plans, the latest last. The allocator would take a cache miss for each.
+#[derive(Default)]
+pub(super) struct SpareBuffers(Vec<Vec<u8>>);
+
+impl SpareBuffers {
+    const MAX_COUNT: usize = 1024;
+    const MAX_CAPACITY_BYTES: usize = 2 << 10;
+
+    /// Keeps the buffer of `plan`, which must not be used again.
+    #[inline]
+    pub fn recycle_plan(&mut self, plan: &mut Plan) {
+        if self.0.len() < Self::MAX_COUNT && plan.operations.capacity() <= Self::MAX_CAPACITY_BYTES
+        {
+            plan.operations.clear();
+            self.0.push(std::mem::take(&mut plan.operations));
+        }
+    }
+
+    /// Returns a copy of `operations`.
+    #[inline]
+    pub fn copy_operations(&mut self, operations: &[u8]) -> Vec<u8> {
+        let mut buffer = self.0.pop().unwrap_or_default();
+        buffer.reserve_exact(operations.len().next_multiple_of(64));
+        buffer.extend_from_slice(operations);
+        buffer
+    }
+
+    /// Starts to load `byte_count` bytes of the buffer that follows `skipped_count` others.
+    #[inline]
+    pub fn prefetch_buffer(&self, skipped_count: usize, byte_count: usize) {
+        self.0
+            .iter()
+            .nth_back(skipped_count)
+            .inspect(|buffer| prefetch_elements(buffer, 0, byte_count));
+    }
+}
+
 /// A copy of a transaction's operations, in which those of each partition are contiguous.
 pub(super) struct Plan {
     /// The operations in the client's order, and then a copy of each share that has several runs.
@@ -80,15 +118,15 @@ impl Plan {
     /// Passes the share of each partition but `home` to `add_participant`, in ascending order.
     #[inline(always)]
     pub fn new(
-        operations: &[u8],
+        operations: Vec<u8>,
         runs: &mut Runs,
         home: PartitionId,
         partition_count: u16,
         mut add_participant: impl FnMut(Share),
     ) -> Self {
         let mut plan = Self {
-            operations: operations.to_vec(),
             request_length: operations.len() as u32,
+            operations,
             partition_count,
             home: Share { partition: home, has_writes: false, bytes: 0..0 },
         };
@@ -191,9 +229,10 @@ mod tests {
         }
         let (mut runs, mut shares) = (Runs::new(), Vec::new());
         assert_eq!(runs.read_operations(transaction.as_bytes(), 4), Ok(true));
-        let plan = Plan::new(transaction.as_bytes(), &mut runs, PartitionId(3), 4, |share| {
-            shares.push(share)
-        });
+        let plan =
+            Plan::new(transaction.as_bytes().to_vec(), &mut runs, PartitionId(3), 4, |share| {
+                shares.push(share)
+            });
         assert_eq!(shares.len(), 3);
         shares.push(plan.home.clone());
         let results: Vec<_> =

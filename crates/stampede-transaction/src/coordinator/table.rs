@@ -1,27 +1,28 @@
 //! The attempts of all homes of one worker, from their start until their decision is acknowledged.
 
-use std::hash::BuildHasher;
-
-use hashbrown::HashTable;
-use rustc_hash::{FxBuildHasher, FxHashMap};
 use stampede_protocol::commit::{AttemptId, CommitBody};
 use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::transaction::Execute;
 
-use super::attempt_id::{SLOT_BITS, get_slot};
 use super::decision::PendingDecision;
 use super::early::EarlyMessages;
+use super::plan::SpareBuffers;
 use super::task::{Progress, Task};
+use super::voter::Vote;
 use super::window::PrepareWindow;
 use crate::PartitionService;
 use crate::concurrency::LockManager;
 use crate::context::Context;
+use crate::hash_index::{HashIndex, KeyHash};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};
 
+const MAX_ATTEMPT_COUNT: u32 = 1 << 20;
 /// The memory for the messages of direct attempts that have not started.
 const MAX_EARLY_BYTES: usize = 16 << 20;
 
 #[expect(clippy::large_enum_variant, reason = "a decision takes over the slot of its task")]
+#[repr(u8)] // The tag comes first, so a prefix of the slot holds a whole decision.
 pub(super) enum Attempt {
     Early(EarlyMessages),
     Running(Task),
@@ -40,17 +41,18 @@ impl Attempt {
 }
 
 #[derive(Default)]
-pub(super) struct AttemptTable {
-    pub slots: Slots<Attempt>,
-    /// The tasks that have a transaction id, each with the hash of that id.
-    running_ids: HashTable<(u64, Slot)>,
-    /// The attempts whose numbers name no slot of this worker: direct ones, and recovered decisions.
-    indexed_slots: FxHashMap<(PartitionId, AttemptId), Slot>,
+pub(crate) struct AttemptTable {
+    pub(super) slots: Slots<Attempt>,
+    /// The tasks that have a transaction id, by that id.
+    running_ids: HashIndex<Slot>,
+    /// The slots, by [`hash_attempt`].
+    pub index: HashIndex<Slot>,
     /// The sum of [`EarlyMessages::byte_count`].
     early_bytes: usize,
     /// The tasks that [are not blocked](Task::is_blocked).
     active_task_count: usize,
-    pub window: PrepareWindow,
+    pub(super) window: PrepareWindow,
+    pub(super) spare_buffers: SpareBuffers,
 }
 
 impl AttemptTable {
@@ -62,62 +64,91 @@ impl AttemptTable {
     /// Returns the slot of the next task, unless the table is full.
     #[inline]
     pub fn get_next_slot(&self) -> Option<Slot> {
-        Some(self.slots.get_next_slot()).filter(|slot| slot.0 < 1 << SLOT_BITS)
+        Some(self.slots.get_next_slot()).filter(|slot| slot.0 < MAX_ATTEMPT_COUNT)
     }
 
     /// Returns the slot of `attempt` of `home`, unless it has ended.
     #[inline]
     pub fn find_attempt(&self, home: PartitionId, attempt: AttemptId) -> Option<Slot> {
-        let slot = get_slot(attempt);
-        if !attempt.is_direct()
-            && self.slots.get_item(home, slot).is_some_and(|other| other.get_id() == attempt)
-        {
-            return Some(slot);
-        }
-        self.indexed_slots.get(&(home, attempt)).copied()
+        let is_match =
+            |slot| self.slots.get_item(home, slot).is_some_and(|other| other.get_id() == attempt);
+        self.index.find_value(hash_attempt(home, attempt), is_match)
     }
 
-    /// Returns what is probably `attempt` of `home`, without reading it.
+    /// Starts to load the task with `hash`, and returns its probable slot.
     #[inline]
-    pub fn predict_attempt(&self, home: PartitionId, attempt: AttemptId) -> Option<&Attempt> {
-        let slot = if attempt.is_direct() {
-            *self.indexed_slots.get(&(home, attempt))?
-        } else {
-            get_slot(attempt)
-        };
-        self.slots.get_item(home, slot)
+    pub fn prefetch_task(&self, hash: KeyHash) -> Option<Slot> {
+        let slot = self.index.predict_value(hash);
+        slot.inspect(|&slot| self.slots.prefetch_slot(slot, size_of::<Attempt>()))
+    }
+
+    /// Starts to load the decision with `hash`.
+    #[inline]
+    pub fn prefetch_decision(&self, hash: KeyHash) {
+        if let Some(slot) = self.index.predict_value(hash) {
+            self.slots.prefetch_slot(slot, size_of::<u64>() + size_of::<PendingDecision>());
+        }
+    }
+
+    /// Starts to load the room for the task of `execute`, which follows `skipped_count` other new ones.
+    #[inline]
+    pub fn prefetch_insert(&self, home: PartitionId, execute: &Execute, skipped_count: usize) {
+        self.slots.prefetch_free_slot(skipped_count);
+        self.spare_buffers.prefetch_buffer(skipped_count, execute.operations.len());
+        execute.id.inspect(|id| self.running_ids.prefetch_bucket(KeyHash::from_key(id)));
+        execute.attempt.inspect(|&id| self.index.prefetch_bucket(hash_attempt(home, id)));
+    }
+
+    /// Returns the home's operations and the id of the task in `slot`, if it lacks no more votes than
+    /// `count_votes` returns.
+    #[inline]
+    pub fn find_deciding_task(
+        &self,
+        slot: Slot,
+        count_votes: impl FnOnce() -> usize,
+    ) -> Option<(&[u8], Option<&TransactionId>)> {
+        let Attempt::Running(task) = &self.slots[slot] else { return None };
+        let awaited_count = task.votes.count_voters(Vote::Awaited);
+        (awaited_count == 1 || awaited_count == count_votes()).then(|| {
+            let id = task.identity.id.as_ref();
+            id.inspect(|id| self.running_ids.prefetch_bucket(KeyHash::from_key(id)));
+            (task.plan.get_home_operations(), id)
+        })
+    }
+
+    /// Frees the memory that a burst has left.
+    pub fn release_memory(&mut self) {
+        self.running_ids.release_memory();
+        self.index.release_memory();
     }
 
     /// Returns the slot of the task with the transaction id `id`.
     #[inline]
     pub fn find_task(&self, id: TransactionId) -> Option<Slot> {
-        let hash = hash_id(id);
-        let is_match = |&(other_hash, slot): &(u64, Slot)| {
-            other_hash == hash
-                && matches!(&self.slots[slot], Attempt::Running(task) if task.identity.id == Some(id))
-        };
-        self.running_ids.find(hash, is_match).map(|&(_, slot)| slot)
+        self.running_ids.find_value(KeyHash::from_key(id), |slot| {
+            matches!(&self.slots[slot], Attempt::Running(task) if task.identity.id == Some(id))
+        })
     }
 
     #[inline(always)]
-    pub fn insert_task(&mut self, service: &mut PartitionService, task: Task) -> Slot {
+    pub(super) fn insert_task(&mut self, service: &mut PartitionService, task: Task) -> Slot {
         let (id, attempt) = (task.identity.id, task.votes.attempt);
         service.load.add_request(task.plan.get_request_length());
         self.active_task_count += 1;
         let slot = self.slots.insert_item(service.partition, Attempt::Running(task));
-        if attempt.is_direct() {
-            self.indexed_slots.insert((service.partition, attempt), slot);
-        }
-        if let Some(hash) = id.map(hash_id) {
-            self.running_ids.insert_unique(hash, (hash, slot), |&(hash, _)| hash);
-        }
+        self.index.insert_value(hash_attempt(service.partition, attempt), slot);
+        id.inspect(|id| self.running_ids.insert_value(KeyHash::from_key(id), slot));
         slot
     }
 
-    pub fn insert_recovered_decision(&mut self, home: PartitionId, pending: PendingDecision) {
+    pub(super) fn insert_recovered_decision(
+        &mut self,
+        home: PartitionId,
+        pending: PendingDecision,
+    ) {
         let attempt = pending.decision.attempt;
-        self.indexed_slots
-            .insert((home, attempt), self.slots.insert_item(home, Attempt::Decided(pending)));
+        let slot = self.slots.insert_item(home, Attempt::Decided(pending));
+        self.index.insert_value(hash_attempt(home, attempt), slot);
     }
 
     /// Keeps `body` for the `Execute` of its attempt, which has not started. Returns whether the kept
@@ -129,10 +160,12 @@ impl AttemptTable {
         body: &CommitBody,
     ) -> bool {
         let home = context.service.partition;
-        let slot = *self.indexed_slots.entry((home, sender.attempt)).or_insert_with(|| {
+        let slot = self.find_attempt(home, sender.attempt).unwrap_or_else(|| {
             let deadline = context.now + context.policies.timeouts.get_retry_interval();
-            self.slots
-                .insert_item(home, Attempt::Early(EarlyMessages::new(sender.attempt, deadline)))
+            let early = EarlyMessages::new(sender.attempt, deadline);
+            let slot = self.slots.insert_item(home, Attempt::Early(early));
+            self.index.insert_value(hash_attempt(home, sender.attempt), slot);
+            slot
         });
         if let Attempt::Early(early) = &mut self.slots[slot] {
             self.early_bytes += early.push_message(sender, body);
@@ -142,7 +175,7 @@ impl AttemptTable {
 
     /// Removes the messages that were kept for `attempt` of `home`.
     #[inline]
-    pub fn take_early_messages(
+    pub(super) fn take_early_messages(
         &mut self,
         home: PartitionId,
         attempt: AttemptId,
@@ -154,14 +187,14 @@ impl AttemptTable {
         let Attempt::Early(early) = &mut self.slots[slot] else { return None };
         let early = std::mem::replace(early, EarlyMessages::new(attempt, early.deadline));
         self.early_bytes -= early.byte_count;
-        self.indexed_slots.remove(&(home, attempt));
+        self.index.remove_value(hash_attempt(home, attempt), slot);
         self.slots.remove_item(slot);
         Some(early)
     }
 
     /// Lets the task in `slot`, if there is one, take `step`, and records what becomes of it.
     #[inline(always)]
-    pub fn advance_task(
+    pub(super) fn advance_task(
         &mut self,
         context: &mut Context,
         slot: Slot,
@@ -172,8 +205,10 @@ impl AttemptTable {
         self.window.prepare_count -= task.votes.count_prepares();
         let attempt = task.votes.attempt;
         let progress = step(task, context);
-        if task.votes.attempt.number != attempt.number {
-            self.indexed_slots.remove(&(context.service.partition, attempt));
+        if task.votes.attempt != attempt {
+            let home = context.service.partition;
+            self.index.remove_value(hash_attempt(home, attempt), slot);
+            self.index.insert_value(hash_attempt(home, task.votes.attempt), slot);
         }
         self.window.prepare_count += task.votes.count_prepares();
         self.active_task_count += usize::from(!task.is_blocked);
@@ -198,9 +233,7 @@ impl AttemptTable {
         slot: Slot,
     ) {
         self.unregister_task(locks, service, slot);
-        if !self.indexed_slots.is_empty() {
-            self.indexed_slots.remove(&(service.partition, self.slots[slot].get_id()));
-        }
+        self.index.remove_value(hash_attempt(service.partition, self.slots[slot].get_id()), slot);
         self.slots.remove_item(slot);
     }
 
@@ -216,14 +249,13 @@ impl AttemptTable {
         service.load.remove_request(task.plan.get_request_length());
         self.active_task_count -= usize::from(!task.is_blocked);
         self.window.prepare_count -= task.votes.count_prepares();
-        if let Some(id) = task.identity.id {
-            let entry = self.running_ids.find_entry(hash_id(id), |&(_, other)| other == slot);
-            entry.expect("a task with an id is in the index").remove();
-        }
+        self.spare_buffers.recycle_plan(&mut task.plan);
+        task.identity.id.inspect(|id| self.running_ids.remove_value(KeyHash::from_key(id), slot));
     }
 }
 
-#[inline]
-fn hash_id(id: TransactionId) -> u64 {
-    FxBuildHasher.hash_one(id)
+/// Hashes what identifies an attempt.
+#[inline(always)]
+pub(crate) fn hash_attempt(home: PartitionId, attempt: AttemptId) -> KeyHash {
+    KeyHash::from_key((home, attempt))
 }

@@ -13,7 +13,6 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Priority};
 use stampede_state::Decision;
 
-use super::attempt_id::issue_attempt_id;
 use super::conclusion::{
     Identity, conclude_transaction, finish_trace, name_first_row, pace_callers,
 };
@@ -463,7 +462,7 @@ impl Task {
         context.statistics.counters.restart_count += 1;
         context.locks.remove_waiter(&mut self.waiter);
         self.votes.send_aborts(&mut context.messenger, context.service);
-        self.votes.replace_attempt(issue_attempt_id(context.service, self.slot));
+        self.votes.replace_attempt(context.service.issue_attempt_id());
         self.phase = Phase::Testing;
         self.run_phase(context, results)
     }

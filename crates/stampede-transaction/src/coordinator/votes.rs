@@ -70,8 +70,13 @@ impl Votes {
     }
 
     #[inline]
+    pub fn count_voters(&self, vote: Vote) -> usize {
+        self.counts[vote as usize].into()
+    }
+
+    #[inline]
     pub fn has_vote(&self, vote: Vote) -> bool {
-        self.counts[vote as usize] > 0
+        self.count_voters(vote) > 0
     }
 
     #[inline]

@@ -22,7 +22,7 @@ use crate::slots::Slot;
 /// An intent is stalled once this many inquiries in a row are unanswered.
 const STALLED_INQUIRY_COUNT: u32 = 2;
 
-pub(super) struct InstalledIntent {
+pub(crate) struct InstalledIntent {
     pub index: LogIndex,
     pub held: HeldLocks,
     pub timer: RetryTimer,

@@ -6,12 +6,10 @@ mod table;
 
 use std::time::Duration;
 
-use stampede_base::prefetch::Lookups;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
-use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
@@ -20,6 +18,7 @@ use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
+pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
@@ -52,7 +51,7 @@ enum Preparation {
 /// The intents and the queued `Prepare`s of all primaries of one worker.
 #[derive(Default)]
 pub(crate) struct Participant {
-    entries: EntryTable,
+    pub entries: EntryTable,
     results: Vec<u8>,
 }
 
@@ -166,6 +165,7 @@ impl Participant {
                 schedule(Job { partition, slot, kind: JobKind::CheckIntent });
             }
         });
+        self.entries.index.release_memory();
         crate::shrink_buffer(&mut self.results);
     }
 
@@ -221,7 +221,10 @@ impl Participant {
         let intents = state.get_intents().iterate();
         for Intent { header, body } in intents.filter_map(|(_, payload)| Intent::decode(payload)) {
             let home = Address { partition: header.home, server: None, attempt: header.attempt };
-            let intent = self.find_intent(partition, home);
+            let intent = self
+                .entries
+                .find_slot(partition, home)
+                .and_then(|slot| self.entries.get_intent(slot));
             if intent.is_none_or(|intent| intent.timer.get_age(now) < IN_DOUBT_AGE) {
                 break;
             }
@@ -244,37 +247,6 @@ impl Participant {
             }));
         }
         rows
-    }
-
-    /// Starts to load what [`Self::prefetch_commit`] reads.
-    #[inline]
-    pub fn prefetch_intent(&self, partition: PartitionId, home: Address) {
-        self.entries.prefetch_entry(partition, home);
-    }
-
-    /// Starts to load what the commit of the intent of `home` in `partition` accesses.
-    #[inline]
-    pub fn prefetch_commit<'a>(
-        &self,
-        partition: PartitionId,
-        home: Address,
-        state: &'a PartitionState,
-        locks: &LockManager,
-        lookups: &mut Lookups<'a>,
-    ) {
-        let Some(intent) = self.find_intent(partition, home) else { return };
-        for &(hash, is_ordered) in &intent.written_groups {
-            lookups.add_hash(state.get_store(Space::Rows), hash, is_ordered);
-        }
-        locks.prefetch_held(&intent.held);
-    }
-
-    #[inline]
-    fn find_intent(&self, partition: PartitionId, home: Address) -> Option<&InstalledIntent> {
-        match &self.entries.slots[self.entries.find_slot(partition, home)?].stage {
-            Stage::Installed(intent) => Some(intent),
-            Stage::Queued(_) => None,
-        }
     }
 
     /// An error is a refusal, which does not depend on the partition's state.

@@ -1,6 +1,5 @@
 //! Finds the intent or the queued `Prepare` of an attempt in a partition.
 
-use hashbrown::HashTable;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::time::Timestamp;
@@ -9,6 +8,7 @@ use stampede_state::IntentHeader;
 use super::intent::InstalledIntent;
 use crate::PartitionService;
 use crate::concurrency::WaiterId;
+use crate::hash_index::{HashIndex, KeyHash};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};
 
@@ -43,42 +43,54 @@ pub(super) struct Entry {
 
 /// The entries of one worker. Queued ones count toward the load of their partition.
 #[derive(Default)]
-pub(super) struct EntryTable {
-    pub slots: Slots<Entry>,
-    /// The slots, each with the low bits of its hash.
-    index: HashTable<(u32, Slot)>,
+pub(crate) struct EntryTable {
+    pub(super) slots: Slots<Entry>,
+    /// The slots, by [`hash_entry`].
+    pub index: HashIndex<Slot>,
 }
 
 impl EntryTable {
-    #[inline]
+    #[inline(always)]
     pub fn find_slot(&self, partition: PartitionId, home: Address) -> Option<Slot> {
-        let hash = hash_attempt(partition, home.partition, home.attempt);
-        let is_match = |&(other_hash, slot): &(u32, Slot)| {
-            other_hash == hash
-                && self.slots.get_item(partition, slot).is_some_and(|Entry { header, .. }| {
-                    header.home == home.partition && header.attempt == home.attempt
-                })
-        };
-        self.index.find(widen_hash(hash), is_match).map(|&(_, slot)| slot)
+        self.index.find_value(hash_entry(partition, home.partition, home.attempt), |slot| {
+            self.slots.get_item(partition, slot).is_some_and(|Entry { header, .. }| {
+                header.home == home.partition && header.attempt == home.attempt
+            })
+        })
     }
 
-    /// Starts to load the entry that [`Self::find_slot`] will read.
+    /// Returns the intent in `slot`, which is in use.
     #[inline]
-    pub fn prefetch_entry(&self, partition: PartitionId, home: Address) {
-        let hash = hash_attempt(partition, home.partition, home.attempt);
-        if let Some(&(_, slot)) = self.index.find(widen_hash(hash), |&(other, _)| other == hash) {
-            self.slots.prefetch_slot(slot, size_of::<Entry>());
+    pub fn get_intent(&self, slot: Slot) -> Option<&InstalledIntent> {
+        match &self.slots[slot].stage {
+            Stage::Installed(intent) => Some(intent),
+            Stage::Queued(_) => None,
         }
+    }
+
+    /// Starts to load the entry with `hash`, and returns its probable slot.
+    #[inline]
+    pub fn prefetch_entry(&self, hash: KeyHash) -> Option<Slot> {
+        self.index
+            .predict_value(hash)
+            .inspect(|&slot| self.slots.prefetch_slot(slot, size_of::<Entry>()))
+    }
+
+    /// Starts to load the room for an entry with `hash`, which follows `skipped_count` other new ones.
+    #[inline]
+    pub fn prefetch_insert(&self, hash: KeyHash, skipped_count: usize) {
+        self.index.prefetch_bucket(hash);
+        self.slots.prefetch_free_slot(skipped_count);
     }
 
     #[inline(always)]
-    pub fn insert_entry(&mut self, service: &mut PartitionService, entry: Entry) {
+    pub(super) fn insert_entry(&mut self, service: &mut PartitionService, entry: Entry) {
         if let Stage::Queued(queued) = &entry.stage {
             service.load.add_request(queued.operations.len());
         }
-        let hash = hash_attempt(service.partition, entry.header.home, entry.header.attempt);
+        let hash = hash_entry(service.partition, entry.header.home, entry.header.attempt);
         let slot = self.slots.insert_item(service.partition, entry);
-        self.index.insert_unique(widen_hash(hash), (hash, slot), |&(hash, _)| widen_hash(hash));
+        self.index.insert_value(hash, slot);
     }
 
     /// Replaces the queued `Prepare` in `slot` by `intent`.
@@ -96,9 +108,8 @@ impl EntryTable {
     pub fn remove_entry(&mut self, service: &mut PartitionService, slot: Slot) {
         self.discharge_entry(service, slot);
         let header = &self.slots[slot].header;
-        let hash = hash_attempt(service.partition, header.home, header.attempt);
-        let indexed = self.index.find_entry(widen_hash(hash), |&(_, other)| other == slot);
-        indexed.expect("an entry is in the index").remove();
+        let hash = hash_entry(service.partition, header.home, header.attempt);
+        self.index.remove_value(hash, slot);
         self.slots.remove_item(slot);
     }
 
@@ -110,20 +121,8 @@ impl EntryTable {
     }
 }
 
-#[inline]
-fn hash_attempt(partition: PartitionId, home: PartitionId, attempt: AttemptId) -> u32 {
-    /// 2^64 divided by the golden ratio.
-    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-    let partitions = u64::from(partition.0) << 16 | u64::from(home.0);
-    (attempt
-        .number
-        .wrapping_add((partitions ^ attempt.issuer).wrapping_mul(MULTIPLIER))
-        .wrapping_mul(MULTIPLIER)
-        >> 32) as u32
-}
-
-/// The table uses both the lowest and the highest bits.
-#[inline]
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+/// Hashes what identifies an entry.
+#[inline(always)]
+pub(crate) fn hash_entry(partition: PartitionId, home: PartitionId, attempt: AttemptId) -> KeyHash {
+    KeyHash::from_key((u32::from(partition.0) << 16 | u32::from(home.0), attempt))
 }

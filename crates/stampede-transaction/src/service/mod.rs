@@ -9,6 +9,7 @@ pub(crate) mod scheduler;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
@@ -181,5 +182,12 @@ impl PartitionService {
         {
             state.reservations.release_reservation(locks, &mut self.load, reservation);
         }
+    }
+
+    /// Returns the id of a new attempt of this home.
+    #[inline]
+    pub(crate) fn issue_attempt_id(&mut self) -> AttemptId {
+        self.attempt_count += 1;
+        AttemptId { issuer: self.epoch.0, number: self.attempt_count }
     }
 }
