@@ -144,6 +144,8 @@ impl ChangeRecord {
     ) {
         self.group = encode_group(point.sequence);
         self.value.clear();
+        let row = change.row.filter(|_| location != RowLocation::Table);
+        let change = QueuedChange { row, ..*change };
         encode(&mut self.value, &(ItemHeader { offset: point.offset, location }, change));
     }
 

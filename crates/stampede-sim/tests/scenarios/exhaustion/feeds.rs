@@ -85,6 +85,17 @@ fn feeds_with_a_common_table_keep_their_order_and_retention_across_a_failover() 
 }
 
 #[test]
+fn unread_change_does_not_copy_its_row() {
+    let (mut simulation, mut put) = (create_cluster_with_feed(), Transaction::new());
+    put.put((TABLE, &simulation.find_key(HOME)), &Row::new().with("note", &*"x".repeat(2000)));
+    simulation.execute(1, &put).unwrap();
+    for (replica, _) in simulation.iterate_replicas(HOME) {
+        assert!(replica.get_state().get_store(Space::Metadata).get_byte_count() < 1000);
+    }
+    assert!(drain_feed(&mut simulation, HOME, "unread").rows[0].is_some());
+}
+
+#[test]
 fn each_change_keeps_its_row_when_that_is_replaced_deleted_or_expired() {
     let (mut simulation, mut rng) =
         (create_cluster(Options::new(1, 3)), SmallRng::seed_from_u64(1));
