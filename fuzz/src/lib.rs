@@ -147,7 +147,7 @@ fn record_run() -> Recording {
     scan_orders(&mut simulation);
     simulation.run_for(Duration::from_secs(2));
     simulation.start_transaction(0, &create_checkout(&simulation, "5"));
-    simulation.wait_until("the decision is committed", |simulation| {
+    let is_decided = simulation.run_until(REQUEST_TIMEOUT, |simulation| {
         PARTITIONS.iter().flat_map(|&partition| simulation.iterate_replicas(partition)).any(
             |(replica, _)| {
                 let mut decisions = replica.get_state().get_decisions().iterate();
@@ -157,6 +157,7 @@ fn record_run() -> Recording {
             .iter()
             .any(|&partition| simulation.count_records(partition, Space::Intents) > 0)
     });
+    assert!(is_decided, "no decision was committed");
     let images = PARTITIONS.map(|partition| read_image(&simulation, partition)).into();
     Recording { requests: requests.take(), images, cut_index: 1000 }
 }
