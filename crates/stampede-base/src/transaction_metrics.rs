@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use stampede_protocol::admin::activity::{Activity, SlowTransaction, convert_to_ms};
+use stampede_protocol::admin::activity::{Activity, convert_to_ms};
 use stampede_protocol::admin::latency::{LatencyHistogram, Stage, TransactionKind};
-use stampede_protocol::admin::status::RowName;
+use stampede_protocol::admin::status::{RowName, SlowTransaction};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;

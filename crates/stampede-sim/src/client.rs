@@ -10,17 +10,24 @@ use stampede_client::machine::{ClientMachine, ConnectionId, MachineOptions, Outp
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
+use stampede_workload::history::TransactionIndex;
 
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
 use crate::scheduler::{Event, Timer};
 use crate::server::{format_address, parse_address};
-use crate::workload::WorkloadRequest;
 
 /// The time between an input and the turn that processes it.
 const TURN_DELAY: Duration = Duration::from_micros(5);
 /// The wall clock at the start of a simulation.
 pub(crate) const WALL_CLOCK_ORIGIN_US: u64 = 1 << 50;
+
+/// One request about the transaction with the given index.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WorkloadRequest {
+    pub transaction_index: TransactionIndex,
+    pub client_index: usize,
+}
 
 /// Who waits for the reply to a request.
 #[derive(Clone, Copy, Debug)]

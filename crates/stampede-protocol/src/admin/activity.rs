@@ -5,30 +5,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::latency::{LatencyHistogram, Stage, TransactionKind};
-use super::status::{FailureRate, KindLatency, RowName, StageTime, TransactionSummary};
+use super::status::{FailureRate, KindLatency, SlowTransaction, StageTime, TransactionSummary};
 use crate::error::ErrorCode;
-use crate::id::PartitionId;
 
 /// The number of slow transactions that an [`Activity`] keeps.
 const SLOW_TRANSACTION_COUNT: usize = 5;
-
-/// A sampled transaction that took too long.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct SlowTransaction {
-    /// The kind of request.
-    pub kind: TransactionKind,
-    /// Its home.
-    pub partition: PartitionId,
-    /// The time from its arrival at the home to its response.
-    pub duration_ms: f64,
-    /// The stage in which it spent the most time.
-    pub stage: Stage,
-    /// The time in that stage.
-    pub stage_ms: f64,
-    /// The last row that it waited for, or else one that it accessed at its home.
-    pub row: Option<RowName>,
-}
 
 /// The latencies and the failures of one period.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

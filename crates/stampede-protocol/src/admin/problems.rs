@@ -2,10 +2,8 @@
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
-
 use super::latency::Stage;
-use super::status::{ClusterStatus, PartitionState, ServerState, ServerStatus};
+use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
 use crate::error::ErrorCode;
 
 /// A kind of transaction is slow if its 99th percentile reaches this, and critically so if its median does.
@@ -13,29 +11,6 @@ const SLOW_LATENCY_MS: f64 = 100.0;
 /// Failures are a problem from this share of the commits on.
 const MAX_FAILURE_SHARE: f32 = 0.01;
 const MAX_LISTED_SERVER_COUNT: usize = 8;
-
-/// How urgent a [`Problem`] is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "snake_case")]
-pub enum Severity {
-    /// Some transactions are slow, or one more failure would stop some.
-    Warning,
-    /// Transactions fail, or most of one kind are slow.
-    Critical,
-}
-
-/// Something that needs an operator's attention.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-pub struct Problem {
-    /// How urgent it is.
-    pub severity: Severity,
-    /// What is wrong, in a few words.
-    pub summary: String,
-    /// The cause as far as it is known, and the next step.
-    pub advice: String,
-}
 
 pub(super) fn find_problems(status: &ClusterStatus) -> Vec<Problem> {
     let checks =

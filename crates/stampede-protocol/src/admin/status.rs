@@ -2,9 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::activity::SlowTransaction;
 use super::latency::{Stage, TransactionKind};
-use super::problems::{Problem, Severity};
 use crate::error::ErrorCode;
 use crate::id::{PartitionId, ServerId};
 
@@ -223,6 +221,47 @@ pub enum MovePhase {
     Cutover,
     /// The move is being rolled back.
     Cancelling,
+}
+
+/// A sampled transaction that took too long.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct SlowTransaction {
+    /// The kind of request.
+    pub kind: TransactionKind,
+    /// Its home.
+    pub partition: PartitionId,
+    /// The time from its arrival at the home to its response.
+    pub duration_ms: f64,
+    /// The stage in which it spent the most time.
+    pub stage: Stage,
+    /// The time in that stage.
+    pub stage_ms: f64,
+    /// The last row that it waited for, or else one that it accessed at its home.
+    pub row: Option<RowName>,
+}
+
+/// How urgent a [`Problem`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Some transactions are slow, or one more failure would stop some.
+    Warning,
+    /// Transactions fail, or most of one kind are slow.
+    Critical,
+}
+
+/// Something that needs an operator's attention.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Problem {
+    /// How urgent it is.
+    pub severity: Severity,
+    /// What is wrong, in a few words.
+    pub summary: String,
+    /// The cause as far as it is known, and the next step.
+    pub advice: String,
 }
 
 /// The key of a row, for display. Bytes that are not UTF-8 appear as U+FFFD.

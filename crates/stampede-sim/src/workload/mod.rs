@@ -19,7 +19,7 @@ use stampede_workload::history::{
 
 use self::record::{Program, Record};
 use self::relocation::RelocationGenerator;
-use crate::client::{Client, Requester};
+use crate::client::{Client, Requester, WorkloadRequest};
 use crate::network::Io;
 use crate::options::choose_value;
 use crate::scheduler::{Event, Timer};
@@ -105,13 +105,6 @@ impl WorkloadOptions {
             ..Self::draw_random(rng)
         }
     }
-}
-
-/// One request about the transaction with the given index.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct WorkloadRequest {
-    transaction_index: TransactionIndex,
-    client_index: usize,
 }
 
 /// What the workload sends its requests through.

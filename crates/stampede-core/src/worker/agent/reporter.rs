@@ -8,7 +8,8 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 use stampede_placement::Spreader;
 use stampede_protocol::admin::ServerResponse;
-use stampede_protocol::admin::activity::{Activity, SlowTransaction};
+use stampede_protocol::admin::activity::Activity;
+use stampede_protocol::admin::status::SlowTransaction;
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::control::{
     AgentMessage, PartitionReport, PlannerMessage, Redundancy, ServerReport, TableUpdate,

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
-use stampede_protocol::admin::problems::Severity;
 use stampede_protocol::admin::status::ClusterStatus;
+use stampede_protocol::admin::status::Severity;
 use stampede_sim::{Options, Simulation};
 
 use crate::support::{HOME, TABLE, create_cluster, create_deposit, list_primaries};
