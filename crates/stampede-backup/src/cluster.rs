@@ -61,6 +61,14 @@ pub(crate) async fn call_primaries(
         .await
 }
 
+/// Makes `partitions` answer `expired` instead of `aborted` for the idempotency keys from before now.
+pub async fn record_key_loss(
+    client: &Client,
+    partitions: impl Iterator<Item = PartitionId>,
+) -> Result<(), BackupError> {
+    call_primaries(client, partitions, TransactionRequest::RecordKeyLoss).await
+}
+
 /// Sends a request that is answered with the status of a replica.
 pub(crate) async fn call_replica(
     client: &Client,

@@ -18,6 +18,7 @@ mod versions;
 
 pub use backup::Backup;
 pub use capture::capture_backup;
+pub use cluster::record_key_loss;
 pub use error::BackupError;
 pub use export::export_rows;
 pub use file::{BackupInfo, copy_backup};

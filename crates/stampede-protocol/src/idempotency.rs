@@ -22,6 +22,8 @@ pub struct KeyHorizon {
     pub unexpired_period: Duration,
     /// The time since the last restore or forced recovery, which may have lost keys.
     pub time_since_recovery: Option<Duration>,
+    /// The time since the last import of an export, or lossy recovery of another partition.
+    pub time_since_key_loss: Option<Duration>,
 }
 
 impl KeyHorizon {
@@ -29,6 +31,9 @@ impl KeyHorizon {
     /// or with any retention.
     pub fn get_covered_period(self, retention: Option<Duration>) -> Duration {
         let unexpired_period = retention.unwrap_or(self.unexpired_period);
-        unexpired_period.min(self.time_since_recovery.unwrap_or(Duration::MAX))
+        [self.time_since_recovery, self.time_since_key_loss]
+            .into_iter()
+            .flatten()
+            .fold(unexpired_period, Duration::min)
     }
 }

@@ -49,6 +49,9 @@ pub enum TransactionRequest<'a> {
     SetAwaitingRestore(bool),
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),
+    /// Records that idempotency keys from before now may be missing, so that no status query reports
+    /// them as aborted. Answered by [`TransactionResponse::Committed`].
+    RecordKeyLoss,
 }
 
 /// A transaction to run.

@@ -11,7 +11,9 @@ use stampede_protocol::transaction::TransactionResponse;
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::expiry::log_clock;
 use crate::feed;
+use crate::key_history::KEY_HISTORY_GROUP;
 use crate::records::write_metadata;
 use crate::service::AWAITING_RESTORE_GROUP;
 use crate::table_scan::PageReader;
@@ -72,6 +74,16 @@ pub(crate) fn set_awaiting_restore(
     }
     hold_result(context, caller, Ok(Vec::new()));
     Ok(())
+}
+
+pub(crate) fn record_key_loss(context: &mut Context, caller: Caller) {
+    let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
+    history.record_loss(clock_ms);
+    write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
+    // A successor's clock would otherwise start before the loss.
+    log_clock(context);
+    context.primary.finish_entry();
+    hold_result(context, caller, Ok(Vec::new()));
 }
 
 /// Rejects work in a partition whose rows are still in a backup.

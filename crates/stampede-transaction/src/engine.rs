@@ -200,6 +200,10 @@ impl Engine {
                 TransactionRequest::SetAwaitingRestore(is_awaiting) => {
                     bulk_requests::set_awaiting_restore(context, caller, is_awaiting)
                 }
+                TransactionRequest::RecordKeyLoss => {
+                    bulk_requests::record_key_loss(context, caller);
+                    Ok(())
+                }
                 TransactionRequest::LogMarker(marker) => {
                     log_marker(context, marker);
                     caller.hold_response(

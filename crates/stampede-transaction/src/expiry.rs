@@ -73,7 +73,7 @@ pub(crate) fn log_clock_if_used(context: &mut Context) {
     }
 }
 
-fn log_clock(context: &mut Context) {
+pub(crate) fn log_clock(context: &mut Context) {
     context.service.expiry.logged_ms = context.get_clock_ms();
     write_metadata(&mut context.primary, CLOCK_GROUP, &context.service.expiry.logged_ms);
 }

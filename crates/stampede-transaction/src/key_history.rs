@@ -28,6 +28,8 @@ pub(crate) struct KeyHistory {
     /// The index of the last restore or forced recovery, or 0.
     recovery_index: LogIndex,
     recovered_at_ms: u64,
+    /// When a command last reported that earlier keys may be missing.
+    lost_at_ms: Option<u64>,
     /// The retentions below the default, which is always taken to be in use.
     classes: Vec<RetentionClass>,
 }
@@ -40,6 +42,10 @@ impl KeyHistory {
             (self.recovery_index, self.recovered_at_ms) = (recovery_index, clock_ms);
         }
         is_new
+    }
+
+    pub fn record_loss(&mut self, clock_ms: u64) {
+        self.lost_at_ms = Some(clock_ms);
     }
 
     /// Records that a key is written with `retention_ms`. Returns whether the history changed.
@@ -70,11 +76,12 @@ impl KeyHistory {
             class.min_retention_ms.max(clock_ms.saturating_sub(class.used_until_ms))
         };
         let period_ms = self.classes.iter().map(get_period_ms).fold(DEFAULT_RETENTION_MS, u64::min);
-        let time_since_recovery =
-            Duration::from_millis(clock_ms.saturating_sub(self.recovered_at_ms));
+        let get_time_since = |time_ms| Duration::from_millis(clock_ms.saturating_sub(time_ms));
         KeyHorizon {
             unexpired_period: Duration::from_millis(period_ms),
-            time_since_recovery: (self.recovery_index > 0).then_some(time_since_recovery),
+            time_since_recovery: (self.recovery_index > 0)
+                .then(|| get_time_since(self.recovered_at_ms)),
+            time_since_key_loss: self.lost_at_ms.map(get_time_since),
         }
     }
 }

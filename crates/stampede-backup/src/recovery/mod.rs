@@ -39,6 +39,18 @@ pub struct RecoveryPlan {
     pub partitions: Vec<PartitionPlan>,
 }
 
+impl RecoveryPlan {
+    /// Iterates over the data partitions that have a primary, or can elect one themselves.
+    pub fn iterate_intact_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
+        let blocked = self.partitions.iter().filter(|plan| plan.remedy != Remedy::Wait);
+        let blocked: BTreeSet<_> =
+            blocked.map(|plan| plan.partition).chain([PartitionId::SYSTEM]).collect();
+        (0..self.partition_count)
+            .map(PartitionId::from_index)
+            .filter(move |partition| !blocked.contains(partition))
+    }
+}
+
 /// Inspects the replicas of all partitions. It changes nothing.
 pub async fn plan_recovery(
     client: &Client,

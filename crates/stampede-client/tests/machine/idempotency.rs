@@ -35,7 +35,11 @@ fn answer_horizon_request(harness: &mut Harness, time_since_recovery: Option<Dur
     assert!(matches!(request.get_body(), TransactionRequest::GetKeyHorizon));
     encode(
         &mut results,
-        &KeyHorizon { unexpired_period: DEFAULT_KEY_RETENTION, time_since_recovery },
+        &KeyHorizon {
+            unexpired_period: DEFAULT_KEY_RETENTION,
+            time_since_recovery,
+            time_since_key_loss: None,
+        },
     );
     harness.commit(&request, &results);
 }

@@ -41,6 +41,15 @@ async fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
+async fn assert_only_later_keys_are_aborted(client: &Client, payment_sent_at: Option<Instant>) {
+    let status = get_status(client, "payment", payment_sent_at).await;
+    assert!(matches!(status, Status::Expired { covered_period: Some(_) }), "{status:?}");
+    wait_until("a later key is aborted", async || {
+        matches!(get_status(client, "new", Some(Instant::now())).await, Status::Aborted { .. })
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_cluster() {
     let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
@@ -51,13 +60,22 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
 
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
-    let client = target.connect().await;
-    let status = get_status(&client, "payment", sent_at).await;
-    assert!(matches!(status, Status::Expired { covered_period: Some(_) }), "{status:?}");
-    wait_until("a key from after the restore is aborted", async || {
-        matches!(get_status(&client, "new", Some(Instant::now())).await, Status::Aborted { .. })
-    })
-    .await;
+    assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
+}
+
+#[tokio::test]
+async fn exported_commit_is_never_reported_as_aborted_by_the_importing_cluster() {
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    let (client, sent_at) = (source.connect().await, Some(Instant::now()));
+    client.execute_with(&create_increment("charged"), &create_options("payment")).await.unwrap();
+    run_on_cluster(&source, &["export", "--output", &path]).await;
+
+    let mut target = TestCluster::start().await;
+    run_on_cluster(&target, &["import", &path]).await;
+    target.kill_all();
+    target.restart_all_and_wait().await;
+    assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
 }
 
 #[tokio::test]

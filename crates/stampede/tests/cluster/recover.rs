@@ -1,10 +1,14 @@
 //! `recover`, after failures that leave no quorum.
 
+use std::time::Instant;
+
 use serde_json::Value;
-use stampede_client::{Client, Status, StatusQuery};
+use stampede_backup::recovery::{PartitionPlan, Remedy, plan_recovery};
+use stampede_client::{Client, PartitionId, Status, StatusQuery};
 
 use crate::harness::{
-    TestCluster, assert_command_fails, create_increment, read_counter, run_on_cluster, wait_until,
+    PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
+    run_on_cluster, wait_until,
 };
 
 /// Enough keys to cover every partition.
@@ -107,4 +111,30 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
     cluster.kill_server(0);
     assert_counters(&client, 2).await;
     assert_eq!(read_counter(&client, "lost").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn no_earlier_key_is_aborted_after_any_partition_has_accepted_data_loss() {
+    let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
+    let sent_at = Instant::now();
+    let client = cluster.connect().await;
+    let routing = client.get_routing().await.unwrap();
+    for &id in &routing.get_route(PartitionId(0)).unwrap().replicas[..2] {
+        let index = cluster.get_servers().iter().position(|server| server.id == id).unwrap();
+        cluster.kill_server(index);
+    }
+    wait_until("only the partitions with two lost copies have no primary", async || {
+        let plan = plan_recovery(&client, &|_, _, _| ()).await.unwrap();
+        let is_lossy = |plan: &PartitionPlan| plan.remedy == Remedy::AcceptDataLoss;
+        (1..PARTITION_COUNT.into()).contains(&plan.iterate_intact_partitions().count())
+            && plan.partitions.iter().all(is_lossy)
+    })
+    .await;
+    run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
+    let client = cluster.connect().await;
+    for key in iterate_keys() {
+        let query = StatusQuery::Key { key: key.as_str().into(), age: Some(sent_at.elapsed()) };
+        let status = client.get_status(query).await.unwrap();
+        assert!(matches!(status, Status::Expired { .. }), "{key}: {status:?}");
+    }
 }

@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use anyhow::ensure;
 use clap::Args;
 use serde_json::json;
+use stampede_backup::record_key_loss;
 use stampede_backup::recovery::{
     PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery,
 };
@@ -63,6 +64,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if !forced.is_empty() {
         if !arguments.yes && io::stdin().is_terminal() {
             confirm_plan(&client, &plan, forced.len()).await?;
+        }
+        if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
+            // A lost decision aborts the intent of its idempotency key, in whichever partition.
+            record_key_loss(&client, plan.iterate_intact_partitions()).await?;
         }
         force_recovery(&client, &forced, &create_progress_reporter()).await?;
     }

@@ -8,7 +8,8 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_client::{Error, ErrorCode, Loader, Transaction};
+use stampede_backup::record_key_loss;
+use stampede_client::{Error, ErrorCode, Loader, PartitionId, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
@@ -83,6 +84,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
+        if source.schema.is_none() {
+            // JSON Lines may be an export, which has the rows of commits but not their keys.
+            let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+            record_key_loss(&client, partitions).await.context("no row was written")?;
+        }
         let mut loader = Loader::new(client).await?;
         let loaded = load_rows(source, (!is_checked).then(KeyCounter::default), &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
