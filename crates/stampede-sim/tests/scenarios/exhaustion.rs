@@ -95,7 +95,7 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
 
 #[test]
 fn goodput_holds_when_the_disks_are_overloaded() {
-    let [capacity, goodput] = [5000, 15_000].map(|rate| {
+    let [capacity, goodput] = [7000, 17_000].map(|rate| {
         let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
         options.disk_byte_cost = Duration::from_micros(2);
         let mut simulation = create_cluster(options);
