@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use stampede_pacing::SendSettings;
 use stampede_protocol::handshake::Durability;
 
 /// The settings of a worker. The simulator shrinks the budgets to reach rare branches.
@@ -135,33 +136,6 @@ impl Default for TurnBudgets {
             inbox_bytes: 64 << 10,
             dirty_partition_count: 24,
             loopback_pass_count: 4,
-        }
-    }
-}
-
-/// When output waits for a packet to share.
-#[derive(Clone, Copy, Debug)]
-pub struct SendSettings {
-    /// The socket writes per second that a server makes without delaying any.
-    pub free_writes_per_s: u32,
-    /// The queueing delay of a round trip below which no output waits.
-    pub tolerated_delay: Duration,
-    /// The usual time between two writes to one connection, as a multiple of the excess delay.
-    pub interval_factor: f32,
-    /// The longest time for which a frame is kept if a transaction waits for it.
-    pub max_hold: Duration,
-    /// The longest time for which any other frame is kept.
-    pub max_deferral: Duration,
-}
-
-impl Default for SendSettings {
-    fn default() -> Self {
-        Self {
-            free_writes_per_s: 1000,
-            tolerated_delay: Duration::from_micros(250),
-            interval_factor: 1.5,
-            max_hold: Duration::from_millis(15),
-            max_deferral: Duration::from_millis(25),
         }
     }
 }

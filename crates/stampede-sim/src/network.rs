@@ -120,6 +120,8 @@ pub(crate) struct Network {
     links: FxHashMap<(Node, Node), Link>,
     /// Until when each node's interface is busy with earlier packets.
     interfaces: FxHashMap<Node, Timestamp>,
+    /// The bandwidth of each server's interface, for both directions together.
+    pub server_bytes_per_second: u64,
     pub packet_count: u64,
     /// The nodes that neither send nor receive packets.
     powered_off: BTreeSet<Node>,
@@ -138,6 +140,7 @@ impl Network {
             sockets: Vec::new(),
             links: FxHashMap::default(),
             interfaces: FxHashMap::default(),
+            server_bytes_per_second: u64::MAX,
             packet_count: 0,
             powered_off: BTreeSet::new(),
             stalled: BTreeMap::new(),
@@ -256,8 +259,8 @@ impl Network {
         }
         let arrival = link.busy_until
             + delay
-            + self.occupy_interface(self.get_node(socket), scheduler)
-            + self.occupy_interface(self.get_node(remote), scheduler);
+            + self.occupy_interface(self.get_node(socket), byte_count, scheduler)
+            + self.occupy_interface(self.get_node(remote), byte_count, scheduler);
         self.packet_count += 1;
         let incoming = &mut self.sockets[remote.0 as usize].incoming;
         if incoming.is_empty() {
@@ -267,14 +270,23 @@ impl Network {
     }
 
     /// Passes one packet through the interface of `node`, and returns how long it queues there.
-    fn occupy_interface(&mut self, node: Node, scheduler: &mut Scheduler) -> Duration {
+    fn occupy_interface(
+        &mut self,
+        node: Node,
+        byte_count: u64,
+        scheduler: &mut Scheduler,
+    ) -> Duration {
         if self.options.packet_cost.is_zero() {
             return Duration::ZERO;
         }
         let busy_until = self.interfaces.entry(node).or_default();
         let delay = *busy_until - scheduler.now;
+        *busy_until = scheduler.now + delay;
         if scheduler.rng.random_ratio(1, PACKET_BURST_COUNT) {
-            *busy_until = scheduler.now + delay + self.options.packet_cost * PACKET_BURST_COUNT;
+            *busy_until = *busy_until + self.options.packet_cost * PACKET_BURST_COUNT;
+        }
+        if let Node::Server(_) = node {
+            busy_until.0 += byte_count * 1_000_000 / self.server_bytes_per_second;
         }
         delay
     }

@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_base::Settings;
+use stampede_pacing::RoundTrips;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{Heartbeat, PeerMessage};
 use stampede_protocol::time::Timestamp;
 
 use crate::outbox::{Destination, Outbox};
-use crate::round_trips::RoundTrips;
 
 /// How long a server stays known after it was last watched or probed.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
@@ -67,6 +67,7 @@ pub struct FailureDetector {
     next_check: Timestamp,
     has_changed: bool,
     ping_delay: Duration,
+    queueing_delay: Duration,
     /// The time that is added between two pings to an unwatched server.
     probe_backoff: Duration,
 }
@@ -82,6 +83,7 @@ impl FailureDetector {
             next_check: now,
             has_changed: false,
             ping_delay,
+            queueing_delay: Duration::ZERO,
             probe_backoff: Duration::ZERO,
         }
     }
@@ -264,6 +266,11 @@ impl FailureDetector {
         self.ping_delay
     }
 
+    /// Returns the part of [`Self::get_ping_delay`] that fewer packets may shorten.
+    pub fn get_queueing_delay(&self) -> Duration {
+        self.queueing_delay
+    }
+
     /// Pings `server`, behind all that this turn has sent to it.
     pub fn send_ping(&self, server: ServerId, now: Timestamp, outbox: &mut Outbox) {
         write_ping(self.worker_index, server, now, outbox);
@@ -336,8 +343,11 @@ impl FailureDetector {
         self.probe_backoff = (settings.failure_timeout / 2
             * (probed_count / FULL_RATE_PROBE_COUNT) as u32)
             .min(MAX_PROBE_BACKOFF);
-        let delays = watched.map(|peer| peer.round_trips.compute_excess());
-        self.ping_delay = delays.min().unwrap_or_default();
+        let find_minimum = |compute_delay: fn(&RoundTrips) -> Duration| {
+            watched.clone().map(|peer| compute_delay(&peer.round_trips)).min().unwrap_or_default()
+        };
+        self.ping_delay = find_minimum(RoundTrips::compute_excess);
+        self.queueing_delay = find_minimum(RoundTrips::compute_queueing_delay);
         self.next_check
     }
 

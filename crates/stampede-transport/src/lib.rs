@@ -9,14 +9,10 @@ mod link_owner;
 mod outbox;
 mod owner_table;
 mod peer_limits;
-mod round_trips;
-mod send_policy;
-mod send_queues;
 
 pub use cluster_view::ClusterView;
 pub use failure_detector::{FailureDetector, SLOW_PING_DELAY};
 pub use outbox::{ClientHandle, Destination, LocalFrames, Origin, Outbox, RequestSource};
 pub use owner_table::OwnerTable;
 pub use peer_limits::{LIMIT_NOTICE_INTERVAL, PeerLimits};
-pub use send_policy::{SendPolicy, Urgency};
 pub use stampede_protocol::admin::layout::compute_default_owner;

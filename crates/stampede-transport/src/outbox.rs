@@ -1,6 +1,9 @@
 //! The output of one loop turn, grouped so that each destination takes one write.
 
+use std::time::Duration;
+
 use stampede_base::{ByteQueue, Turn};
+use stampede_pacing::{SendConditions, SendPolicy, SendQueues, Urgency};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::handshake::AccessLevel;
@@ -8,8 +11,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 
-use crate::send_queues::SendQueues;
-use crate::{OwnerTable, SendPolicy, Urgency};
+use crate::OwnerTable;
 
 /// The number of received batches that a worker keeps for its own output.
 const MAX_SPARE_BATCH_COUNT: usize = 64;
@@ -144,7 +146,8 @@ impl Outbox {
         if let Destination::Server(server) = destination
             && !turn.pressure.network_delay.is_zero()
         {
-            let deadline = turn.now + SendPolicy::compute_deferral(turn);
+            let deadline =
+                turn.now + turn.settings.send.compute_deferral(turn.pressure.network_delay);
             self.add_urgency(server, Urgency { deferred_bytes: frame.bytes.len(), deadline });
         }
     }
@@ -152,7 +155,7 @@ impl Outbox {
     /// Sends `message`, and all earlier output for `server`, in this turn whatever the network's delay.
     pub fn send_immediately(&mut self, server: ServerId, message: &impl FrameBody) {
         self.send(Destination::Server(server), PartitionId::NONE, message);
-        self.add_urgency(server, Urgency { deferred_bytes: 0, deadline: Timestamp(0) });
+        self.add_urgency(server, Urgency::IMMEDIATE);
     }
 
     fn add_urgency(&mut self, server: ServerId, urgency: Urgency) {
@@ -222,6 +225,15 @@ impl Outbox {
             batch.peer_frames.clear();
             self.spare_batches.push(batch);
         }
+    }
+
+    /// Counts a turn for the send policy. The worker's pings spend `queueing_delay` in queues.
+    #[inline]
+    pub fn record_turn(&mut self, turn: &Turn, queueing_delay: Duration) {
+        let (busy_fraction, sibling_count) =
+            (turn.pressure.busy_fraction, self.workers.len() as u16 - 1);
+        let conditions = SendConditions { queueing_delay, busy_fraction, sibling_count };
+        self.policy.record_turn(turn.now, &turn.settings.send, conditions);
     }
 
     /// Passes the frames that are due for each other server to `write`, which may take or swap the

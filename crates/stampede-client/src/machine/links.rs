@@ -17,6 +17,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 
 use super::backoff::compute_exponential_delay;
+use super::pacer::Pacer;
 use crate::options::Settings;
 
 /// The `request_id` of pings and routing requests, whose responses identify themselves.
@@ -33,6 +34,10 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const PROXY_DELAY: Duration = Duration::from_millis(250);
 /// A link takes no new requests while the driver leaves this much output unsent.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
+/// Further links wait while this many are connecting and not suspected.
+const MAX_CONNECTING_COUNT: usize = 64;
+/// A link is closed after this time without input or output.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// The position of a link in the table. Links are never removed.
 pub(super) type LinkIndex = u32;
@@ -62,6 +67,14 @@ pub enum Output<'a> {
     Send(ConnectionId, &'a mut Vec<u8>),
     /// Close the connection. The machine ignores further input from it.
     Close(ConnectionId),
+}
+
+/// Identifies a request window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WindowKey {
+    Link(LinkIndex),
+    /// That of all links together.
+    Total,
 }
 
 /// Whether a link can take a request.
@@ -150,6 +163,11 @@ pub(super) struct Links {
     settings: Settings,
     commands: Vec<Command>,
     flush_queue: Vec<LinkIndex>,
+    pub pacer: Pacer,
+    /// The outstanding requests of all links.
+    outstanding_count: u32,
+    /// Includes every link that is connecting and not suspected.
+    connecting_links: Vec<LinkIndex>,
     next_check_at: Timestamp,
     /// The serial number of a new link, which no connection of an earlier table has exceeded.
     first_serial: u32,
@@ -166,6 +184,9 @@ impl Links {
             settings,
             commands: Vec::new(),
             flush_queue: Vec::new(),
+            pacer: Pacer::default(),
+            outstanding_count: 0,
+            connecting_links: Vec::new(),
             next_check_at: Timestamp::NEVER,
             first_serial: 0,
             has_seen_rejection: false,
@@ -189,6 +210,7 @@ impl Links {
 
     pub fn add_link(&mut self, server: Option<ServerId>, address: String) -> LinkIndex {
         self.links.push(Link { server, address, serial: self.first_serial, ..Link::default() });
+        self.pacer.add_link();
         self.get_link_count() - 1
     }
 
@@ -244,20 +266,58 @@ impl Links {
     /// Returns whether the link can take a request, and starts to connect it if it is closed.
     #[inline]
     pub fn acquire_link(&mut self, index: LinkIndex, now: Timestamp) -> Availability {
-        let link = &mut self.links[index as usize];
-        // The requests of the previous connection must be withdrawn first.
-        if link.state == State::Closed && link.reconnect_at <= now && link.outstanding_count == 0 {
-            link.state = State::Connecting;
-            link.serial = link.serial.wrapping_add(1);
-            link.silent_since = now;
-            link.ping_sent_at = None;
-            self.commands.push(Command::Connect(ConnectionId { link: index, serial: link.serial }));
-            self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
+        if self.is_closed(index) {
+            self.try_connect(index, now);
         }
+        let link = &self.links[index as usize];
         match link.state {
             _ if link.is_suspected => Availability::Suspected,
             State::Connected if link.output.len() < MAX_BUFFERED_BYTES => Availability::Ready,
             _ => Availability::Pending,
+        }
+    }
+
+    #[cold]
+    fn try_connect(&mut self, index: LinkIndex, now: Timestamp) {
+        self.connecting_links.retain(|&index| {
+            let link = &self.links[index as usize];
+            link.state == State::Connecting && !link.is_suspected
+        });
+        let link = &mut self.links[index as usize];
+        // The requests of the previous connection must be withdrawn first.
+        if now < link.reconnect_at
+            || link.outstanding_count > 0
+            || self.connecting_links.len() >= MAX_CONNECTING_COUNT
+        {
+            return;
+        }
+        link.state = State::Connecting;
+        link.serial = link.serial.wrapping_add(1);
+        link.silent_since = now;
+        link.ping_sent_at = None;
+        self.connecting_links.push(index);
+        self.pacer.path_delays.reset_link(index as usize);
+        self.commands.push(Command::Connect(ConnectionId { link: index, serial: link.serial }));
+        self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
+    }
+
+    /// Returns the request window that keeps a new transaction from the link `index`, if any.
+    #[inline]
+    pub fn find_full_window(&self, index: LinkIndex) -> Option<WindowKey> {
+        let link_count = self.links[index as usize].outstanding_count;
+        if self.pacer.get_link_window(index).has_capacity(link_count) {
+            Some(WindowKey::Total).filter(|&key| !self.has_capacity(key))
+        } else {
+            Some(WindowKey::Link(index))
+        }
+    }
+
+    /// Returns whether the request window `key` takes another transaction.
+    #[inline]
+    pub fn has_capacity(&self, key: WindowKey) -> bool {
+        match key {
+            WindowKey::Link(index) => self.find_full_window(index).is_none(),
+            WindowKey::Total => self.pacer.get_total_window().has_capacity(self.outstanding_count),
         }
     }
 
@@ -306,12 +366,22 @@ impl Links {
     ) {
         self.send_frame(index, partition, request, now);
         self.links[index as usize].outstanding_count += 1;
+        self.outstanding_count += 1;
     }
 
     /// Records that a request was answered or abandoned.
     #[inline]
     pub fn release_request(&mut self, index: LinkIndex) {
         self.links[index as usize].outstanding_count -= 1;
+        self.outstanding_count -= 1;
+    }
+
+    /// Records the commit of a new transaction that was sent at `sent_at`.
+    #[inline]
+    pub fn record_commit(&mut self, index: LinkIndex, sent_at: Timestamp, now: Timestamp) {
+        if self.pacer.record_commit(index, sent_at, now) && !self.is_closed(index) {
+            self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
+        }
     }
 
     /// Queues a ping or a routing request.
@@ -323,6 +393,7 @@ impl Links {
         now: Timestamp,
     ) {
         self.send_frame(index, partition, &Request { request_id: CONTROL_REQUEST_ID, body }, now);
+        self.pacer.expedite_output(index);
     }
 
     #[inline]
@@ -379,6 +450,7 @@ impl Links {
     }
 
     pub fn handle_pong(&mut self, index: LinkIndex, now: Timestamp) {
+        self.pacer.path_delays.record_pong(index as usize, now);
         let link = &mut self.links[index as usize];
         link.is_suspected = false;
         if let Some(sent_at) = link.pong_awaited_since.take() {
@@ -412,11 +484,16 @@ impl Links {
         }
     }
 
-    pub fn get_deadline(&self) -> Timestamp {
-        self.next_check_at
+    pub fn get_deadline(&self, now: Timestamp) -> Timestamp {
+        let due_times = self.flush_queue.iter().map(|&index| {
+            self.pacer.compute_due_time(index, self.links[index as usize].output.len())
+        });
+        // Output that is due is written in this turn, or else waits for its socket.
+        due_times.filter(|&time| time > now).fold(self.next_check_at, Timestamp::min)
     }
 
-    /// Pings, suspects or closes silent links. Returns whether a suspected link has outstanding
+    /// Pings, suspects or closes silent links, and closes idle ones.
+    /// Returns whether a suspected link has outstanding
     /// requests, or `None` if no check was due.
     pub fn check_silence(&mut self, now: Timestamp) -> Option<bool> {
         if now < self.next_check_at {
@@ -426,13 +503,16 @@ impl Links {
         let mut has_stalled_requests = false;
         for index in 0..self.get_link_count() {
             let link = &self.links[index as usize];
-            if link.outstanding_count == 0
-                && link.direct.is_some_and(|direct| !self.is_suspected(direct))
-            {
+            let is_replaced = link.direct.is_some_and(|direct| !self.is_suspected(direct));
+            let is_idle = !link.is_expecting_input() && now >= link.silent_since + IDLE_TIMEOUT;
+            if is_idle || (is_replaced && link.outstanding_count == 0) {
                 self.close_link(index);
             }
             let link = &self.links[index as usize];
-            if link.state == State::Closed || !link.is_expecting_input() {
+            if link.state == State::Closed {
+                continue;
+            } else if !link.is_expecting_input() {
+                self.next_check_at = self.next_check_at.min(link.silent_since + IDLE_TIMEOUT);
                 continue;
             }
             if now >= link.get_silence_deadline(&self.settings) {
@@ -471,7 +551,7 @@ impl Links {
         self.links[index as usize].response_time
     }
 
-    pub fn drain_output(&mut self, mut handle_output: impl FnMut(Output)) {
+    pub fn drain_output(&mut self, now: Timestamp, mut handle_output: impl FnMut(Output)) {
         for command in self.commands.drain(..) {
             handle_output(match command {
                 Command::Connect(id) => match &self.links[id.to_index()] {
@@ -483,11 +563,16 @@ impl Links {
                 Command::Close(id) => Output::Close(id),
             });
         }
+        self.pacer.record_turn(now);
         self.flush_queue.retain(|&index| {
             let link = &mut self.links[index as usize];
-            if !link.output.is_empty() {
+            let byte_count = link.output.len();
+            if byte_count > 0 && self.pacer.compute_due_time(index, byte_count) <= now {
                 let connection = ConnectionId { link: index, serial: link.serial };
                 handle_output(Output::Send(connection, &mut link.output));
+                if link.output.is_empty() {
+                    self.pacer.record_write(index, byte_count, now);
+                }
             }
             link.is_queued = !link.output.is_empty();
             link.is_queued

@@ -19,6 +19,9 @@ mod interactive;
 mod key_query;
 mod links;
 mod one_shot;
+mod pacer;
+mod path_delays;
+mod request_window;
 mod requests;
 mod reservation;
 mod router;
@@ -302,7 +305,7 @@ impl<T> ClientMachine<T> {
 
     /// Passes each pending action to `handle_output`.
     pub fn drain_output(&mut self, handle_output: impl FnMut(Output)) {
-        self.executor.router.links.drain_output(handle_output);
+        self.executor.router.links.drain_output(self.executor.now, handle_output);
     }
 
     /// Returns the next finished request.

@@ -99,6 +99,8 @@ pub(super) struct PendingRequest<C> {
     pub direct_attempt: Option<AttemptId>,
     pub session: Session,
     pub attempt_count: u32,
+    /// When the last copy was sent.
+    pub sent_at: Timestamp,
     /// Why the previous attempt failed.
     pub last_error: Option<Box<Error>>,
     /// The encoded operations, or the encoded body of a call.
@@ -106,6 +108,15 @@ pub(super) struct PendingRequest<C> {
 }
 
 impl<C> PendingRequest<C> {
+    /// Returns whether the request starts work, and so counts in the request windows. Any other
+    /// request ends a reservation or learns an outcome, and never waits.
+    #[inline]
+    pub fn is_new_transaction(&self) -> bool {
+        matches!(self.kind, Kind::Read | Kind::Write)
+            && self.history == History::NotExecuted
+            && self.session.reservation.is_none()
+    }
+
     /// Returns whether a copy that was sent may have committed, or may still do so.
     pub fn may_commit(&self) -> bool {
         matches!(self.kind, Kind::Write | Kind::PreparedWrite)
@@ -154,6 +165,7 @@ impl<C> RequestTable<C> {
             direct_attempt: None,
             session,
             attempt_count: 1,
+            sent_at: Timestamp(0),
             last_error: None,
             body: Vec::new(),
         };

@@ -4,4 +4,5 @@ mod harness;
 mod idempotency;
 mod interactive;
 mod outcomes;
+mod pacing;
 mod routing;

@@ -185,8 +185,8 @@ impl Worker {
         for worker_index in self.iterate_other_workers() {
             self.transmit_batch(worker_index, io);
         }
-        let Environment { turn, view, peers, outbox, .. } = &mut self.environment;
-        outbox.policy.record_turn(turn, view.info.worker_count, peers.get_ping_delay());
+        let Environment { turn, peers, outbox, .. } = &mut self.environment;
+        outbox.record_turn(turn, peers.get_queueing_delay());
         let server_deadline = outbox
             .drain_servers(turn.now, |id, frames| io.transmit_output(Output::Server(id, frames)));
         let client_deadline = outbox

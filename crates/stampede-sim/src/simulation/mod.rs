@@ -53,6 +53,8 @@ pub struct Simulation {
     workload: Option<Workload>,
     /// The replies to the script's requests, by ticket number.
     replies: Vec<Option<Reply>>,
+    /// When each of them arrived.
+    reply_times: Vec<Timestamp>,
     /// The coverage marks of the processes that have ended.
     retired_marks: BTreeMap<&'static str, u64>,
     /// The number of coverage marks that all turns so far have counted.
@@ -86,6 +88,7 @@ impl Simulation {
             clients: Vec::new(),
             workload: None,
             replies: Vec::new(),
+            reply_times: Vec::new(),
             retired_marks: BTreeMap::new(),
             total_mark_count: 0,
             last_active_server: ServerId(1),
@@ -236,7 +239,10 @@ impl Simulation {
             Event::ClientTurn(client_index) => {
                 for (requester, reply) in self.clients[client_index].handle_timer(&mut self.io) {
                     match requester {
-                        Requester::Script(number) => self.replies[number] = Some(reply),
+                        Requester::Script(number) => {
+                            self.replies[number] = Some(reply);
+                            self.reply_times[number] = self.get_time();
+                        }
                         Requester::Workload(request) => {
                             self.update_workload(|workload, clients| {
                                 workload.handle_reply(request, reply, clients);

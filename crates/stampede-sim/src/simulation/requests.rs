@@ -11,6 +11,7 @@ use stampede_protocol::admin::{PlannerRequest, PlannerResponse};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Row, RowKey, Transaction};
 
 use super::{LIVENESS_TIMEOUT, Simulation};
@@ -56,6 +57,7 @@ impl Simulation {
     ) -> Ticket {
         let number = self.replies.len();
         self.replies.push(None);
+        self.reply_times.push(Timestamp::NEVER);
         self.clients[client_index].start_request(Requester::Script(number), &mut self.io, start);
         Ticket(number)
     }
@@ -97,6 +99,11 @@ impl Simulation {
     /// Returns whether the reply to a request has arrived.
     pub fn has_reply(&self, ticket: Ticket) -> bool {
         self.replies[ticket.0].is_some()
+    }
+
+    /// Returns when the reply to a request arrived, or [`Timestamp::NEVER`].
+    pub fn get_reply_time(&self, ticket: Ticket) -> Timestamp {
+        self.reply_times[ticket.0]
     }
 
     /// Runs until the reply to a request has arrived, and takes it.

@@ -1,5 +1,7 @@
 //! The latency of the `flash-sale` mix on a network in which packets cost time.
 
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -12,21 +14,25 @@ use stampede_workload::sale::{
     OrderLog, Population, RequestSource, SaleMix, SaleRequest, UNLIMITED_STOCK,
 };
 
-use crate::{Options, Simulation};
+use crate::message::Node;
+use crate::{Options, Simulation, Ticket};
 
-/// How often each client sends the requests that have arrived, as the benchmark's generators do.
-const SEND_INTERVAL: Duration = Duration::from_millis(2);
+const LOAD_INTERVAL: Duration = Duration::from_millis(2);
+const ZONE_COUNT: usize = 3;
 const LOADED_ROWS_PER_INTERVAL: u32 = 100;
 
 /// An open-loop run of the `flash-sale` mix.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct SaleExperiment {
-    /// The number of servers. There is one client for every four.
+    /// The number of servers.
     #[arg(long, default_value_t = 16)]
     pub servers: usize,
     /// The workers of each server.
     #[arg(long, default_value_t = 4)]
     pub workers: u16,
+    /// The number of clients [default: one for every four servers]
+    #[arg(long)]
+    pub clients: Option<usize>,
     /// The number of partitions.
     #[arg(long, default_value_t = 1024)]
     pub partitions: u16,
@@ -48,6 +54,12 @@ pub struct SaleExperiment {
     /// The time for which a packet occupies the interface at each end.
     #[arg(long, default_value_t = 40)]
     pub packet_cost_us: u64,
+    /// The additional one-way delay between three zones. With 0 there is one zone.
+    #[arg(long, default_value_t = 0)]
+    pub zone_latency_us: u64,
+    /// The bandwidth of each server, for both directions together [default: no limit]
+    #[arg(long)]
+    pub server_bytes_per_s: Option<NonZeroU64>,
 }
 
 /// The result of a [`SaleExperiment`].
@@ -59,10 +71,19 @@ pub struct SaleLatency {
     pub p99: Duration,
     /// The number of transactions that failed, the warm-up included.
     pub failed_count: usize,
+    /// The commits per second after the warm-up.
+    pub goodput: f64,
     /// The packets of all nodes, divided by the transactions.
     pub packets_per_transaction: f64,
     /// The open connections between servers at the end.
     pub peer_connection_count: usize,
+}
+
+/// One transaction of the load.
+struct Arrival {
+    ticket: Ticket,
+    time: Timestamp,
+    is_checkout: bool,
 }
 
 impl SaleExperiment {
@@ -72,7 +93,8 @@ impl SaleExperiment {
             worker_counts: vec![self.workers; self.servers],
             partition_count: self.partitions,
             scatter_width: AUTOMATIC_SCATTER_WIDTH,
-            client_count: self.servers.div_ceil(4),
+            client_count: self.clients.unwrap_or(self.servers.div_ceil(4)),
+            zone_count: if self.zone_latency_us == 0 { 1 } else { ZONE_COUNT as u32 },
             ..Options::new(seed, self.servers)
         };
         options.network.latency = Duration::from_micros(self.latency_us);
@@ -86,44 +108,21 @@ impl SaleExperiment {
     /// Loads the stock into `simulation`, offers the load and waits for every reply.
     pub fn measure_latency(&self, simulation: &mut Simulation) -> SaleLatency {
         let tables = Tables::new("");
+        self.add_zone_latency(simulation);
         self.load_stock(simulation, &tables);
-        let mut mix =
-            SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
-        let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::new(0));
-        let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
-        let client_count = simulation.options.client_count;
-        let warm_up_end = simulation.get_time() + Duration::from_millis(self.duration_ms);
-        let end = warm_up_end + Duration::from_millis(self.duration_ms);
-        let mut arrivals_us = vec![simulation.get_time().0 as f64; client_count];
-        let (mut pending, mut latencies) = (Vec::new(), Vec::new());
-        let (mut request_count, mut failed_count) = (0, 0);
-        let initial_packet_count = simulation.io.network.packet_count;
-        for client_index in (0..client_count).cycle() {
-            let arrival_us = &mut arrivals_us[client_index];
-            while let arrival = Timestamp(*arrival_us as u64)
-                && arrival <= simulation.get_time().min(end)
-            {
-                let request = mix.draw_request(&mut rng);
-                let is_measured =
-                    arrival >= warm_up_end && matches!(request, SaleRequest::Checkout(..));
-                let transaction = encoder.encode_request(&request, orders.issue_id());
-                pending.push((
-                    simulation.start_transaction(client_index, transaction),
-                    is_measured.then_some(arrival),
-                ));
-                request_count += 1;
-                *arrival_us -=
-                    (1.0 - rng.random::<f64>()).ln() * 1e6 * client_count as f64 / self.rate;
-            }
-            simulation.run_for(SEND_INTERVAL / client_count as u32);
-            let finished = pending.extract_if(.., |(ticket, _)| simulation.has_reply(*ticket));
-            for (ticket, arrival) in Vec::from_iter(finished) {
-                failed_count += usize::from(simulation.wait_for_transaction(ticket).is_err());
-                latencies.extend(arrival.map(|arrival| simulation.get_time() - arrival));
-            }
-            if pending.is_empty() && simulation.get_time() > end {
-                break;
-            }
+        let network = &mut simulation.io.network;
+        network.server_bytes_per_second = self.server_bytes_per_s.map_or(u64::MAX, u64::from);
+        let initial_packet_count = network.packet_count;
+        let duration = Duration::from_millis(self.duration_ms);
+        let measured = simulation.get_time() + duration..simulation.get_time() + 2 * duration;
+        let arrivals = self.offer_load(simulation, tables, simulation.get_time()..measured.end);
+        let (mut latencies, mut failed_count, mut commit_count) = (Vec::new(), 0, 0);
+        for &Arrival { ticket, time, is_checkout } in &arrivals {
+            let is_committed = simulation.wait_for_transaction(ticket).is_ok();
+            let reply_time = simulation.get_reply_time(ticket);
+            failed_count += usize::from(!is_committed);
+            commit_count += u32::from(is_committed && measured.contains(&reply_time));
+            latencies.extend((is_checkout && measured.contains(&time)).then(|| reply_time - time));
         }
         latencies.sort_unstable();
         let network = &simulation.io.network;
@@ -131,10 +130,53 @@ impl SaleExperiment {
             p50: latencies[latencies.len() / 2],
             p99: latencies[latencies.len() * 99 / 100],
             failed_count,
+            goodput: f64::from(commit_count) / duration.as_secs_f64(),
             packets_per_transaction: (network.packet_count - initial_packet_count) as f64
-                / f64::from(request_count),
+                / arrivals.len() as f64,
             peer_connection_count: network.count_peer_connections(),
         }
+    }
+
+    /// Servers and clients take the zones in rotation.
+    fn add_zone_latency(&self, simulation: &mut Simulation) {
+        let servers = simulation.list_servers().into_iter().map(Node::Server).enumerate();
+        let clients = (0..simulation.options.client_count).map(Node::Client).enumerate();
+        for (index, node) in servers.clone().chain(clients) {
+            for (_, server) in
+                servers.clone().filter(|(other, _)| other % ZONE_COUNT != index % ZONE_COUNT)
+            {
+                for (source, destination) in [(node, server), (server, node)] {
+                    simulation.io.network.get_link(source, destination).extra_latency =
+                        Duration::from_micros(self.zone_latency_us);
+                }
+            }
+        }
+    }
+
+    fn offer_load(
+        &self,
+        simulation: &mut Simulation,
+        tables: Tables,
+        period: Range<Timestamp>,
+    ) -> Vec<Arrival> {
+        let mut mix =
+            SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
+        let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::new(0));
+        let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
+        let (mut arrivals, mut time_us) = (Vec::new(), period.start.0 as f64);
+        while let time = Timestamp(time_us as u64)
+            && time < period.end
+        {
+            while simulation.run_next_event(time) {}
+            let request = mix.draw_request(&mut rng);
+            let transaction = encoder.encode_request(&request, orders.issue_id());
+            let client_index = rng.random_range(0..simulation.options.client_count);
+            let ticket = simulation.start_transaction(client_index, transaction);
+            let is_checkout = matches!(request, SaleRequest::Checkout(..));
+            arrivals.push(Arrival { ticket, time, is_checkout });
+            time_us -= (1.0 - rng.random::<f64>()).ln() * 1e6 / self.rate;
+        }
+        arrivals
     }
 
     fn load_stock(&self, simulation: &mut Simulation, tables: &Tables) {
@@ -150,7 +192,7 @@ impl SaleExperiment {
                 simulation.start_transaction(item as usize % simulation.options.client_count, &put),
             );
             if item % LOADED_ROWS_PER_INTERVAL == 0 {
-                simulation.run_for(SEND_INTERVAL);
+                simulation.run_for(LOAD_INTERVAL);
             }
         }
         for ticket in tickets {

@@ -7,6 +7,7 @@ use stampede_sim::{Options, SaleExperiment, SaleLatency, Simulation};
 const SALE: SaleExperiment = SaleExperiment {
     servers: 4,
     workers: 4,
+    clients: None,
     partitions: 64,
     rows: 2000,
     zipf: 0.99,
@@ -14,6 +15,8 @@ const SALE: SaleExperiment = SaleExperiment {
     duration_ms: 500,
     latency_us: 650,
     packet_cost_us: 60,
+    zone_latency_us: 0,
+    server_bytes_per_s: None,
 };
 
 fn measure_sale(sale: SaleExperiment, change_options: impl FnOnce(&mut Options)) -> SaleLatency {
@@ -39,6 +42,19 @@ fn send_policy_costs_no_latency_on_a_fast_network() {
     let sale = SaleExperiment { latency_us: 50, packet_cost_us: 1, ..SALE };
     let (enabled, disabled) = (measure_sale(sale, |_| {}), measure_sale(sale, disable_send_policy));
     assert!(enabled.p50 < disabled.p50.mul_f64(1.05), "{enabled:?} against {disabled:?}");
+}
+
+#[test]
+fn goodput_holds_when_the_network_is_overloaded() {
+    let measure_goodput = |rate| {
+        let server_bytes_per_s = std::num::NonZero::new(1_000_000);
+        let sale =
+            SaleExperiment { workers: 1, rate, duration_ms: 5000, server_bytes_per_s, ..SALE };
+        measure_sale(SaleExperiment { clients: Some(3), ..sale }, |_| {}).goodput
+    };
+    let goodputs = [2000.0, 2500.0, 6500.0].map(measure_goodput);
+    let maximum = goodputs.into_iter().fold(0.0, f64::max);
+    assert!((1800.0..2400.0).contains(&maximum) && goodputs[2] >= 0.85 * maximum, "{goodputs:?}");
 }
 
 #[test]

@@ -77,8 +77,8 @@ pub struct GeneratorOptions {
     /// The clients of each thread; with many, a write holds one request, as without pipelining
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=4096))]
     pub clients_per_thread: u16,
-    /// The shortest time between two sends of one thread; the wait counts as latency
-    #[arg(long, default_value_t = 500, value_parser = value_parser!(u64).range(..=100_000))]
+    /// How often a thread passes new arrivals to its client; the wait counts as latency
+    #[arg(long, default_value_t = 150, value_parser = value_parser!(u64).range(..=100_000))]
     pub send_interval_us: u64,
     /// Let the home send the operations to the other partitions, which takes one more hop
     #[arg(long)]

@@ -3,6 +3,7 @@
 //! This file holds the state and the timers, [`dispatch`] sends requests, and [`response`] decides
 //! what each answer proves.
 
+mod backlog;
 mod dispatch;
 mod response;
 
@@ -16,12 +17,13 @@ use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{ClientId, PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
 
+use self::backlog::Backlog;
 use self::dispatch::WaitKey;
 use super::backoff::RetryPolicy;
 use super::direct::DirectAttempts;
 use super::home::HomeSelector;
 use super::ids::IdAllocator;
-use super::links::{ConnectionId, LinkIndex};
+use super::links::{ConnectionId, LinkIndex, WindowKey};
 use super::requests::{Kind, MAX_REQUEST_COUNT, RequestId, RequestTable, Session, Slot, State};
 use super::router::Router;
 use crate::options::Settings;
@@ -31,6 +33,8 @@ use crate::outcome::{Commit, Failure};
 const TIMEOUT_RESOLUTION: Duration = Duration::from_millis(2);
 /// The period at which unsent requests are tried again without a routing event.
 const WAITING_INTERVAL: Duration = Duration::from_millis(2);
+/// The longest time between two checks for transactions that have waited too long in a backlog.
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(10);
 
 /// How a request ended.
 #[derive(Debug)]
@@ -87,6 +91,8 @@ pub(super) struct Executor<C> {
     waiting: BTreeMap<WaitKey, VecDeque<RequestId>>,
     waiting_count: usize,
     next_waiting_pass_at: Timestamp,
+    /// The transactions that wait for each full request window.
+    backlogs: BTreeMap<WindowKey, Backlog>,
     /// The requests in backoff.
     delayed: BinaryHeap<Reverse<(Timestamp, RequestId)>>,
     /// The servers that will not answer the requests that they accepted for a partition.
@@ -119,6 +125,7 @@ impl<C> Executor<C> {
             waiting: BTreeMap::new(),
             waiting_count: 0,
             next_waiting_pass_at: now,
+            backlogs: BTreeMap::new(),
             delayed: BinaryHeap::new(),
             lost_roles: BTreeSet::new(),
             has_stalled_requests: false,
@@ -206,6 +213,9 @@ impl<C> Executor<C> {
                 self.handle_request_timeout(slot);
             }
         }
+        if !self.backlogs.is_empty() {
+            self.dispatch_backlogs();
+        }
         while let Some(&Reverse((time, id))) = self.delayed.peek()
             && time <= self.now
         {
@@ -228,7 +238,10 @@ impl<C> Executor<C> {
         if self.needs_resend_pass || !self.completions.is_empty() {
             return self.now;
         }
-        let mut deadline = self.router.links.get_deadline();
+        let mut deadline = self.router.links.get_deadline(self.now);
+        if !self.backlogs.is_empty() {
+            deadline = deadline.min(self.now + BACKLOG_INTERVAL);
+        }
         if self.requests.get_request_count() > 0 {
             deadline = deadline.min(self.get_request_deadline());
         }

@@ -99,6 +99,10 @@ impl<C> Executor<C> {
                 self.dispatch_request(slot);
             }
             (_, ResponseBody::Transaction(TransactionResponse::Committed { results })) => {
+                let request = &self.requests[slot];
+                if request.is_new_transaction() {
+                    self.router.links.record_commit(link, request.sent_at, self.now);
+                }
                 self.handle_commit(slot, results);
             }
             (Kind::Status, ResponseBody::Transaction(TransactionResponse::Aborted(error))) => {

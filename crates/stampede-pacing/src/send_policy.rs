@@ -1,13 +1,12 @@
-//! Decides when the output for a connection is written. Nothing else in a worker delays output.
+//! Decides when the output for a connection is written. Nothing else delays output.
 //!
 //! Where packets queue in the network, each one delays all others. The policy keeps a connection's
 //! output until the waiting that it has caused equals that cost, so a busy connection is written more
-//! often than a quiet one, and an idle one at once. The cost follows the queueing delay of pings,
-//! which all workers of a server share. On a fast or idle network it is zero.
+//! often than a quiet one, and an idle one at once. The cost follows the queueing delay: that of
+//! pings on a server, and that of responses on a client. On a fast or idle network it is zero.
 
 use std::time::Duration;
 
-use stampede_base::{SendSettings, Turn};
 use stampede_protocol::time::Timestamp;
 
 /// How often the policy follows the measurements.
@@ -19,13 +18,59 @@ const MAX_INTERVAL_COUNT: u32 = 2;
 /// This much output fills its packets, and is written at once.
 const FULL_WRITE_BYTES: usize = 32 << 10;
 
+/// When output waits for a packet to share.
+#[derive(Clone, Copy, Debug)]
+pub struct SendSettings {
+    /// The socket writes per second that a server or a client makes without delaying any.
+    pub free_writes_per_s: u32,
+    /// The queueing delay of a round trip below which no output waits.
+    pub tolerated_delay: Duration,
+    /// The usual time between two writes to one connection, as a multiple of the excess delay.
+    pub interval_factor: f32,
+    /// The longest time for which a frame is kept if a transaction waits for it.
+    pub max_hold: Duration,
+    /// The longest time for which any other frame is kept.
+    pub max_deferral: Duration,
+}
+
+impl Default for SendSettings {
+    fn default() -> Self {
+        Self {
+            free_writes_per_s: 1000,
+            tolerated_delay: Duration::from_micros(250),
+            interval_factor: 1.5,
+            max_hold: Duration::from_millis(15),
+            max_deferral: Duration::from_millis(25),
+        }
+    }
+}
+
+impl SendSettings {
+    /// Returns how long a frame that nobody waits for may wait for a packet to share.
+    #[inline]
+    pub fn compute_deferral(&self, network_delay: Duration) -> Duration {
+        (2 * network_delay).min(self.max_deferral)
+    }
+}
+
+/// What a sender has measured.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SendConditions {
+    /// The time that a round trip spends in queues, the sender's own turns included.
+    pub queueing_delay: Duration,
+    /// The part of the time that the sender spends in turns.
+    pub busy_fraction: f32,
+    /// The number of other threads that share the free writes.
+    pub sibling_count: u16,
+}
+
 /// How soon the output for one connection is needed.
 #[derive(Clone, Copy, Debug)]
 pub struct Urgency {
     /// The size of the frames that nobody waits for.
-    pub(crate) deferred_bytes: usize,
+    pub deferred_bytes: usize,
     /// The latest time of the write.
-    pub(crate) deadline: Timestamp,
+    pub deadline: Timestamp,
 }
 
 impl Default for Urgency {
@@ -35,14 +80,18 @@ impl Default for Urgency {
 }
 
 impl Urgency {
+    /// Of output that is written in this turn, whatever the network's delay.
+    pub const IMMEDIATE: Self = Self { deferred_bytes: 0, deadline: Timestamp(0) };
+
     /// Accounts for further frames with the urgency `added`.
-    pub(crate) fn merge_urgency(&mut self, added: Self) {
+    #[inline]
+    pub fn merge_urgency(&mut self, added: Self) {
         self.deferred_bytes += added.deferred_bytes;
         self.deadline = self.deadline.min(added.deadline);
     }
 }
 
-/// What a worker has done since the last update.
+/// What a sender has done since the last update.
 #[derive(Default)]
 struct Period {
     start: Timestamp,
@@ -51,11 +100,11 @@ struct Period {
     written_bytes: usize,
 }
 
-/// The send policy of one worker.
+/// The send policy of one worker or client.
 #[derive(Default)]
 pub struct SendPolicy {
     period: Period,
-    /// Whether the worker writes more often than its share of the free rate.
+    /// Whether the sender writes more often than its share of the free rate.
     is_active: bool,
     smoothed_delay: Duration,
     network_delay: Duration,
@@ -75,33 +124,41 @@ impl SendPolicy {
         self.is_active
     }
 
-    /// Counts a turn of one of `worker_count` workers, whose pings are late by `ping_delay`.
+    /// Counts a turn, and follows `conditions` if an update is due.
     #[inline]
-    pub fn record_turn(&mut self, turn: &Turn, worker_count: u16, ping_delay: Duration) {
+    pub fn record_turn(
+        &mut self,
+        now: Timestamp,
+        settings: &SendSettings,
+        conditions: SendConditions,
+    ) {
         self.period.turn_count += 1;
-        if turn.now >= self.period.start + UPDATE_INTERVAL {
-            self.update_cost(turn, worker_count, ping_delay);
+        if now >= self.period.start + UPDATE_INTERVAL {
+            self.update_cost(now, settings, conditions);
         }
     }
 
-    fn update_cost(&mut self, turn: &Turn, worker_count: u16, ping_delay: Duration) {
+    fn update_cost(&mut self, now: Timestamp, settings: &SendSettings, conditions: SendConditions) {
         let SendSettings { free_writes_per_s, tolerated_delay, interval_factor, max_hold, .. } =
-            turn.settings.send;
+            *settings;
+        let SendConditions { queueing_delay, busy_fraction, sibling_count } = conditions;
         let period =
-            std::mem::replace(&mut self.period, Period { start: turn.now, ..Period::default() });
-        let elapsed = turn.now - period.start;
+            std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
+        let elapsed = now - period.start;
         let writes_per_s =
-            period.write_count as f32 * f32::from(worker_count) / elapsed.as_secs_f32();
+            period.write_count as f32 * f32::from(sibling_count + 1) / elapsed.as_secs_f32();
         self.is_active = writes_per_s > free_writes_per_s as f32;
         // A round trip also takes about three turns, which fewer packets would not shorten.
-        let turn_duration = elapsed.mul_f32(turn.pressure.busy_fraction) / period.turn_count;
+        let turn_duration = elapsed.mul_f32(busy_fraction) / period.turn_count;
         let delay = if self.is_active {
-            ping_delay.saturating_sub(3 * turn_duration)
+            queueing_delay.saturating_sub(3 * turn_duration)
         } else {
             Duration::ZERO
         };
-        self.smoothed_delay =
-            (self.smoothed_delay * (SMOOTHING_DIVISOR - 1) + delay) / SMOOTHING_DIVISOR;
+        // A client has no turns while it is idle.
+        let weight = (elapsed.div_duration_f32(UPDATE_INTERVAL) as u32).clamp(1, SMOOTHING_DIVISOR);
+        self.smoothed_delay = (self.smoothed_delay * (SMOOTHING_DIVISOR - weight) + delay * weight)
+            / SMOOTHING_DIVISOR;
         let excess = self.smoothed_delay.saturating_sub(tolerated_delay);
         self.network_delay = if excess.is_zero() { Duration::ZERO } else { self.smoothed_delay };
         let interval = excess.mul_f32(interval_factor).min(max_hold);
@@ -110,15 +167,16 @@ impl SendPolicy {
         self.max_hold = (interval * MAX_INTERVAL_COUNT).min(max_hold);
     }
 
+    /// Counts a write of `byte_count` bytes.
     #[inline]
-    pub(crate) fn record_write(&mut self, byte_count: usize) {
+    pub fn record_write(&mut self, byte_count: usize) {
         self.period.write_count += 1;
         self.period.written_bytes += byte_count.min(FULL_WRITE_BYTES);
     }
 
     /// Returns when to write `byte_count` bytes to a connection whose last write was at `written_at`.
     #[inline]
-    pub(crate) fn compute_due_time(
+    pub fn compute_due_time(
         &self,
         byte_count: usize,
         urgency: Urgency,
@@ -138,34 +196,22 @@ impl SendPolicy {
     pub(crate) fn get_max_hold(&self) -> Duration {
         self.max_hold
     }
-
-    /// Returns how long a frame that nobody waits for may wait for a packet to share.
-    #[inline]
-    pub(crate) fn compute_deferral(turn: &Turn) -> Duration {
-        (2 * turn.pressure.network_delay).min(turn.settings.send.max_deferral)
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use stampede_base::Settings;
-    use stampede_protocol::id::{Incarnation, ServerId};
-    use stampede_protocol::membership::Member;
-
     use super::*;
 
     const WRITE_BYTES: usize = 1000;
 
     /// Returns the policy after two seconds of turns that each make one write.
     fn create_policy(turn_us: u64, busy_fraction: f32, ping_delay_us: u64) -> SendPolicy {
-        let member = Member { server: ServerId(1), incarnation: Incarnation(1) };
-        let mut turn = Turn::new(member, 0, Settings::default(), 1, Timestamp(0));
-        turn.pressure.busy_fraction = busy_fraction;
+        let queueing_delay = Duration::from_micros(ping_delay_us);
+        let conditions = SendConditions { queueing_delay, busy_fraction, sibling_count: 0 };
         let mut policy = SendPolicy::default();
-        while turn.now < Timestamp(2_000_000) {
-            turn.now.0 += turn_us;
+        for now in (turn_us..=2_000_000).step_by(turn_us as usize) {
             policy.record_write(WRITE_BYTES);
-            policy.record_turn(&turn, 1, Duration::from_micros(ping_delay_us));
+            policy.record_turn(Timestamp(now), &SendSettings::default(), conditions);
         }
         policy
     }

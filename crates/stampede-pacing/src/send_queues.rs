@@ -13,15 +13,19 @@ const MAX_IDLE_CAPACITY_BYTES: usize = 1 << 20;
 const SCANNED_COUNT: usize = 4;
 
 /// The output for one connection.
-pub(crate) struct SendQueue<K> {
+pub struct SendQueue<K> {
+    /// Identifies the connection.
     pub key: K,
+    /// Whole frames.
     pub frames: Vec<u8>,
+    /// How soon `frames` are needed.
     pub urgency: Urgency,
     /// The time of the last write, or zero if the connection is idle.
     written_at: Timestamp,
 }
 
 impl<K> SendQueue<K> {
+    /// Empties the queue, whose frames were written or passed on.
     pub fn clear_frames(&mut self) {
         self.frames.clear();
         self.frames.shrink_to(MAX_IDLE_CAPACITY_BYTES);
@@ -31,13 +35,14 @@ impl<K> SendQueue<K> {
 
 /// The queues of the connections that have output or were written recently.
 #[derive(Default)]
-pub(crate) struct SendQueues<K> {
+pub struct SendQueues<K> {
     indexes: FxHashMap<K, usize>,
     /// The first `indexes.len()` elements are in use. The others keep their capacity for reuse.
     queues: Vec<SendQueue<K>>,
 }
 
 impl<K: Copy + Eq + Hash> SendQueues<K> {
+    /// Returns the queue of `key`, and creates it if necessary.
     #[inline(always)]
     pub fn get_queue(&mut self, key: K) -> &mut SendQueue<K> {
         let mut scanned = self.queues[..self.indexes.len().min(SCANNED_COUNT)].iter();

@@ -1,0 +1,13 @@
+//! When servers and clients write to a connection.
+//!
+//! Nothing here performs I/O or reads a clock. See `journal/send-policy.md`.
+
+mod response_times;
+mod round_trips;
+mod send_policy;
+mod send_queues;
+
+pub use response_times::ResponseTimes;
+pub use round_trips::RoundTrips;
+pub use send_policy::{SendConditions, SendPolicy, SendSettings, Urgency};
+pub use send_queues::{SendQueue, SendQueues};
