@@ -117,6 +117,7 @@ async fn start_threads(
         disk,
         runtime: Handle::current(),
         start: Instant::now(),
+        dial_limiter: Default::default(),
         full_queue_count: Default::default(),
         is_out_of_memory: Default::default(),
         resources: Default::default(),

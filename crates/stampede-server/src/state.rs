@@ -18,6 +18,7 @@ use crate::disk::DiskQueue;
 use crate::error::ServerError;
 use crate::mailbox::MailboxSender;
 use crate::metrics::IoCounters;
+use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
@@ -69,6 +70,7 @@ pub(crate) struct ServerState {
     /// The address that each peer advertised in its last handshake with any worker.
     pub peer_addresses: Mutex<FxHashMap<ServerId, String>>,
     pub peer_incarnations: PeerIncarnations,
+    pub dial_limiter: DialLimiter,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,
     /// Runs tasks on the control thread.

@@ -9,6 +9,7 @@ use stampede_credentials::{Credentials, get_tls_server_name};
 use stampede_protocol::frame::decode;
 use stampede_protocol::handshake::{Caller, Hello, HelloReply, ServerIdentity};
 use stampede_protocol::id::ServerId;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -32,6 +33,32 @@ const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Earlier failures are expected while the servers of a cluster start.
 const SEED_WARNING_FAILURE_COUNT: u32 = 12;
 
+/// A server has this many dials in progress, not counting those older than [`DIAL_PERMIT_TIMEOUT`].
+const MAX_DIAL_COUNT: usize = 32;
+const DIAL_PERMIT_TIMEOUT: Duration = Duration::from_millis(25);
+
+/// Spreads the dials of a server that needs hundreds of connections at once.
+pub(crate) struct DialLimiter(Semaphore);
+
+impl Default for DialLimiter {
+    fn default() -> Self {
+        Self(Semaphore::new(MAX_DIAL_COUNT))
+    }
+}
+
+impl DialLimiter {
+    /// Runs `dial` in its turn. An unresponsive peer delays the other dials only briefly.
+    async fn run_dial<T>(&self, dial: impl Future<Output = T>) -> T {
+        let mut dial = std::pin::pin!(dial);
+        let permit = self.0.acquire().await;
+        if let Ok(result) = timeout(DIAL_PERMIT_TIMEOUT, &mut dial).await {
+            return result;
+        }
+        drop(permit);
+        dial.await
+    }
+}
+
 /// A worker's request for a connection to a peer.
 pub(crate) struct DialRequest {
     pub worker_index: u16,
@@ -45,7 +72,8 @@ pub(crate) struct DialRequest {
 pub(crate) async fn dial_peer(state: Arc<ServerState>, request: DialRequest) {
     let DialRequest { worker_index, server, address, failure_count } = request;
     wait_for_backoff(failure_count, MAX_PEER_RETRY_DELAY).await;
-    let result = exchange_hello(&state, &address, worker_index, Some(server)).await;
+    let dial = exchange_hello(&state, &address, worker_index, Some(server));
+    let result = state.dial_limiter.run_dial(dial).await;
     if let Err(error) = result.and_then(|reply| assign_peer(&state, worker_index, reply)) {
         if failure_count == 0 && worker_index == 0 {
             tracing::warn!(%server, address, %error, "cannot connect to peer");
@@ -165,4 +193,28 @@ pub(super) async fn connect_as(
     let body = read_body(&mut transport).await?;
     let reply: HelloReply = decode(&body).map_err(create_invalid_request)?;
     Ok((transport, reply?))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn dials_start_in_groups_even_if_none_is_answered() {
+        let (limiter, origin) = (Arc::new(DialLimiter::default()), Instant::now());
+        let dial = move || async move {
+            let start = origin.elapsed();
+            sleep(CONNECT_TIMEOUT).await;
+            start
+        };
+        let tasks: JoinSet<_> = std::iter::repeat_n(limiter, 3 * MAX_DIAL_COUNT)
+            .map(|limiter| async move { limiter.run_dial(dial()).await })
+            .collect();
+        let mut starts = tasks.join_all().await;
+        starts.sort_unstable();
+        let expected = [0, 1, 2].map(|group| [DIAL_PERMIT_TIMEOUT * group; MAX_DIAL_COUNT]);
+        assert_eq!(starts, expected.concat());
+    }
 }

@@ -32,6 +32,17 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HARD_BUDGET_FACTOR: usize = 4;
 /// How long the input after an invalid frame is discarded, so that no reset overtakes the error.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection to a peer is closed after this time without bytes in either direction. Peers that
+/// share a partition ping each other, so their connections are never idle.
+const PEER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// A connection that has ended.
+pub(super) struct ClosedConnection {
+    pub id: ConnectionId,
+    pub origin: Origin,
+    /// Whether either end may have closed it for its idleness, which is no failure.
+    pub was_idle: bool,
+}
 
 struct Connection {
     stream: Stream,
@@ -41,6 +52,9 @@ struct Connection {
     is_congested: bool,
     /// Whether the other end has closed, so that a short read does not imply an empty socket.
     is_read_closed: bool,
+    last_read: Timestamp,
+    /// Whether the last sweep found no input for half of [`PEER_IDLE_TIMEOUT`].
+    is_idle: bool,
     /// When an invalid frame arrived.
     rejected_at: Option<Timestamp>,
     /// The sent and the buffered input bytes at the last sweep, and when they last changed.
@@ -58,6 +72,9 @@ impl Connection {
         limit: usize,
         now: Timestamp,
     ) -> io::Result<()> {
+        if read_bytes > 0 {
+            (self.last_read, self.is_idle) = (now, false);
+        }
         // A short read empties the socket, which saves a system call.
         let unread_bytes = if read_bytes < limit { 0 } else { self.stream.count_unread_bytes()? };
         self.backlog.record_read(read_bytes, unread_bytes, now);
@@ -96,7 +113,7 @@ pub(super) struct Connections {
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
     queues: [VecDeque<ConnectionId>; 2],
     /// Connections that were closed since the last call of `pop_closed`.
-    closed: Vec<(ConnectionId, Origin)>,
+    closed: Vec<ClosedConnection>,
     /// The memory that the buffers of all clients may hold before stalled ones are closed.
     buffer_budget: usize,
     /// The clients whose congestion has changed since the core was last told, oldest first.
@@ -140,6 +157,8 @@ impl Connections {
             is_queued: false,
             is_congested: false,
             is_read_closed: false,
+            last_read: now,
+            is_idle: false,
             rejected_at: None,
             progress: ((0, 0), now),
         };
@@ -249,7 +268,8 @@ impl Connections {
 
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(connection) = self.connections.remove(&id) {
-            self.closed.push((id, connection.origin));
+            let Connection { origin, is_idle: was_idle, .. } = connection;
+            self.closed.push(ClosedConnection { id, origin, was_idle });
             if let (Origin::Client(client), true) = (connection.origin, connection.is_congested) {
                 self.congestion_changes.push((client, false));
             }
@@ -268,11 +288,11 @@ impl Connections {
         !self.closed.is_empty()
     }
 
-    pub fn pop_closed(&mut self) -> Option<(ConnectionId, Origin)> {
+    pub fn pop_closed(&mut self) -> Option<ClosedConnection> {
         self.closed.pop()
     }
 
-    /// Frees idle buffers, closes rejected connections and enforces the buffer budget.
+    /// Frees idle buffers, closes rejected and idle connections, and enforces the buffer budget.
     pub fn sweep_connections(&mut self, now: Timestamp) {
         let (mut expired, mut holders) = (Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
@@ -283,12 +303,15 @@ impl Connections {
                 connection.progress = (position, now);
             }
             stream.shrink_buffers();
+            connection.is_idle = now - connection.last_read >= PEER_IDLE_TIMEOUT / 2;
+            let idle_time = now - connection.last_read.max(connection.progress.1);
             match connection.rejected_at {
                 Some(time) if now - time >= LINGER_TIMEOUT => expired.push(id),
                 Some(_) => stream.shut_down_output(),
                 None if stream.grant.as_ref().is_some_and(TokenGrant::is_revoked) => {
                     expired.push(id)
                 }
+                None if !is_client && idle_time >= PEER_IDLE_TIMEOUT => expired.push(id),
                 None => {}
             }
             let buffered_bytes = stream.get_input_bytes() + stream.get_output_bytes();
@@ -326,7 +349,32 @@ fn select_evictions(
 
 #[cfg(test)]
 mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use stampede_protocol::id::{Incarnation, ServerId};
+    use stampede_protocol::membership::Member;
+
     use super::*;
+
+    #[test]
+    fn only_an_idle_connection_to_a_peer_is_closed_and_that_is_no_failure() {
+        let (poll, listener) =
+            (mio::Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut connections = Connections::new(poll.registry().try_clone().unwrap(), 1 << 20);
+        let origin = Origin::Peer(Member { server: ServerId(2), incarnation: Incarnation(1) });
+        let [idle_id, written_id, failed_id] = [1, 2, 3].map(|id| {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let stream = Stream::new(socket, None);
+            connections.insert(id, stream, origin, Timestamp(0));
+            id
+        });
+        connections.sweep_connections(Timestamp(0) + PEER_IDLE_TIMEOUT / 4);
+        connections.close(failed_id);
+        connections.send(written_id, b"frames");
+        connections.sweep_connections(Timestamp(0) + PEER_IDLE_TIMEOUT);
+        let closed = connections.closed.iter().map(|closed| (closed.id, closed.was_idle));
+        assert_eq!(Vec::from_iter(closed), [(failed_id, false), (idle_id, true)]);
+    }
 
     fn collect_evictions(holders: &[(bool, usize)], budget: usize) -> Vec<ConnectionId> {
         let holders = holders.iter().zip(0..).map(|(&(is_stalled, buffered_bytes), id)| {

@@ -10,7 +10,7 @@ use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 
-use super::connections::Connections;
+use super::connections::{ClosedConnection, Connections};
 use super::links::{Candidate, Link};
 use crate::net::dialer::{DialRequest, dial_peer};
 use crate::net::{Remote, Stream};
@@ -130,7 +130,7 @@ impl Network {
         for (client, is_congested) in self.connections.congestion_changes.drain(..) {
             core.set_client_congested(client, is_congested);
         }
-        while let Some((connection_id, origin)) = self.connections.pop_closed() {
+        while let Some(ClosedConnection { id, origin, was_idle }) = self.connections.pop_closed() {
             match origin {
                 Origin::Client(_) => {
                     let worker = &self.state.workers[usize::from(self.worker_index)];
@@ -138,7 +138,7 @@ impl Network {
                 }
                 Origin::Peer(Member { server, .. }) => {
                     let link = self.links.get_mut(&server);
-                    if link.is_some_and(|link| link.remove_candidate(connection_id)) {
+                    if link.is_some_and(|link| link.remove_candidate(id)) && !was_idle {
                         core.handle_peer_disconnected(server);
                     }
                 }
