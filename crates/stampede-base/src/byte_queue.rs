@@ -58,6 +58,15 @@ impl<T: Copy> ByteQueue<T> {
         })
     }
 
+    /// Passes the newest `count` items to `update`, the oldest of them first.
+    pub fn update_newest(&mut self, count: usize, mut update: impl FnMut(&mut T, &[u8])) {
+        let first_index = self.items.len() - count;
+        let mut start = self.get_start_offset(first_index);
+        for (tag, end) in &mut self.items[first_index..] {
+            update(tag, &self.bytes[std::mem::replace(&mut start, *end)..*end]);
+        }
+    }
+
     /// Removes the longest prefix whose tags satisfy `predicate`, and passes each item to `consume`.
     #[inline]
     pub fn drain_while(

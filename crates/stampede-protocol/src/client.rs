@@ -6,6 +6,7 @@ use crate::admin::{PlannerRequest, PlannerResponse, ServerRequest, ServerRespons
 use crate::commit::HomeToken;
 use crate::comparison::{ComparisonId, ComparisonStatus};
 use crate::error::Error;
+use crate::forwarding::ResponseKey;
 use crate::id::{ClientGeneration, PartitionId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
@@ -60,6 +61,12 @@ pub enum RequestBody<'a> {
     },
     /// For the server. Answered by one [`ResponseBody::Tokens`] from each of its workers.
     GetTokens,
+    /// For the server. Answered by [`ResponseBody::Forwarding`] if its followers send its outputs, and
+    /// else not at all.
+    QueryForwarding,
+    /// For the server, which does not answer. The connection may then carry the response to any request
+    /// with [`FORWARDABLE_FLAG`](crate::forwarding::FORWARDABLE_FLAG) from a connection with this key.
+    RegisterKey(ResponseKey),
 }
 
 /// A frame to a client. Its header repeats the partition of the request.
@@ -103,4 +110,6 @@ pub enum ResponseBody<'a> {
     Tokens(Vec<(PartitionId, HomeToken)>),
     /// A notification that advises against further direct attempts. It says nothing about any outcome.
     Declined(DeclineReason),
+    /// The answer to [`RequestBody::QueryForwarding`].
+    Forwarding,
 }

@@ -13,6 +13,7 @@ pub mod direct;
 pub mod encoding;
 pub mod error;
 pub mod feed;
+pub mod forwarding;
 pub mod frame;
 pub mod handshake;
 pub mod id;

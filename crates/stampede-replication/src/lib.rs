@@ -1,4 +1,4 @@
-//! One ordered log per partition: Raft with incarnations, without I/O (R1 to R7, R15, R18, R19).
+//! One ordered log per partition: Raft with incarnations, without I/O (R1 to R7, R15, R17 to R19).
 //!
 //! Each type owns one part of a replica's state:
 //!
@@ -10,6 +10,7 @@
 //!     Candidate           counts votes
 //!     Primary             appends and commits entries
 //!       OutputGate        holds outputs until they are safe to send (R2)
+//!         AttachedRounds  the outputs that a follower sends (R17)
 //!       ProgressTracker   what each follower holds, and what it is sent next
 //!       RoundSchedule     when a round starts
 //!       Handover          passes the role on
@@ -34,6 +35,7 @@ mod consensus;
 mod context;
 mod election;
 mod follower;
+mod forwarding;
 mod hard_state;
 mod image;
 mod inspector;
@@ -49,11 +51,14 @@ mod shared;
 
 pub use self::batch_receipt::{AppendOutcome, BatchReceipt};
 pub use self::context::{Context, View};
+pub use self::forwarding::{
+    AcceptedAttachment, AttachmentSender, ClientDirectory, OutputForwarder,
+};
 pub use self::image::CheckpointStep;
 pub use self::inspector::ReplicaInspector;
 pub use self::local_copy::LocalCopy;
 pub use self::primary::{
-    MembershipError, PrimaryHandle, PrimaryReport, ReplacementReport, ReplacementStage,
+    Delivery, MembershipError, PrimaryHandle, PrimaryReport, ReplacementReport, ReplacementStage,
 };
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;

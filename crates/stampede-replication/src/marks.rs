@@ -19,6 +19,7 @@ stampede_base::define_marks! {
     LogTrimmedAheadOfReader = "log trimmed ahead of a reader",
     PrimaryElected = "primary elected",
     PrimaryLostItsQuorum = "primary lost its quorum",
+    ReceiptOverdue = "receipt overdue",
     ReplicaOfLowerLineageFenced = "replica of a lower lineage fenced",
     ReplicaRemoved = "replica removed",
     RestartElectionWon = "restart election won",

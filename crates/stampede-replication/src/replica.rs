@@ -3,6 +3,7 @@
 use stampede_base::prefetch::Depth;
 use stampede_protocol::comparison::{ComparisonId, ComparisonStatus};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::forwarding::Attachment;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{ImageEnd, ImageMessage, ImagePart};
 use stampede_protocol::membership::{Configuration, Member};
@@ -22,7 +23,9 @@ use crate::hard_state::HardState;
 use crate::marks::Mark;
 use crate::primary::Primary;
 use crate::shared::disk::DiskRecord;
-use crate::{AppendOutcome, Context, LocalCopy, MembershipError, PrimaryHandle};
+use crate::{
+    AcceptedAttachment, AppendOutcome, Context, LocalCopy, MembershipError, PrimaryHandle,
+};
 
 /// What one server holds of one partition.
 ///
@@ -238,6 +241,22 @@ impl Replica {
         }
         send_rejection(sender.server, append.round, copy, context);
         AppendOutcome::Rejected
+    }
+
+    /// Accepts `attachment` if it names the process `own_member`, and the replica would accept an empty
+    /// append at its position (R17).
+    pub fn accept_attachment(
+        &self,
+        sender: Member,
+        attachment: &Attachment<'_>,
+        own_member: Member,
+    ) -> Option<AcceptedAttachment> {
+        let LocalCopy { log, records, .. } = &self.copy;
+        let is_accepted = attachment.forwarder == own_member.incarnation
+            && attachment.position.epoch == self.get_epoch()
+            && log.has_copy()
+            && log.has_position(attachment.position);
+        is_accepted.then(|| AcceptedAttachment::new(sender, attachment, records.get_last_batch()))
     }
 
     /// Handles the acknowledgement of a follower, or of this server's disk. Returns whether the replica

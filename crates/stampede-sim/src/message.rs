@@ -3,6 +3,7 @@
 use std::fmt;
 
 use stampede_protocol::client::{Request, Response};
+use stampede_protocol::forwarding::ForwardingMessage;
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
@@ -53,6 +54,8 @@ pub enum Body<'a> {
     Append(Append<'a>),
     /// The answer to parts of a batch.
     Acknowledge(BatchAcknowledgement),
+    /// A message about forwarded outputs.
+    Forwarding(ForwardingMessage<'a>),
     /// Any other message from a server to a server.
     Peer(PeerMessage<'a>),
     /// From a client to a server.
@@ -86,6 +89,9 @@ impl<'a> Message<'a> {
             }
             _ if let Some(message) = BatchAcknowledgement::read_body(frame.get_body()) => {
                 Ok(Body::Acknowledge(message))
+            }
+            _ if let Some(message) = ForwardingMessage::read_body(frame.get_body()) => {
+                Ok(Body::Forwarding(message))
             }
             _ => PeerMessage::read_frame(&frame).map(Body::Peer),
         };

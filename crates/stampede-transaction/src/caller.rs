@@ -2,7 +2,7 @@
 
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::transaction::TransactionResponse;
-use stampede_replication::PrimaryHandle;
+use stampede_replication::{Delivery, PrimaryHandle};
 use stampede_transport::{ClientHandle, Destination};
 
 /// The receiver of a response.
@@ -15,11 +15,16 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Responds under R2.
+    /// Responds under R2. The client decides whether a follower may do so, by a flag in the request id.
     #[inline(always)]
     pub(crate) fn hold_response(self, primary: &mut PrimaryHandle, response: TransactionResponse) {
         let body = ResponseBody::Transaction(response);
         let response = Response { request_id: self.request_id, body };
-        primary.hold_output(Destination::Client(self.client), primary.get_partition(), &response);
+        primary.hold_for_delivery(
+            Delivery::Forwardable,
+            Destination::Client(self.client),
+            primary.get_partition(),
+            &response,
+        );
     }
 }

@@ -8,7 +8,7 @@ use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::routing::Route;
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
-use stampede_replication::PrimaryHandle;
+use stampede_replication::{Delivery, PrimaryHandle};
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 
 use crate::PartitionService;
@@ -27,6 +27,7 @@ pub(crate) enum GatedMessage<'a> {
         result_bytes: u32,
     },
     Commit(LogIndex),
+    RepeatedCommit(LogIndex),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.
@@ -186,13 +187,21 @@ impl<'a> Messenger<'a> {
         address: Address,
         message: GatedMessage,
     ) {
-        let is_deferred = matches!(message, GatedMessage::Acknowledge);
+        let delivery = match message {
+            // The home repeats a transaction under an attempt of its own.
+            GatedMessage::Prepared { .. } if address.attempt.is_direct() => Delivery::Forwardable,
+            GatedMessage::Commit(_) => Delivery::Forwardable,
+            GatedMessage::Acknowledge => Delivery::Deferred,
+            _ => Delivery::Direct,
+        };
         let body = match message {
             GatedMessage::Prepared { intent_index, digest, results } => {
                 CommitBody::Prepared { intent_index, digest, results }
             }
             GatedMessage::Rejected(error) => CommitBody::Rejected(error),
-            GatedMessage::Commit(intent_index) => CommitBody::Commit(intent_index),
+            GatedMessage::Commit(intent_index) | GatedMessage::RepeatedCommit(intent_index) => {
+                CommitBody::Commit(intent_index)
+            }
             GatedMessage::Oversized { result_bytes } => CommitBody::Oversized { result_bytes },
             GatedMessage::Aborted => CommitBody::Abort,
             GatedMessage::Inquire(intent_index) => CommitBody::Inquire(intent_index),
@@ -200,11 +209,7 @@ impl<'a> Messenger<'a> {
         };
         let Some(destination) = self.select_destination(address) else { return };
         let message = self.create_message(sender, address.attempt, body);
-        if is_deferred {
-            primary.hold_deferred(destination, address.partition, &message);
-        } else {
-            primary.hold_output(destination, address.partition, &message);
-        }
+        primary.hold_for_delivery(delivery, destination, address.partition, &message);
     }
 
     /// Returns the server, or a relay if its link has failed. Without one, the message is lost.

@@ -384,6 +384,11 @@ impl Links {
         }
     }
 
+    /// Records that another server has answered a request of this link, which so owes no input for it.
+    pub fn record_forwarded_response(&mut self, index: LinkIndex) {
+        self.links[index as usize].unanswered_bytes = 0;
+    }
+
     /// Queues a ping or a routing request.
     pub fn send_control(
         &mut self,

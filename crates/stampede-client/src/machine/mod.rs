@@ -12,6 +12,7 @@ mod continuation;
 mod diagnosis;
 mod direct;
 mod executor;
+mod forwarding;
 mod home;
 mod idempotency;
 mod ids;

@@ -13,6 +13,7 @@ use stampede_protocol::recovery::ReplicaRequest;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
+use super::forwarding::publish_response_key;
 use super::marks::Mark;
 use super::restore::handle_restore_request;
 use super::{LocalEvent, Worker};
@@ -24,6 +25,10 @@ impl Worker {
     pub fn set_client_congested(&mut self, client: ClientHandle, is_congested: bool) {
         self.admission.throttle.set_congested(client, is_congested);
         self.environment.events.broadcast_event(|| LocalEvent::Congestion(client, is_congested));
+        if is_congested {
+            // Not reading this connection would not stop the responses to requests on other ones.
+            publish_response_key(client, None, &mut self.environment);
+        }
     }
 
     pub(super) fn handle_event(&mut self, event: LocalEvent) {
@@ -40,6 +45,9 @@ impl Worker {
             }
             LocalEvent::Congestion(client, is_congested) => {
                 self.admission.throttle.set_congested(client, is_congested);
+            }
+            LocalEvent::ResponseKey(client, key) => {
+                environment.replication.clients.set_key(client, key)
             }
             LocalEvent::LargeResult(client, byte_count, worker_index) => {
                 let answer = LocalEvent::ResultAcknowledged(client, byte_count);
@@ -250,6 +258,18 @@ impl Worker {
         let generation = environment.view.client_generation;
         let body = match body {
             RequestBody::Ping => return Ok(Some(ResponseBody::Pong(generation))),
+            RequestBody::QueryForwarding => {
+                let is_enabled = environment.replication.attachments.is_enabled();
+                return Ok(is_enabled.then_some(ResponseBody::Forwarding));
+            }
+            // Only the worker of the socket publishes keys, so that none follows the close.
+            RequestBody::RegisterKey(_) if frame.partition != PartitionId::NONE => {
+                return Err(create_address_error(frame.partition, true));
+            }
+            RequestBody::RegisterKey(key) => {
+                publish_response_key(client, Some(key), environment);
+                return Ok(None);
+            }
             RequestBody::GetRouting => {
                 return Ok(Some(ResponseBody::Routing(
                     environment.view.routing.clone(),

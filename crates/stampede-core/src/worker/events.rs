@@ -1,5 +1,6 @@
 //! The messages between the workers of one server.
 
+use stampede_protocol::forwarding::ResponseKey;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::{ClusterInfo, Route, ServerInfo};
@@ -24,6 +25,8 @@ pub(crate) enum LocalEvent {
     Owner(PartitionId, u16, u32),
     /// Whether the output to this client is congested.
     Congestion(ClientHandle, bool),
+    /// The client has registered this key, or takes no forwarded responses any more.
+    ResponseKey(ClientHandle, Option<ResponseKey>),
     /// For the worker of this client's socket: a result of this size, from the worker with this index.
     LargeResult(ClientHandle, usize, u16),
     /// The answer to [`Self::LargeResult`].

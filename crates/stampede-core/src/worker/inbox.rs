@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::forwarding::ForwardingMessage;
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_FRAME_BYTES};
@@ -11,6 +12,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_transport::RequestSource;
 
 use super::Worker;
+use super::forwarding::handle_forwarding_message;
 use crate::{Environment, LocalBatch, Origin};
 
 impl Worker {
@@ -163,6 +165,12 @@ impl Worker {
             {
                 let Self { rounds, partitions, environment, .. } = self;
                 rounds.handle_acknowledgement(sender, &message, frame, partitions, environment);
+            }
+            Origin::Peer(sender)
+                if let Some(message) = ForwardingMessage::read_body(frame.get_body()) =>
+            {
+                let Self { partitions, environment, .. } = self;
+                handle_forwarding_message(sender, frame, message, partitions, environment);
             }
             Origin::Peer(_) => {
                 self.handle_in_windows(std::iter::once((origin, frame)));

@@ -9,6 +9,7 @@ mod cluster_record;
 mod dispatch;
 mod environment;
 mod events;
+mod forwarding;
 mod inbox;
 mod ingress;
 mod lifecycle;
@@ -50,7 +51,7 @@ pub(crate) use self::partition::Partition;
 pub(crate) use self::partition_table::PartitionTable;
 use self::rounds::RoundDispatcher;
 pub use self::turn::{Output, TurnIo};
-use crate::{Replica, Resources, Settings, transaction};
+use crate::{ClientHandle, Replica, Resources, Settings, transaction};
 
 /// What a driver supplies to create a worker.
 #[derive(Clone, Debug)]
@@ -131,6 +132,13 @@ impl Worker {
         let Environment { turn, peers, events, .. } = &mut self.environment;
         peers.suspect_peer(server, turn.now);
         events.broadcast_event(|| LocalEvent::Disconnected(server, turn.worker_index));
+    }
+
+    /// Reports that the connection of `client` has closed.
+    pub fn handle_client_disconnected(&mut self, client: ClientHandle) {
+        // The inbox may hold a registration from that connection.
+        self.handle_inbox();
+        forwarding::publish_response_key(client, None, &mut self.environment);
     }
 
     /// Reports which disk batches are durable.

@@ -73,9 +73,10 @@ impl Worker {
         let timer_deadline = self.expire_timers();
         self.replicate_writes();
         let maintenance_deadline = self.run_maintenance();
-        self.environment.replication.batches.finish_turn(now, &mut self.environment.outbox);
+        let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
+        let receipt_deadline = replication.finish_turn(turn, peers, outbox);
         self.persist_records(io);
-        let output_deadline = self.transmit_output(io);
+        let output_deadline = self.transmit_output(io).min(receipt_deadline);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 

@@ -8,11 +8,14 @@ use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::PartitionId;
 use stampede_transport::{ClientHandle, Destination};
 
-use super::tracker::Quorum;
-use crate::Context;
+use super::attachments::{AttachedRounds, add_output, select_forwarder};
+use super::tracker::{ProgressTracker, Quorum};
+use crate::{Context, LocalCopy};
 
 /// The size of a typical output.
 const OUTPUT_BYTES: usize = 128;
+/// Keeps an attachment far below the size limit of a frame.
+const MAX_ATTACHED_OUTPUT_COUNT: usize = 4096;
 
 /// An output that waits until a quorum has reached `condition`.
 #[derive(Clone, Copy)]
@@ -20,8 +23,22 @@ pub struct HeldOutput {
     pub condition: Quorum,
     pub destination: Destination,
     pub partition: PartitionId,
-    /// Whether nobody waits for it.
-    pub is_deferred: bool,
+    pub delivery: Delivery,
+    /// Whether a follower sends it. The primary then does so only if the follower fails to.
+    pub is_attached: bool,
+}
+
+/// How an output leaves.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Delivery {
+    /// The primary sends it.
+    Direct,
+    /// A follower may send it (R17). It counts as sent once it is held, and may arrive twice or out of
+    /// order. A retry must be direct, because the follower's link to the receiver may have failed.
+    Forwardable,
+    /// Nobody waits for it, so it starts no round. Like a write that no output waits for, it shares the
+    /// next round, or gets its own within 20 ms.
+    Deferred,
 }
 
 /// The trace of a sampled transaction whose response waits for `condition`.
@@ -39,6 +56,7 @@ pub struct OutputGate {
     /// The number of outputs whose round has not started.
     next_round_output_count: usize,
     traces: VecDeque<HeldTrace>,
+    pub attached: AttachedRounds,
 }
 
 impl OutputGate {
@@ -58,10 +76,17 @@ impl OutputGate {
     pub fn release_outputs(&mut self, quorum: Quorum, context: &mut Context<'_>) {
         self.outputs.drain_while(
             |output| quorum.has_reached(output.condition),
-            |HeldOutput { destination, partition, is_deferred, .. }, bytes| {
+            |HeldOutput { destination, partition, delivery, is_attached, .. }, bytes| {
                 let frame = Frame { partition, bytes };
-                if is_deferred {
+                if delivery == Delivery::Deferred {
                     context.outbox.send_deferred_frame(destination, frame, context.turn);
+                } else if is_attached && let Some(attachment) = self.attached.release_output() {
+                    context.shared.attachments.await_receipt(
+                        attachment,
+                        destination,
+                        frame,
+                        context.turn,
+                    );
                 } else {
                     context.outbox.send_frame(destination, frame);
                 }
@@ -77,9 +102,48 @@ impl OutputGate {
         }
     }
 
+    /// Records that a round has been sent, and lets a follower send its outputs if that gains time.
     #[inline]
-    pub fn record_round_start(&mut self) {
+    pub fn finish_round(
+        &mut self,
+        tracker: &ProgressTracker,
+        copy: &LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        if context.shared.attachments.is_enabled() && self.is_awaiting_round() {
+            self.attach_outputs(tracker, copy, context);
+        }
         self.next_round_output_count = 0;
+    }
+
+    #[inline(never)]
+    fn attach_outputs(
+        &mut self,
+        tracker: &ProgressTracker,
+        copy: &LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        let Some(forwarder) = select_forwarder(&copy.log, tracker, context) else { return };
+        let count = self.next_round_output_count.min(MAX_ATTACHED_OUTPUT_COUNT);
+        let mut attached_count = 0;
+        self.outputs.update_newest(count, |output, bytes| {
+            let frame = Frame { partition: output.partition, bytes };
+            if output.delivery == Delivery::Forwardable
+                && add_output(output.destination, frame, context)
+            {
+                output.is_attached = true;
+                attached_count += 1;
+            }
+        });
+        if attached_count > 0 {
+            self.attached.send_attachment(
+                attached_count,
+                forwarder,
+                tracker.durable_index,
+                copy,
+                context,
+            );
+        }
     }
 
     #[inline]

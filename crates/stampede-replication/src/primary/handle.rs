@@ -10,7 +10,7 @@ use stampede_state::{EntryWriter, PartitionState};
 use stampede_transport::{Destination, FailureDetector};
 
 use super::Primary;
-use super::gate::HeldTrace;
+use super::gate::{Delivery, HeldTrace};
 use crate::LocalCopy;
 
 /// All that a service may use of its replica.
@@ -91,19 +91,19 @@ impl<'a> PrimaryHandle<'a> {
         partition: PartitionId,
         message: &impl FrameBody,
     ) {
-        self.primary.hold_output(destination, partition, message, false, &self.copy.log);
+        self.primary.hold_output(destination, partition, message, Delivery::Direct, &self.copy.log);
     }
 
-    /// Like [`Self::hold_output`], but starts no round. The message, like a write that no output waits
-    /// for, shares the next round, or gets its own within 20 ms.
+    /// Like [`Self::hold_output`], with a choice of `delivery`.
     #[inline(always)]
-    pub fn hold_deferred(
+    pub fn hold_for_delivery(
         &mut self,
+        delivery: Delivery,
         destination: Destination,
         partition: PartitionId,
         message: &impl FrameBody,
     ) {
-        self.primary.hold_output(destination, partition, message, true, &self.copy.log);
+        self.primary.hold_output(destination, partition, message, delivery, &self.copy.log);
     }
 
     /// Ends `trace` when the output that was held last leaves.

@@ -1,5 +1,6 @@
 //! The primary's side of replication: it appends entries, sends rounds and commits (R2, R3).
 
+mod attachments;
 mod gate;
 mod handle;
 mod handover;
@@ -25,6 +26,7 @@ use stampede_state::EntryWriter;
 use stampede_store::prefetch::prefetch_prefix;
 use stampede_transport::Destination;
 
+pub use self::gate::Delivery;
 use self::gate::{HeldOutput, OutputGate};
 pub use self::handle::PrimaryHandle;
 use self::handover::Handover;
@@ -205,6 +207,9 @@ impl Primary {
         let now = context.turn.now;
         if sender == context.turn.member {
             self.tracker.durable_index = self.tracker.durable_index.max(index);
+            if !self.gate.attached.is_empty() {
+                self.gate.attached.report_durability(copy.get_partition(), index, context);
+            }
         } else if let Some(follower) = self.tracker.find_member_mut(sender) {
             follower.record_acknowledgement(round, index, now);
         } else if let Some(follower) = self.tracker.record_response(sender, now) {
@@ -264,7 +269,13 @@ impl Primary {
             let notice =
                 PeerMessage::Replication(ReplicationMessage::Removed { member: sender, position });
             let destination = Destination::Server(sender.server);
-            self.hold_output(destination, copy.get_partition(), &notice, false, &copy.log);
+            self.hold_output(
+                destination,
+                copy.get_partition(),
+                &notice,
+                Delivery::Direct,
+                &copy.log,
+            );
         }
     }
 
@@ -301,7 +312,6 @@ impl Primary {
         }
         if self.schedule.poll_round(has_deferred_work, context.turn) {
             let previous_index = self.submitted_index;
-            self.gate.record_round_start();
             self.submit_entries(copy, context);
             self.tracker.send_steady_round(
                 previous_index,
@@ -309,6 +319,7 @@ impl Primary {
                 copy,
                 context,
             );
+            self.gate.finish_round(&self.tracker, copy, context);
         }
         None
     }
@@ -335,10 +346,12 @@ impl Primary {
         }
         let is_round_due = self.schedule.poll_round(has_deferred_work, context.turn);
         if is_round_due {
-            self.gate.record_round_start();
             self.submit_entries(copy, context);
         }
         self.send_entries(is_round_due, copy, context);
+        if is_round_due {
+            self.gate.finish_round(&self.tracker, copy, context);
+        }
         self.update_congestion(&copy.log, context.turn);
         self.is_steady = self.check_steadiness(&copy.log, context.turn.member)
             && !self.tracker.iterate_servers().any(|server| context.peers.is_suspected(server));
@@ -486,13 +499,15 @@ impl Primary {
         destination: Destination,
         partition: PartitionId,
         message: &impl FrameBody,
-        is_deferred: bool,
+        delivery: Delivery,
         log: &ReplicatedLog,
     ) {
         let condition = self.get_output_condition(log);
-        self.gate
-            .hold_output(HeldOutput { condition, destination, partition, is_deferred }, message);
-        if !is_deferred {
+        self.gate.hold_output(
+            HeldOutput { condition, destination, partition, delivery, is_attached: false },
+            message,
+        );
+        if delivery != Delivery::Deferred {
             self.schedule.request_round();
         }
     }

@@ -133,9 +133,12 @@ impl Progress {
 
     /// Returns whether the process is known, needs no catching up, and was sent all up to `last_index`.
     pub fn is_steady(&self, last_index: LogIndex) -> bool {
-        self.incarnation.is_some()
-            && self.state == FollowerState::Replicate
-            && self.sent_index == last_index
+        self.incarnation.is_some() && self.was_sent(last_index)
+    }
+
+    /// Returns whether the follower needs no catching up, and was sent all up to `last_index`.
+    pub fn was_sent(&self, last_index: LogIndex) -> bool {
+        self.state == FollowerState::Replicate && self.sent_index == last_index
     }
 
     #[inline]

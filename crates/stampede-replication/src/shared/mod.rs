@@ -8,14 +8,18 @@ pub mod uptime;
 
 use std::collections::VecDeque;
 
+use stampede_base::Turn;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::time::Timestamp;
 use stampede_store::Store;
+use stampede_transport::{FailureDetector, Outbox};
 
 pub use self::batch_sender::{BatchSender, SentPart};
 use self::catch_up::CatchUpBudgets;
 use self::comparison_queue::ComparisonQueue;
 use self::disk::DiskWriter;
+use crate::forwarding::{AttachmentSender, ClientDirectory, OutputForwarder};
 
 /// The disk batch, the budgets and the queues that the replicas of one worker share.
 pub struct SharedResources {
@@ -23,6 +27,12 @@ pub struct SharedResources {
     pub disk: DiskWriter,
     /// The appends of the current turn, and those that await their acknowledgement.
     pub batches: BatchSender,
+    /// The outputs that this worker's primaries pass to their followers.
+    pub attachments: AttachmentSender,
+    /// The outputs that this worker's followers send for their primaries.
+    pub forwarder: OutputForwarder,
+    /// The clients that accept a response from any server.
+    pub clients: ClientDirectory,
     /// The partitions whose primary was or is on this worker and has changed its role, route or
     /// replacement. The worker drains it.
     pub changed_routes: Vec<PartitionId>,
@@ -46,6 +56,9 @@ impl SharedResources {
         Self {
             disk: DiskWriter::new(durability),
             batches: BatchSender::new(worker_index),
+            attachments: AttachmentSender::new((seed >> u16::BITS) as u32),
+            forwarder: OutputForwarder::default(),
+            clients: ClientDirectory::default(),
             changed_routes: Vec::new(),
             queued_fetches: VecDeque::new(),
             ready_image_sources: VecDeque::new(),
@@ -54,6 +67,20 @@ impl SharedResources {
             comparisons: ComparisonQueue::new(usize::from(seed as u16)),
             log_bytes: 0,
         }
+    }
+
+    /// Sends the appends of the turn, and then the attachments. Returns when the next turn is due.
+    pub fn finish_turn(
+        &mut self,
+        turn: &mut Turn,
+        peers: &FailureDetector,
+        outbox: &mut Outbox,
+    ) -> Timestamp {
+        self.batches.finish_turn(turn.now, outbox);
+        self.forwarder.send_outputs(self.disk.report.sequence, &self.clients, outbox);
+        self.forwarder.expire_attachments(turn.now);
+        self.attachments.update_decision(turn, peers);
+        self.attachments.finish_turn(turn, outbox)
     }
 
     /// Returns the size of the entries that the replicas retain for followers and image streams.

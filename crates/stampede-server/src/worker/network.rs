@@ -132,7 +132,8 @@ impl Network {
         }
         while let Some(ClosedConnection { id, origin, was_idle }) = self.connections.pop_closed() {
             match origin {
-                Origin::Client(_) => {
+                Origin::Client(client) => {
+                    core.handle_client_disconnected(client);
                     let worker = &self.state.workers[usize::from(self.worker_index)];
                     worker.client_count.fetch_sub(1, Ordering::Relaxed);
                 }

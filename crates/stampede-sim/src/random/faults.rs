@@ -346,7 +346,7 @@ impl FaultInjector {
         let probability = choose_value(&mut rng, [0.02, 0.3]);
         simulation.set_filter(move |message| match message.body {
             _ if !rng.random_bool(probability) => Verdict::Deliver,
-            Body::Peer(PeerMessage::Commit(..)) => {
+            Body::Peer(PeerMessage::Commit(..)) | Body::Forwarding(_) => {
                 choose_value(&mut rng, [Verdict::Drop, Verdict::Hold, Verdict::Duplicate])
             }
             Body::Append(_) | Body::Acknowledge(_) | Body::Peer(_) => Verdict::Drop,

@@ -175,6 +175,9 @@ impl Connections {
     fn remove_connection(&mut self, worker: &mut Worker, socket: Socket) {
         let peer = match self.connections.remove(&socket) {
             Some(Connection { origin: Origin::Peer(member), .. }) => Some(member.server),
+            Some(Connection { origin: Origin::Client(client), .. }) => {
+                return worker.handle_client_disconnected(client);
+            }
             _ => self.find_dial(socket).inspect(|peer| drop(self.dials.remove(peer))),
         };
         if let Some(peer) = peer.filter(|&peer| self.find_connection(peer).is_none()) {

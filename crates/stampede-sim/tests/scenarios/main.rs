@@ -13,6 +13,7 @@ mod elections;
 mod exhaustion;
 mod failover;
 mod fairness;
+mod forwarding;
 mod heartbeats;
 mod hot_rows;
 mod large_transactions;

@@ -51,7 +51,7 @@ impl PendingDecision {
                     .report_timeout(context.messenger.locate_primary(partition, attempt));
             }
             let address = context.messenger.locate_primary(partition, attempt);
-            context.hold_message(address, GatedMessage::Commit(intent_index));
+            context.hold_message(address, GatedMessage::RepeatedCommit(intent_index));
         }
     }
 }

@@ -3,10 +3,12 @@
 use serde::{Serialize, Serializer, ser::SerializeTuple};
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::transaction::{Execute, Reserve, TransactionRequest};
 
 use super::{Answer, Executor};
+use crate::machine::forwarding::FORWARDING_TIMEOUT;
 use crate::machine::links::{Availability, LinkIndex, WindowKey};
 use crate::machine::requests::{History, Kind, RequestId, Slot, State};
 use crate::outcome::Target;
@@ -235,7 +237,8 @@ impl<C> Executor<C> {
         if self.requests[slot].session.reservation.is_some() {
             self.router.links.pacer.expedite_output(link);
         }
-        let request_id = self.requests.set_state(slot, State::Sent(link));
+        let mut request_id = self.requests.set_state(slot, State::Sent(link));
+        request_id.0 |= self.select_forwarding_flag(slot, link);
         let request = &mut self.requests[slot];
         let partition = request.partition.unwrap_or(PartitionId::NONE);
         let (session, operations) = (request.session, request.body.as_slice());
@@ -310,13 +313,41 @@ impl<C> Executor<C> {
                 abandoned_slots.push(slot);
             }
         }
-        for slot in abandoned_slots {
-            self.withdraw_request(slot);
-            let request = &mut self.requests[slot];
-            if request.history == History::NotExecuted && request.id.is_some() {
-                request.history = History::InDoubt;
-            }
-            self.dispatch_request(slot);
+        abandoned_slots.into_iter().for_each(|slot| self.resend_request(slot));
+    }
+
+    /// Sends a request again whose last copy may have been executed.
+    fn resend_request(&mut self, slot: Slot) {
+        self.withdraw_request(slot);
+        let request = &mut self.requests[slot];
+        if request.history == History::NotExecuted && request.id.is_some() {
+            request.history = History::InDoubt;
+        }
+        self.dispatch_request(slot);
+    }
+
+    /// Returns [`FORWARDABLE_FLAG`] if any server may answer the request, and else 0.
+    #[inline]
+    fn select_forwarding_flag(&mut self, slot: Slot, link: LinkIndex) -> u64 {
+        let request = &self.requests[slot];
+        let timeout = self.now + FORWARDING_TIMEOUT;
+        let is_flagged = matches!(request.kind, Kind::Read | Kind::Write | Kind::PreparedWrite)
+            && self.forwarding.prepare_request(link, &mut self.router.links, self.now)
+            && timeout + FORWARDING_TIMEOUT < request.session.cutoff;
+        if !is_flagged {
+            return 0;
+        }
+        self.requests.set_timeout(slot, timeout);
+        FORWARDABLE_FLAG
+    }
+
+    /// Resends a request whose response a follower may have lost.
+    #[cold]
+    pub(super) fn handle_forwarding_timeout(&mut self, slot: Slot) {
+        self.requests.set_timeout(slot, self.requests[slot].session.cutoff);
+        self.forwarding.handle_timeout(self.now);
+        if self.requests[slot].state != State::Unsent {
+            self.resend_request(slot);
         }
     }
 

@@ -21,6 +21,7 @@ use self::backlog::Backlog;
 use self::dispatch::WaitKey;
 use super::backoff::RetryPolicy;
 use super::direct::DirectAttempts;
+use super::forwarding::ResponseForwarding;
 use super::home::HomeSelector;
 use super::ids::IdAllocator;
 use super::links::{ConnectionId, LinkIndex, WindowKey};
@@ -86,6 +87,7 @@ pub(super) struct Executor<C> {
     homes: HomeSelector,
     direct_attempts: DirectAttempts,
     retry_policy: RetryPolicy,
+    forwarding: ResponseForwarding,
     /// The requests that wait for a route, a connection or a client generation, oldest first. A pass
     /// tries only the head of each queue, so an unavailable partition does not slow the others.
     waiting: BTreeMap<WaitKey, VecDeque<RequestId>>,
@@ -130,6 +132,7 @@ impl<C> Executor<C> {
             lost_roles: BTreeSet::new(),
             has_stalled_requests: false,
             needs_resend_pass: false,
+            forwarding: ResponseForwarding::new(rng.random()),
         }
     }
 
@@ -253,6 +256,11 @@ impl<C> Executor<C> {
 
     /// Ends a request that is unsent at its cutoff, or unanswered at its deadline.
     fn handle_request_timeout(&mut self, slot: Slot) {
+        let request = &self.requests[slot];
+        // Only a flagged request has an earlier timeout than its cutoff.
+        if self.now < request.session.cutoff {
+            return self.handle_forwarding_timeout(slot);
+        }
         let request = &self.requests[slot];
         let (is_sent, may_commit) = (request.state != State::Unsent, request.may_commit());
         if (is_sent || may_commit) && self.now < request.session.deadline {

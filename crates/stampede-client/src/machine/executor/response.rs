@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use stampede_protocol::client::{NOTIFICATION_ID, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
@@ -34,10 +35,14 @@ impl<C> Executor<C> {
             let Response { request_id, body } = frame.decode()?;
             if let NOTIFICATION_ID | CONTROL_REQUEST_ID = request_id {
                 self.handle_control_response(link, frame, body);
-            } else if let Some(slot) = self.requests.find_slot(RequestId(request_id))
-                && self.requests[slot].state == State::Sent(link)
+            } else if let Some(slot) =
+                self.requests.find_slot(RequestId(request_id & !FORWARDABLE_FLAG))
+                && let State::Sent(request_link) = self.requests[slot].state
             {
-                self.handle_response(slot, link, frame, body);
+                if request_link != link {
+                    self.router.links.record_forwarded_response(request_link);
+                }
+                self.handle_response(slot, request_link, frame, body);
             }
         }
         Ok(input.len() - remainder.len())
@@ -70,6 +75,7 @@ impl<C> Executor<C> {
             ResponseBody::Declined(reason) => {
                 return self.direct_attempts.handle_decline(frame.partition, reason, self.now);
             }
+            ResponseBody::Forwarding => return self.forwarding.handle_offer(self.now),
             _ => return,
         }
         self.handle_routing_event();

@@ -102,6 +102,10 @@ pub struct Arguments {
     // Turn it on where CPUs are shared or billed: `journal/flush-policy.md`.
     #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", value_parser = clap::value_parser!(u64).range(..=10_000))]
     min_turn_us: Option<u64>,
+    /// The round trip between servers from which backups send the responses and votes of a primary.
+    // That saves a hop per round. On a faster network it only costs CPU time: `journal/forwarded-outputs.md`.
+    #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
+    min_forwarding_round_trip_us: u64,
     /// The log level, optionally by module, for example info,stampede_server=debug.
     #[arg(long, env = "STAMPEDE_LOG", value_name = "FILTER", default_value = "info")]
     log: Targets,
@@ -124,6 +128,7 @@ impl Arguments {
             memory_limit_bytes,
             repair_delay: Duration::from_millis(self.repair_delay_ms),
             durability: self.durability,
+            min_forwarding_round_trip: Duration::from_micros(self.min_forwarding_round_trip_us),
             failure_timeout,
             ping_interval: defaults
                 .ping_interval
