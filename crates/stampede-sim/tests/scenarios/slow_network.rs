@@ -48,13 +48,15 @@ fn timeouts_follow_the_latency_of_votes() {
 
 #[test]
 fn commit_acknowledgement_shares_the_packet_of_the_next_vote_or_leaves_after_a_bounded_wait() {
-    let options = Options {
+    let mut options = Options {
         worker_counts: vec![1; 9],
         partition_count: 9,
         scatter_width: 2,
         network_delay: to_millis(10),
         ..Options::new(1, 9)
     };
+    // A forwarded vote takes another connection than the acknowledgement.
+    options.settings.min_forwarding_round_trip = Duration::MAX;
     let mut simulation = create_cluster(options);
     let home_members = simulation.get_members(HOME);
     let is_separate = |id: &PartitionId| !home_members.contains(&simulation.get_members(*id)[0]);
