@@ -50,6 +50,17 @@ impl<'a> ReplicaInspector<'a> {
         handover.is_announced().then_some(handover.successor.server)
     }
 
+    /// Returns the responsive candidate that the replica has voted for, until that one appends.
+    pub fn get_elected_candidate(self) -> Option<ServerId> {
+        let Replica { consensus, copy } = self.replica;
+        let candidate = copy.hard_state.vote?;
+        let is_awaited = consensus.get_followed_primary().is_none()
+            && copy.log.has_copy()
+            && copy.log.get_last_position().epoch < copy.get_epoch()
+            && candidate.server != self.view.turn.member.server;
+        (is_awaited && self.view.peers.is_live(candidate)).then_some(candidate.server)
+    }
+
     /// Returns the state of the partition, or `None` if the replica is not the primary.
     pub fn get_report(self) -> Option<PrimaryReport> {
         Some(PrimaryReport::new(self.get_primary()?, &self.replica.copy, self.view))

@@ -113,6 +113,13 @@ impl Partition {
         engine: &mut Engine,
     ) {
         self.service.follow_role(&mut self.replica, environment, engine);
+        // The candidate keeps requests until it has won. If it is slow, its own answer would be late.
+        if matches!(body, RequestBody::GetRoute)
+            && let Some(candidate) = environment.inspect(&self.replica).get_elected_candidate()
+        {
+            let redirect = ResponseBody::Redirect(Route::from_successor(candidate));
+            return environment.outbox.respond(client, frame.partition, request_id, redirect);
+        }
         if let (Some(Service::Planner(planner)), RequestBody::Planner(request)) =
             (self.service.get_serving(), body)
         {
