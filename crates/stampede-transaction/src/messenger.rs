@@ -192,6 +192,8 @@ impl<'a> Messenger<'a> {
             GatedMessage::Prepared { .. } if address.attempt.is_direct() => Delivery::Forwardable,
             GatedMessage::Commit(_) => Delivery::Forwardable,
             GatedMessage::Acknowledge => Delivery::Deferred,
+            // Resent transactions wait for the intents that their first attempts have left.
+            GatedMessage::Aborted if primary.is_awaiting_barrier() => Delivery::Forwardable,
             _ => Delivery::Direct,
         };
         let body = match message {

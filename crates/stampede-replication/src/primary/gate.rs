@@ -102,22 +102,14 @@ impl OutputGate {
         }
     }
 
-    /// Records that a round has been sent, and lets a follower send its outputs if that gains time.
     #[inline]
-    pub fn finish_round(
-        &mut self,
-        tracker: &ProgressTracker,
-        copy: &LocalCopy,
-        context: &mut Context<'_>,
-    ) {
-        if context.shared.attachments.is_enabled() && self.is_awaiting_round() {
-            self.attach_outputs(tracker, copy, context);
-        }
+    pub fn record_round_start(&mut self) {
         self.next_round_output_count = 0;
     }
 
+    /// Passes the forwardable outputs of the round that has just been sent to a follower.
     #[inline(never)]
-    fn attach_outputs(
+    pub fn attach_outputs(
         &mut self,
         tracker: &ProgressTracker,
         copy: &LocalCopy,

@@ -130,6 +130,11 @@ impl<'a> PrimaryHandle<'a> {
         self.primary.is_clock_due |= self.copy.clock.is_share_due(now);
     }
 
+    /// Returns whether the primary has yet to commit its first entry.
+    pub fn is_awaiting_barrier(&self) -> bool {
+        self.primary.is_awaiting_barrier()
+    }
+
     /// Returns whether replication is so far behind that new work should be refused.
     #[inline]
     pub fn is_congested(&self) -> bool {

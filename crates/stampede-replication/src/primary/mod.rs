@@ -319,7 +319,7 @@ impl Primary {
                 copy,
                 context,
             );
-            self.gate.finish_round(&self.tracker, copy, context);
+            self.finish_round(copy, context);
         }
         None
     }
@@ -350,7 +350,7 @@ impl Primary {
         }
         self.send_entries(is_round_due, copy, context);
         if is_round_due {
-            self.gate.finish_round(&self.tracker, copy, context);
+            self.finish_round(copy, context);
         }
         self.update_congestion(&copy.log, context.turn);
         self.is_steady = self.check_steadiness(&copy.log, context.turn.member)
@@ -474,7 +474,7 @@ impl Primary {
         let is_stable =
             |configuration| self.membership.is_stable(configuration, &self.tracker, own_member);
         log.get_settled_configuration().is_some_and(is_stable)
-            && self.completed.index >= self.barrier_index
+            && !self.is_awaiting_barrier()
             && self.tracker.followers.len() == REPLICA_COUNT - 1
             && self
                 .tracker
@@ -510,6 +510,20 @@ impl Primary {
         if delivery != Delivery::Deferred {
             self.schedule.request_round();
         }
+    }
+
+    /// Lets a follower send the outputs of the round that has just been sent, if that gains time.
+    #[inline]
+    fn finish_round(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
+        if context.shared.attachments.is_enabled() || !self.is_steady && self.is_awaiting_barrier()
+        {
+            self.gate.attach_outputs(&self.tracker, copy, context);
+        }
+        self.gate.record_round_start();
+    }
+
+    fn is_awaiting_barrier(&self) -> bool {
+        self.completed.index < self.barrier_index
     }
 
     /// Hands the entries since the last round to the disk.
