@@ -138,7 +138,7 @@ impl Options {
         shrink_budgets(&mut options.settings, rng);
         options.client_settings.uses_direct_attempts = !seed.is_multiple_of(5);
         options.settings.comparison_period = Duration::from_millis(100 << (seed % 8));
-        if seed % 3 > 0 {
+        if !seed.is_multiple_of(3) {
             options.settings.min_forwarding_round_trip = Duration::ZERO;
         }
         options

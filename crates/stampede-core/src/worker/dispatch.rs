@@ -263,10 +263,7 @@ impl Worker {
                 return Ok(is_enabled.then_some(ResponseBody::Forwarding));
             }
             // Only the worker of the socket publishes keys, so that none follows the close.
-            RequestBody::RegisterKey(_) if frame.partition != PartitionId::NONE => {
-                return Err(create_address_error(frame.partition, true));
-            }
-            RequestBody::RegisterKey(key) => {
+            RequestBody::RegisterKey(key) if frame.partition == PartitionId::NONE => {
                 publish_response_key(client, Some(key), environment);
                 return Ok(None);
             }
@@ -293,12 +290,7 @@ impl Worker {
             }
             body => body,
         };
-        let is_system = frame.partition == PartitionId::SYSTEM;
-        let is_addressable = match body {
-            RequestBody::Restore(_) => !is_system,
-            RequestBody::Planner(_) => is_system,
-            _ => true,
-        };
+        let is_addressable = is_addressable(frame.partition, &body);
         let Some(partition) =
             partitions.get_and_mark_dirty(frame.partition).filter(|_| is_addressable)
         else {
@@ -392,6 +384,16 @@ impl Worker {
         let partition = frame.map_or(PartitionId::NONE, |frame| frame.partition);
         let refusal = ResponseBody::Refused(Error::new(code, error.to_string()));
         self.environment.outbox.respond(client, partition, request_id, refusal);
+    }
+}
+
+/// Returns whether a request with `body` may be addressed to `partition`.
+fn is_addressable(partition: PartitionId, body: &RequestBody<'_>) -> bool {
+    match body {
+        RequestBody::Restore(_) => partition != PartitionId::SYSTEM,
+        RequestBody::Planner(_) => partition == PartitionId::SYSTEM,
+        RequestBody::RegisterKey(_) => false,
+        _ => true,
     }
 }
 
