@@ -8,6 +8,7 @@ use stampede_base::Turn;
 use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route, RoutingTable, ServerInfo};
 use stampede_protocol::time::Timestamp;
+use stampede_store::prefetch::prefetch_value;
 
 use crate::link_owner::select_link_owner;
 use crate::{FailureDetector, PeerLimits};
@@ -53,6 +54,12 @@ impl ClusterView {
         let route = self.routing.get_route(partition)?;
         let primary = route.primary.filter(|&primary| !peers.is_unreachable(primary));
         primary.or_else(|| self.locate_relay(route, peers, now))
+    }
+
+    /// Starts to load what [`Self::locate_primary`] reads for `partition`.
+    #[inline]
+    pub fn prefetch_route(&self, partition: PartitionId) {
+        self.routing.get_route(partition).inspect(|route| prefetch_value(&route.primary));
     }
 
     #[cold]

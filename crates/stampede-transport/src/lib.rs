@@ -6,13 +6,15 @@
 mod cluster_view;
 mod failure_detector;
 mod link_owner;
+mod local_frames;
 mod outbox;
 mod owner_table;
 mod peer_limits;
 
 pub use cluster_view::ClusterView;
 pub use failure_detector::{FailureDetector, SLOW_PING_DELAY};
-pub use outbox::{ClientHandle, Destination, LocalFrames, Origin, Outbox, RequestSource};
+pub use local_frames::{LocalAction, LocalFrames};
+pub use outbox::{ClientHandle, Destination, Origin, Outbox, RequestSource};
 pub use owner_table::OwnerTable;
 pub use peer_limits::{LIMIT_NOTICE_INTERVAL, PeerLimits};
 pub use stampede_protocol::admin::layout::compute_default_owner;

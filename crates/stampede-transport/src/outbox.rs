@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_base::{ByteQueue, Turn};
+use stampede_base::Turn;
 use stampede_pacing::{SendConditions, SendPolicy, SendQueues, Urgency};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::frame::{Frame, FrameBody};
@@ -12,9 +12,7 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 
 use crate::OwnerTable;
-
-/// The number of received batches that a worker keeps for its own output.
-const MAX_SPARE_BATCH_COUNT: usize = 64;
+use crate::local_frames::{LocalAction, LocalBatches, LocalFrames};
 
 /// A client connection of this server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,28 +52,6 @@ pub struct RequestSource {
     pub arrival_time: Timestamp,
 }
 
-/// The frames that one worker passes to another worker of its server in one turn.
-#[derive(Default)]
-pub struct LocalFrames {
-    /// Frames for the receiving worker to handle.
-    pub frames: ByteQueue<Origin>,
-    /// Client requests for the receiving worker to admit.
-    pub requests: ByteQueue<RequestSource>,
-    /// Frames for the receiving worker's client connections.
-    pub responses: ByteQueue<u32>,
-    /// Frames for the receiving worker's connections to peers.
-    peer_frames: Box<ByteQueue<(ServerId, Urgency)>>,
-}
-
-impl LocalFrames {
-    fn is_empty(&self) -> bool {
-        self.frames.is_empty()
-            && self.requests.is_empty()
-            && self.responses.is_empty()
-            && self.peer_frames.is_empty()
-    }
-}
-
 /// Collects the frames of one turn.
 pub struct Outbox {
     member: Member,
@@ -86,9 +62,7 @@ pub struct Outbox {
     clients: SendQueues<u32>,
     /// When the output for other processes is written.
     pub policy: SendPolicy,
-    /// Indexed by worker. This worker's own element holds the frames that it sends to itself.
-    workers: Vec<LocalFrames>,
-    spare_batches: Vec<LocalFrames>,
+    workers: LocalBatches,
 }
 
 impl Outbox {
@@ -101,8 +75,7 @@ impl Outbox {
             servers: SendQueues::default(),
             clients: SendQueues::default(),
             policy: SendPolicy::default(),
-            workers: (0..worker_count).map(|_| LocalFrames::default()).collect(),
-            spare_batches: Vec::new(),
+            workers: LocalBatches::new(worker_index, worker_count),
         }
     }
 
@@ -167,27 +140,30 @@ impl Outbox {
     /// Passes a received frame on to another worker.
     #[inline]
     pub fn forward_frame(&mut self, worker_index: u16, origin: Origin, frame: Frame<'_>) {
-        let frames = &mut self.workers[usize::from(worker_index)].frames;
-        frames.push(origin, |buffer| buffer.extend_from_slice(frame.bytes));
+        self.workers.push_frames(worker_index, LocalAction::Handle(origin), |buffer| {
+            buffer.extend_from_slice(frame.bytes)
+        });
     }
 
     /// Passes a request that has not been admitted on to another worker.
     #[inline]
     pub fn forward_request(&mut self, worker_index: u16, source: RequestSource, frame: Frame<'_>) {
-        let requests = &mut self.workers[usize::from(worker_index)].requests;
-        requests.push(source, |buffer| buffer.extend_from_slice(frame.bytes));
+        self.workers.push_frames(worker_index, LocalAction::Admit(source), |buffer| {
+            buffer.extend_from_slice(frame.bytes)
+        });
     }
 
-    /// Queues the output that another worker produced for this worker's connections.
-    pub fn send_relayed_output(&mut self, batch: &LocalFrames) {
-        for (connection_id, frames) in batch.responses.iterate() {
-            self.clients.get_queue(connection_id).frames.extend_from_slice(frames);
-        }
-        for ((server, urgency), frames) in batch.peer_frames.iterate() {
-            let queue = self.servers.get_queue(server);
-            queue.frames.extend_from_slice(frames);
-            queue.urgency.merge_urgency(urgency);
-        }
+    /// Queues `frames` of another worker for this worker's client connection `connection_id`.
+    #[inline]
+    pub fn relay_to_client(&mut self, connection_id: u32, frames: &[u8]) {
+        self.clients.get_queue(connection_id).frames.extend_from_slice(frames);
+    }
+
+    /// Queues `frames` of another worker for this worker's connection to `server`.
+    pub fn relay_to_server(&mut self, server: ServerId, urgency: Urgency, frames: &[u8]) {
+        let queue = self.servers.get_queue(server);
+        queue.frames.extend_from_slice(frames);
+        queue.urgency.merge_urgency(urgency);
     }
 
     /// Passes the output for each server to the worker that `find_owner` returns for it.
@@ -195,43 +171,37 @@ impl Outbox {
         for queue in self.servers.iterate_nonempty() {
             let owner = find_owner(queue.key);
             if owner != self.worker_index {
-                let peer_frames = &mut self.workers[usize::from(owner)].peer_frames;
-                peer_frames.push((queue.key, queue.urgency), |buffer| {
-                    buffer.extend_from_slice(&queue.frames)
-                });
+                self.workers.push_frames(
+                    owner,
+                    LocalAction::Relay(queue.key, queue.urgency),
+                    |buffer| buffer.extend_from_slice(&queue.frames),
+                );
                 queue.clear_frames();
             }
         }
     }
 
     /// Takes what this worker sent to the worker `worker_index`, if anything.
+    #[inline]
     pub fn take_batch(&mut self, worker_index: u16) -> Option<LocalFrames> {
-        let batch = &mut self.workers[usize::from(worker_index)];
-        (!batch.is_empty())
-            .then(|| std::mem::replace(batch, self.spare_batches.pop().unwrap_or_default()))
+        self.workers.take_batch(worker_index)
     }
 
     /// Returns whether this worker has sent itself something that it has not handled.
     pub fn has_loopback(&self) -> bool {
-        !self.workers[usize::from(self.worker_index)].is_empty()
+        self.workers.has_frames(self.worker_index)
     }
 
     /// Keeps the buffers of a handled batch for reuse.
-    pub fn recycle_batch(&mut self, mut batch: LocalFrames) {
-        if self.spare_batches.len() < MAX_SPARE_BATCH_COUNT {
-            batch.frames.clear();
-            batch.requests.clear();
-            batch.responses.clear();
-            batch.peer_frames.clear();
-            self.spare_batches.push(batch);
-        }
+    pub fn recycle_batch(&mut self, batch: LocalFrames) {
+        self.workers.recycle_batch(batch);
     }
 
     /// Counts a turn for the send policy. The worker's pings spend `queueing_delay` in queues.
     #[inline]
     pub fn record_turn(&mut self, turn: &Turn, queueing_delay: Duration) {
         let (busy_fraction, sibling_count) =
-            (turn.pressure.busy_fraction, self.workers.len() as u16 - 1);
+            (turn.pressure.busy_fraction, self.workers.get_worker_count() as u16 - 1);
         let conditions = SendConditions { queueing_delay, busy_fraction, sibling_count };
         self.policy.record_turn(turn.now, &turn.settings.send, conditions);
     }
@@ -268,14 +238,21 @@ impl Outbox {
             }
             Destination::Server(_) => {
                 let owner = self.owners.get_owner(partition).unwrap_or(0);
-                self.workers[usize::from(owner)].frames.push(Origin::Peer(self.member), write);
+                self.workers.push_frames(
+                    owner,
+                    LocalAction::Handle(Origin::Peer(self.member)),
+                    write,
+                );
             }
             Destination::Client(client) if client.worker_index == self.worker_index => {
                 write(&mut self.clients.get_queue(client.connection_id).frames);
             }
             Destination::Client(client) => {
-                let batch = &mut self.workers[usize::from(client.worker_index)];
-                batch.responses.push(client.connection_id, write);
+                self.workers.push_frames(
+                    client.worker_index,
+                    LocalAction::Respond(client.connection_id),
+                    write,
+                );
             }
         }
     }

@@ -9,7 +9,7 @@ use stampede_protocol::limits::{MAX_FRAME_BYTES, MAX_REQUEST_FRAME_BYTES};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::round::{AppendBatch, BatchAcknowledgement};
 use stampede_protocol::time::Timestamp;
-use stampede_transport::RequestSource;
+use stampede_transport::{LocalAction, LocalFrames, RequestSource};
 
 use super::Worker;
 use super::forwarding::handle_forwarding_message;
@@ -38,31 +38,16 @@ impl Worker {
         };
         let arrival_time = self.environment.turn.now - queue_delay;
         let mut remainder = input;
-        let end = loop {
+        loop {
             match Frame::split(&mut remainder, limit) {
                 Ok(Some(frame)) => self.receive_frame(origin, arrival_time, frame),
-                end => break end,
-            }
-        };
-        end.inspect_err(|error| self.report_bad_frame(origin, None, error))?;
-        Ok(input.len() - remainder.len())
-    }
-
-    /// Receives a batch from a worker of this server.
-    pub fn handle_local(&mut self, batch: LocalBatch) {
-        if let Some(local) = &batch.frames {
-            local.frames.prefetch_items();
-            local.responses.prefetch_items();
-            let mut last_origin = None;
-            for (origin, _) in local.frames.iterate() {
-                if last_origin.replace(origin) != Some(origin)
-                    && let Origin::Peer(sender) = origin
-                {
-                    self.environment.peers.record_frame(sender, self.environment.turn.now);
+                Ok(None) => return Ok(input.len() - remainder.len()),
+                Err(error) => {
+                    self.report_bad_frame(origin, None, &error);
+                    return Err(error);
                 }
             }
         }
-        self.receive_batch(batch);
     }
 
     /// Returns the number of frames that the worker has received.
@@ -97,8 +82,8 @@ impl Worker {
         let remaining_bytes = self.get_forwarded_bytes().saturating_sub(budget_bytes);
         let mut oldest_arrival = self.environment.turn.now;
         while let Some(batch) = self.ingress.forwarded.pop_batch_above(remaining_bytes) {
-            batch.requests.prefetch_items();
-            for (source, bytes) in batch.requests.iterate() {
+            for (action, bytes) in batch.get_frames().iterate() {
+                let LocalAction::Admit(source) = action else { continue };
                 oldest_arrival = oldest_arrival.min(source.arrival_time);
                 self.ingress.frame_count += 1;
                 self.receive_request(source, to_frame(bytes));
@@ -108,17 +93,43 @@ impl Worker {
         self.ingress.queue_delay.record_delay(self.environment.turn.now - oldest_arrival);
     }
 
+    /// Receives a batch from another worker of this server.
+    pub fn handle_local(&mut self, batch: LocalBatch) {
+        if let Some(frames) = batch.frames.as_ref().map(LocalFrames::get_frames) {
+            frames.prefetch_items();
+            let mut last_sender = None;
+            for (action, _) in frames.iterate() {
+                if let LocalAction::Handle(Origin::Peer(sender)) = action
+                    && last_sender.replace(sender) != Some(sender)
+                {
+                    self.environment.peers.record_frame(sender, self.environment.turn.now);
+                }
+            }
+        }
+        self.receive_batch(batch);
+    }
+
     /// The worker's own batches repeat parked frames, which say nothing about their senders now.
     pub(super) fn receive_batch(&mut self, batch: LocalBatch) {
         for event in batch.events {
             self.handle_event(event);
         }
         let Some(batch) = batch.frames else { return };
-        self.environment.outbox.send_relayed_output(&batch);
-        for (origin, bytes) in batch.frames.iterate() {
-            self.receive_frame(origin, self.environment.turn.now, to_frame(bytes));
+        for (action, bytes) in batch.get_frames().iterate() {
+            let Environment { turn, outbox, .. } = &mut self.environment;
+            match action {
+                LocalAction::Handle(origin) => {
+                    let now = turn.now;
+                    self.receive_frame(origin, now, to_frame(bytes));
+                }
+                LocalAction::Admit(_) => {}
+                LocalAction::Respond(connection_id) => outbox.relay_to_client(connection_id, bytes),
+                LocalAction::Relay(server, urgency) => {
+                    outbox.relay_to_server(server, urgency, bytes)
+                }
+            }
         }
-        if batch.requests.is_empty() {
+        if batch.get_request_bytes() == 0 {
             self.environment.outbox.recycle_batch(batch);
         } else {
             self.ingress.forwarded.push_batch(batch);

@@ -39,14 +39,14 @@ impl ForwardedRequests {
     }
 
     pub fn push_batch(&mut self, batch: LocalFrames) {
-        self.byte_count += batch.requests.get_byte_count();
+        self.byte_count += batch.get_request_bytes();
         self.batches.push_back(batch);
     }
 
     /// Removes the oldest batch, unless at most `remaining_bytes` are queued.
     pub fn pop_batch_above(&mut self, remaining_bytes: usize) -> Option<LocalFrames> {
         let batch = self.batches.pop_front_if(|_| self.byte_count > remaining_bytes)?;
-        self.byte_count -= batch.requests.get_byte_count();
+        self.byte_count -= batch.get_request_bytes();
         Some(batch)
     }
 }

@@ -45,6 +45,7 @@ impl Worker {
                 Origin::Client(client)
                     if let Some((request_id, prepare)) = read_prepare(frame.get_body()) =>
                 {
+                    self.environment.view.prefetch_route(prepare.home);
                     let request = TransactionRequest::Prepare(prepare);
                     window.push((frame, Message::Transaction(client, request_id, request)));
                 }
