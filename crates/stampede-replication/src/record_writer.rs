@@ -5,21 +5,24 @@ use stampede_protocol::id::{LogIndex, LogPosition, PartitionId, ServerId};
 
 use crate::Context;
 use crate::hard_state::HardState;
+use crate::log::continuation::Continuation;
 use crate::log::{EntryRun, ReplicatedLog};
-use crate::shared::disk::{Continuation, DiskRecord, DiskWriter};
+use crate::shared::disk::{DiskRecord, DiskWriter};
 
 /// Writes the disk records of one replica.
 pub struct RecordWriter {
     partition: PartitionId,
     /// The disk batch that holds the replica's newest record.
     last_batch: u64,
+    /// The last entry of the newest record with entries, or 0 if a replay might not see that record.
+    written_index: LogIndex,
     /// The segment of the write-ahead log in which the newest complete image began.
-    checkpoint_segment: u64,
+    checkpoint_segment: u32,
 }
 
 impl RecordWriter {
     pub fn new(partition: PartitionId) -> Self {
-        Self { partition, last_batch: 0, checkpoint_segment: 0 }
+        Self { partition, last_batch: 0, written_index: 0, checkpoint_segment: 0 }
     }
 
     #[inline]
@@ -35,7 +38,7 @@ impl RecordWriter {
 
     /// Returns the oldest segment of the write-ahead log that the replica needs.
     pub fn get_checkpoint_segment(&self) -> u64 {
-        self.checkpoint_segment
+        self.checkpoint_segment.into()
     }
 
     #[inline]
@@ -68,7 +71,8 @@ impl RecordWriter {
         run: EntryRun<'_>,
         disk: &mut DiskWriter,
     ) {
-        if run.epoch == previous.epoch
+        if std::mem::replace(&mut self.written_index, run.last_index) == previous.index
+            && run.epoch == previous.epoch
             && let Some(record) = Continuation::new(
                 previous.index,
                 log.get_commit_index(),
@@ -98,10 +102,12 @@ impl RecordWriter {
         start_segment: u64,
         disk: &mut DiskWriter,
     ) {
+        self.written_index = 0;
         self.write_entries(log, index, log.get_last_index(), disk);
         self.write_record(&DiskRecord::Election(hard_state), disk);
-        if disk.is_enabled() && start_segment > self.checkpoint_segment {
-            self.checkpoint_segment = start_segment;
+        if disk.is_enabled() && start_segment > self.get_checkpoint_segment() {
+            self.checkpoint_segment =
+                start_segment.try_into().expect("a process logs fewer than 2^32 segments");
             disk.batch.checkpoints.push((self.partition, start_segment));
         }
     }

@@ -1,12 +1,13 @@
 //! Rebuilds a replica from its disk records after a restart.
 
-use stampede_protocol::frame::FrameError;
-use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
+use stampede_protocol::frame::{FrameError, decode};
+use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::routing::Route;
 
 use crate::consensus::Consensus;
 use crate::image::IncomingImage;
+use crate::log::continuation::Continuation;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, LocalCopy, Replica};
 
@@ -18,6 +19,8 @@ pub struct ReplicaReplay {
     /// Whether the replayed state continues from a complete image or a tombstone. Otherwise it lacks
     /// records that truncation or damage has removed, and the replica is no-state (R5).
     has_base: bool,
+    /// The last entry of the newest record with entries, which a [`Continuation`] follows.
+    written_index: LogIndex,
 }
 
 impl ReplicaReplay {
@@ -29,11 +32,17 @@ impl ReplicaReplay {
         context: &mut Context<'_>,
     ) -> Result<(), FrameError> {
         let copy = &mut replica.copy;
-        let log = &copy.log;
-        let get_epoch = |index: LogIndex| {
-            log.get_position(index.clamp(log.get_base().index, log.get_last_index())).epoch
+        let record = match Continuation::read_body(body) {
+            Some(_) if !copy.log.has_copy() => return Ok(()),
+            Some(continuation) => {
+                // The record may repeat entries that the log has trimmed.
+                let known_index = self.written_index.max(copy.log.get_base().index);
+                let epoch = copy.log.get_position(known_index).epoch;
+                continuation.to_record(LogPosition { epoch, index: self.written_index })
+            }
+            None => decode(body)?,
         };
-        match DiskRecord::read_body(body, get_epoch)? {
+        match record {
             DiskRecord::Election(hard_state) => {
                 copy.hard_state = hard_state;
                 copy.hard_state.is_no_state |= !self.has_base;
@@ -42,7 +51,7 @@ impl ReplicaReplay {
                 // Entries without a copy precede the checkpoint that includes or repeats them.
                 if copy.log.has_copy() {
                     assert!(previous_index <= copy.log.get_last_index(), "the log has a gap");
-                    copy.log.accept_entries(previous_index, epoch, entries);
+                    self.written_index = copy.log.accept_entries(previous_index, epoch, entries);
                     copy.advance_commit_index(commit_index, context);
                     copy.log.set_trim_index(trim_index);
                 }
@@ -83,7 +92,9 @@ impl ReplicaReplay {
 
     /// Reads a record of the system partition on any worker, because some concern all replicas.
     pub fn replay_system_record(body: &[u8], context: &mut Context<'_>) -> Result<(), FrameError> {
-        if let DiskRecord::Uptime(time) = DiskRecord::read_body(body, |_| Epoch::default())? {
+        if Continuation::read_body(body).is_none()
+            && let DiskRecord::Uptime(time) = decode(body)?
+        {
             context.shared.disk.replayed_clocks.replay_uptime(time);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! The log of one replica: its entries, how far they are committed and applied, and its configurations.
 
 mod buffer;
+pub(crate) mod continuation;
 mod entry;
 
 use std::ops::Deref;

@@ -4,15 +4,13 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use stampede_base::{ByteQueue, DiskBatch, SyncReport, Turn};
-use stampede_protocol::frame::{FrameBody, FrameError, decode, encode};
+use stampede_protocol::frame::{FrameBody, encode};
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::replication::ClockReading;
 use stampede_protocol::time::Timestamp;
 use stampede_transport::{Destination, Outbox};
-use zerocopy::little_endian::{U16, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::SentPart;
 use super::uptime::{ProcessTime, ReplayedClocks, UptimeTimer};
@@ -44,79 +42,9 @@ pub enum DiskRecord<'a> {
     Uptime(ProcessTime),
 }
 
-/// The first byte of a [`Continuation`]. No [`DiskRecord`] starts with it.
-const CONTINUATION_TAG: u8 = 0x7f;
-
-/// The usual case of [`DiskRecord::Entries`], with fields of fixed width: the entries have the epoch of
-/// the previous one. Its encoding is part of the on-disk format.
-pub struct Continuation<'a> {
-    header: ContinuationHeader,
-    entries: &'a [u8],
-}
-
-#[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
-#[repr(C)]
-struct ContinuationHeader {
-    tag: u8,
-    previous_index: U64,
-    /// How far the commit index and the trim index are below the previous entry.
-    commit_distance: U16,
-    trim_distance: U16,
-}
-
-impl<'a> Continuation<'a> {
-    /// Returns the record for `entries`, which follow `previous_index`, if its fields fit.
-    #[inline]
-    pub fn new(
-        previous_index: LogIndex,
-        commit_index: LogIndex,
-        trim_index: LogIndex,
-        entries: &'a [u8],
-    ) -> Option<Self> {
-        let get_distance = |index| u16::try_from(previous_index.wrapping_sub(index)).ok();
-        let header = ContinuationHeader {
-            tag: CONTINUATION_TAG,
-            previous_index: previous_index.into(),
-            commit_distance: get_distance(commit_index)?.into(),
-            trim_distance: get_distance(trim_index)?.into(),
-        };
-        Some(Self { header, entries })
-    }
-}
-
-impl FrameBody for Continuation<'_> {
-    #[inline(always)]
-    fn write_body(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(self.header.as_bytes());
-        output.extend_from_slice(self.entries);
-    }
-}
-
 impl FrameBody for DiskRecord<'_> {
     fn write_body(&self, output: &mut Vec<u8>) {
         encode(output, self);
-    }
-}
-
-impl<'a> DiskRecord<'a> {
-    /// Decodes `body`, in either encoding. `get_epoch` returns the epoch of a replayed entry.
-    pub fn read_body(
-        body: &'a [u8],
-        get_epoch: impl FnOnce(LogIndex) -> Epoch,
-    ) -> Result<Self, FrameError> {
-        let parts = ContinuationHeader::ref_from_prefix(body).ok();
-        let Some((header, entries)) = parts.filter(|(header, _)| header.tag == CONTINUATION_TAG)
-        else {
-            return decode(body);
-        };
-        let previous_index = header.previous_index.get();
-        Ok(Self::Entries {
-            previous_index,
-            epoch: get_epoch(previous_index),
-            commit_index: previous_index.saturating_sub(header.commit_distance.into()),
-            trim_index: previous_index.saturating_sub(header.trim_distance.into()),
-            entries,
-        })
     }
 }
 
