@@ -10,7 +10,6 @@
 
 mod health;
 mod ring;
-mod saturation;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -28,7 +27,6 @@ use stampede_wal::{
 
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
-use self::saturation::SaturationDetector;
 pub(crate) use self::space::monitor_disk_space;
 
 /// The backlog may take this part of the memory limit, within the bounds below.
@@ -50,7 +48,6 @@ struct SharedLog<F: FileSystem> {
     delegated_request: Option<WriteRequest<F>>,
     /// When the last write began.
     write_start: Instant,
-    saturation: SaturationDetector,
     is_closed: bool,
 }
 
@@ -86,8 +83,6 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     /// Why the disk was abandoned. No later batch is queued, so none is ever reported durable.
     abandonment: OnceLock<String>,
     status: Mutex<DiskStatus>,
-    /// Whether the bandwidth of the device limits the writes.
-    pub is_saturated: AtomicBool,
     /// Whether a checkpoint cycle must end soon for the log to stay within the disk limit.
     pub is_space_low: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
@@ -106,7 +101,6 @@ impl<F: FileSystem> DiskQueue<F> {
                 .clamp(MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES),
             abandonment: OnceLock::new(),
             status: Mutex::default(),
-            is_saturated: AtomicBool::new(false),
             is_space_low: AtomicBool::new(false),
             is_out_of_space: AtomicBool::new(false),
         }
@@ -188,7 +182,6 @@ impl<F: FileSystem> DiskQueue<F> {
             worker_count,
             delegated_request: None,
             write_start,
-            saturation: SaturationDetector::default(),
             is_closed: false,
         };
         self.log.get_or_init(|| Mutex::new(log));
@@ -273,14 +266,12 @@ impl<F: FileSystem> DiskQueue<F> {
         report: impl FnMut(u16, SyncReport),
     ) {
         let mut log = self.lock_log();
-        let (start, end) = (log.write_start, Instant::now());
-        let is_saturated = log.saturation.record_write(request.get_byte_count(), start, end);
-        self.is_saturated.store(is_saturated, Ordering::Relaxed);
+        let duration = log.write_start.elapsed();
         let result = log.writer.handle_completion(request, result);
         if result.is_err() {
             log.delegate_next_write();
         }
-        self.lock_status().record_write(result, end - start, log.writer.get_metrics());
+        self.lock_status().record_write(result, duration, log.writer.get_metrics());
         self.send_reports(log, report);
     }
 

@@ -1,7 +1,6 @@
 //! A worker's access to the server's log.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use mio::Registry;
 use stampede_core::{Durability, Pressure, Worker};
@@ -11,8 +10,11 @@ use super::Message;
 use crate::disk::DiskRing;
 use crate::state::ServerState;
 
-/// A worker that is busier than this does not compress its batches, even if the device is saturated.
-const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.9;
+/// A worker compresses its batches only with CPU time that it can spare. It has some whenever the
+/// device is the limit. See `journal/disk-path-cost.md`.
+const MAX_COMPRESSING_BUSY_FRACTION: f32 = 0.8;
+/// A smaller batch would rarely save a block.
+const MIN_COMPRESSED_BYTES: usize = 2 << 10;
 
 /// Syncs a worker's batches through its ring, or through the write thread if it has none.
 pub(super) struct WorkerDisk {
@@ -37,7 +39,7 @@ impl WorkerDisk {
 
     /// Queues the batch of a turn, and starts a sync unless one is in progress.
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
-        let must_compress = self.state.disk.is_saturated.load(Ordering::Relaxed)
+        let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
             && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
