@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::try_join_all;
 use stampede_protocol::Transaction;
 use stampede_protocol::handshake::Durability;
+use tokio::net::TcpStream;
 
 use crate::bench::probe::PROBE_TABLE;
 use crate::bench::report::convert_to_ms;
@@ -14,6 +15,7 @@ use crate::sale::rows::format_item_key;
 
 /// The sizes in the status are up to a second old.
 const REPORT_DELAY: Duration = Duration::from_millis(1200);
+const CONNECT_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The sale lasts for `duration`, which determines the length of the log.
 pub(super) async fn run_restart(
@@ -40,6 +42,15 @@ pub(super) async fn run_restart(
     cluster.kill_all();
     let start = Instant::now();
     (0..servers.len()).try_for_each(|index| cluster.restart_server(index))?;
+    // A server listens once it has loaded its log.
+    for (index, server) in servers.iter().enumerate() {
+        while TcpStream::connect(&server.address).await.is_err()
+            && cluster.get_exit_status(index).is_none()
+        {
+            tokio::time::sleep(CONNECT_INTERVAL).await;
+        }
+    }
+    result.add_detail("load_ms", convert_to_ms(start.elapsed()));
     try_join_all(writes.iter().map(|write| bench.deployment.client.execute(write))).await?;
     let restart_time = start.elapsed();
 

@@ -107,12 +107,19 @@ pub(super) async fn run_failover(
         cluster.kill_server(get_index(roles.failing.server));
     }
 
+    let kill_time = clock.get_time();
+
     bench.collect_load(burst, &mut burst_result).await?;
     read_stock(&bench.deployment, &data_set, &burst_items).await?;
     let settle_time = clock.get_time();
     let stop_time = (start + duration).max(settle_time + MIN_TIME_AFTER_FAULT);
+    let gap = run.probes.locate_max_gap(fault_time..settle_time);
     let mut result = bench.finish_sale(run, stop_time).await?;
     result.merge(burst_result)?;
+    result.add_detail("failover_gap_ms", convert_to_ms(gap.end - gap.start));
+    if scenario.fault == Fault::Kill {
+        result.add_detail("process_exit_ms", convert_to_ms(kill_time - fault_time));
+    }
     result.add_detail("in_flight_at_fault", in_flight.intent_count);
     result.add_detail("settle_ms", convert_to_ms(settle_time - fault_time));
     let recovery_time = find_recovery_time(&result, fault_time, is_within_bound);
