@@ -29,6 +29,8 @@ pub struct BackgroundWork {
     /// first few write theirs.
     checkpoints: VecDeque<(u64, PartitionId)>,
     checkpoint_pace: CheckpointPace,
+    /// The logged bytes that earlier turns have accounted for.
+    paced_bytes: usize,
 }
 
 impl BackgroundWork {
@@ -37,6 +39,7 @@ impl BackgroundWork {
             running_fetches: Vec::new(),
             checkpoints: VecDeque::new(),
             checkpoint_pace: CheckpointPace::new(now),
+            paced_bytes: 0,
         }
     }
 
@@ -68,6 +71,7 @@ impl BackgroundWork {
         self.run_fetches(partitions, environment);
         let has_images = send_images(partitions, environment);
         let has_checkpoints = self.write_checkpoints(partitions, environment);
+        self.paced_bytes = environment.replication.disk.count_logged_bytes();
         if environment.replication.comparisons.get_deadline() <= environment.turn.now {
             compare_copies(partitions, environment);
         }
@@ -113,7 +117,7 @@ impl BackgroundWork {
         }
         let disk = &environment.replication.disk;
         let start_bytes = disk.batch.records.len();
-        let logged_bytes = start_bytes - disk.batch.checkpoint_bytes;
+        let logged_bytes = disk.count_logged_bytes() - self.paced_bytes;
         let unsynced_count = disk.batch.sequence - disk.report.sequence;
         let byte_budget =
             self.checkpoint_pace.compute_budget(logged_bytes, unsynced_count, &environment.turn);

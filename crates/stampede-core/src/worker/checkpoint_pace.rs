@@ -13,7 +13,7 @@ const CHUNKS_PER_TURN: usize = 2;
 /// The number of turns whose budget the credit can hold.
 const MAX_CREDIT_TURN_COUNT: usize = 8;
 /// The unsynced batches at which checkpoints pause, so that they never queue ahead of commits.
-const MAX_UNSYNCED_BATCH_COUNT: u64 = 32;
+const MAX_UNSYNCED_BATCH_COUNT: u64 = 64;
 
 pub(super) struct CheckpointPace {
     /// The checkpoint bytes that the pace allows now.

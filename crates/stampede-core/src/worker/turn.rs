@@ -8,7 +8,7 @@
 //! | Expire | The timers |
 //! | Replicate | One round for each partition that the turn has touched |
 //! | Maintain | Load reports, checkpoints and image streams |
-//! | Persist | One disk batch |
+//! | Persist | One disk batch, besides the one that ends the first stage |
 //! | Transmit | At most one write for each connection |
 
 use std::time::Duration;
@@ -61,6 +61,8 @@ impl Worker {
         self.begin_turn(now, io.measure_pressure());
         io.receive_local_input(self);
         io.receive_from_peers(self);
+        // The sync of what the backups have accepted overlaps the rest of the turn.
+        self.persist_records(io);
         self.transmit_local_frames(io);
         self.admit_client_requests(io);
         self.transmit_local_frames(io);

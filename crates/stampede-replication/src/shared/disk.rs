@@ -53,6 +53,8 @@ pub struct DiskWriter {
     is_enabled: bool,
     /// The open batch.
     pub batch: DiskBatch,
+    /// The size of the records of all earlier batches.
+    closed_bytes: usize,
     /// The newest report of the log.
     pub report: SyncReport,
     pub(crate) uptime: UptimeTimer,
@@ -68,6 +70,7 @@ impl DiskWriter {
         Self {
             is_enabled: durability == Durability::Disk,
             batch: DiskBatch { sequence: 1, ..DiskBatch::default() },
+            closed_bytes: 0,
             report: SyncReport::default(),
             replayed_clocks: ReplayedClocks::default(),
             uptime: UptimeTimer::default(),
@@ -155,6 +158,12 @@ impl DiskWriter {
         output.extend(self.unsynced_parts.drain(..count).map(|(_, part)| part));
     }
 
+    /// Returns the size of all records so far.
+    #[inline]
+    pub fn count_logged_bytes(&self) -> usize {
+        self.closed_bytes + self.batch.records.len()
+    }
+
     /// Closes the open batch unless it is empty.
     pub fn take_batch(&mut self, partition_total: usize) -> Option<DiskBatch> {
         let batch = &mut self.batch;
@@ -162,6 +171,7 @@ impl DiskWriter {
             return None;
         }
         batch.partition_total = partition_total;
+        self.closed_bytes += batch.records.len();
         let next = DiskBatch {
             sequence: batch.sequence + 1,
             records: Vec::with_capacity(batch.records.len().next_power_of_two().min(1 << 20)),

@@ -273,7 +273,7 @@ impl Process {
         }
         let mut output = thread.run_turn(self.clock_origin, &options.cpu, io);
         let deadline = output.deadline;
-        if let Some(batch) = output.disk_batch.take() {
+        for batch in output.disk_batches.drain(..) {
             self.disk_thread.submit_batch(worker_index, batch, &mut io.scheduler);
         }
         if worker_index == 0 && now >= self.next_seed_time {

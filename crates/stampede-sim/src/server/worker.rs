@@ -182,7 +182,7 @@ impl WorkerThread {
 pub(super) struct TurnOutput {
     /// When the next turn is due.
     pub deadline: Timestamp,
-    pub disk_batch: Option<DiskBatch>,
+    pub disk_batches: Vec<DiskBatch>,
     pub local_batches: Vec<(u16, LocalBatch)>,
     peer_frames: Vec<(ServerId, Vec<u8>)>,
     client_frames: Vec<(Socket, Vec<u8>)>,
@@ -251,7 +251,7 @@ impl TurnIo for SimulatedIo<'_> {
     }
 
     fn persist_batch(&mut self, _: &Worker, batch: DiskBatch) {
-        self.output.disk_batch = Some(batch);
+        self.output.disk_batches.push(batch);
     }
 
     fn transmit_output(&mut self, output: Output<'_>) {
