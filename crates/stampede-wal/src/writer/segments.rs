@@ -17,8 +17,8 @@ pub(super) struct OpenSegment<F: FileSystem> {
     pub(super) file: Arc<F::File>,
     /// The length of the durable groups.
     pub(super) length: u64,
-    /// What `length` would be without compression. It is what fills the segment, so that the memory
-    /// of a replay has a bound.
+    /// What fills the segment: `length`, but with each group at no less than two thirds of its
+    /// uncompressed size, so that the memory and the time of a replay have a bound.
     used_bytes: u64,
 }
 
@@ -122,7 +122,7 @@ impl<F: FileSystem> SegmentManager<F> {
     pub(super) fn record_group(&mut self, length: u64, saved_bytes: u64) {
         let active = self.active.as_mut().expect("a segment stays active during its write");
         active.length += length;
-        active.used_bytes += length + saved_bytes;
+        active.used_bytes += length.max((length + saved_bytes) * 2 / 3);
         self.end_group += 1;
     }
 
