@@ -18,6 +18,9 @@ use crate::shared::disk::DiskRecord;
 
 /// How many failure timeouts a receiver waits for the first part of an image.
 const START_TIMEOUT_FACTOR: u32 = 3;
+/// The acknowledgement of a part waits until the part this many before it is durable. So the disk's
+/// bandwidth paces the source, but its latency does not.
+const UNSYNCED_PART_COUNT: usize = 16;
 
 /// The image that one replica fetches or is queued to fetch, if any.
 #[derive(Default)]
@@ -46,6 +49,8 @@ struct Stream {
     /// The segment of the write-ahead log in which the stream began.
     start_segment: u64,
     last_activity: Timestamp,
+    /// The disk batches that hold the last parts, oldest first.
+    part_batches: [u64; UNSYNCED_PART_COUNT],
 }
 
 /// A fetched image whose last part has arrived.
@@ -60,7 +65,13 @@ pub struct CompleteImage {
 impl Stream {
     fn new(id: u64, start_epoch: Epoch, context: &Context<'_>) -> Self {
         let start_segment = context.shared.disk.report.segment_number;
-        Self { id, start_epoch, start_segment, last_activity: context.turn.now }
+        Self {
+            id,
+            start_epoch,
+            start_segment,
+            last_activity: context.turn.now,
+            part_batches: [0; UNSYNCED_PART_COUNT],
+        }
     }
 }
 
@@ -175,6 +186,8 @@ impl ImageReceiver {
         stream.last_activity = context.turn.now;
         let action = ImageAction::Acknowledge(image.progress.received_bytes);
         records.write_record(&DiskRecord::Image(message.part), &mut context.shared.disk);
+        stream.part_batches[0] = records.get_last_batch();
+        stream.part_batches.rotate_left(1);
         self.send_request(action, records, context);
         None
     }
@@ -245,15 +258,21 @@ impl ImageReceiver {
         self.fetch = Some(Box::new(Fetch { origin, stream, image }));
     }
 
-    /// Sends `action` for the running fetch. An acknowledgement waits for the disk, which so paces
-    /// the source.
+    /// Sends `action` for the running fetch.
     fn send_request(&self, action: ImageAction, records: &RecordWriter, context: &mut Context<'_>) {
         if let Some(Fetch {
             origin: Origin::Replica { server, .. }, stream: Some(stream), ..
         }) = self.fetch.as_deref()
         {
             let message = PeerMessage::ImageRequest(ImageRequest { stream_id: stream.id, action });
-            records.send_after_sync(*server, &message, context);
+            let (batch, partition) = (stream.part_batches[0], records.get_partition());
+            context.shared.disk.send_after_sync(
+                batch,
+                *server,
+                partition,
+                &message,
+                context.outbox,
+            );
         }
     }
 }
