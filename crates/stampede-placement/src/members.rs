@@ -89,14 +89,12 @@ impl<'a> Members<'a> {
 
     /// Returns whether `target` has no copy yet, and may be given one.
     pub fn can_add_server(self, target: &Server) -> bool {
-        self.can_store_copy(target) && !target.slowness.is_slow(self.cluster.now)
+        target.can_take_copy(self.cluster.now) && self.can_store_copy(target)
     }
 
-    /// Like [`Self::can_add_server`], but `target` may be slow.
+    /// Returns whether `target` has no copy yet, and the capacity for one.
     fn can_store_copy(self, target: &Server) -> bool {
-        target.is_usable(self.cluster.now)
-            && !target.is_out_of_memory()
-            && target.has_capacity_for(self.partition)
+        target.has_capacity_for(self.partition)
             && !self.partition.route.replicas.contains(&target.info.id)
     }
 
@@ -113,7 +111,9 @@ impl<'a> Members<'a> {
     pub fn choose_required_target(self, removed: ServerId) -> Option<ServerId> {
         self.choose_target(removed).or_else(|| {
             let mut candidates = (self.cluster.servers.values()).filter(|target| {
-                self.can_store_copy(target) && self.is_zone_allowed(removed, target)
+                target.can_take_required_copy(self.cluster.now)
+                    && self.can_store_copy(target)
+                    && self.is_zone_allowed(removed, target)
             });
             let can_start = self.iterate_others(removed).all(Server::has_copy_capacity)
                 && !candidates.clone().any(|target| self.can_add_server(target));

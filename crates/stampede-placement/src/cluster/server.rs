@@ -110,7 +110,12 @@ impl Server {
 
     /// Returns whether an automatic move may give it a copy.
     pub fn can_take_copy(&self, now: Timestamp) -> bool {
-        self.can_take_role(now) && !self.is_out_of_memory()
+        self.can_take_required_copy(now) && !self.slowness.is_slow(now)
+    }
+
+    /// Like [`Self::can_take_copy`], for a lost or drained copy, which a slow server may take too.
+    pub fn can_take_required_copy(&self, now: Timestamp) -> bool {
+        self.is_usable(now) && !self.is_out_of_memory()
     }
 
     pub fn get_state(&self, now: Timestamp, migrations: &[MigrationStatus]) -> ServerState {
