@@ -32,6 +32,8 @@ const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The delay of pings from which a server is slow.
 pub const SLOW_PING_DELAY: Duration = Duration::from_millis(30);
+/// Long enough to ping other servers after one that does not answer.
+const PROMPT_PONG_TIMEOUT: Duration = Duration::from_millis(75);
 
 #[derive(Default)]
 struct Peer {
@@ -70,6 +72,8 @@ pub struct FailureDetector {
     queueing_delay: Duration,
     /// The time that is added between two pings to an unwatched server.
     probe_backoff: Duration,
+    /// The time of the first ping to a watched server since any pong came promptly.
+    awaiting_pong_since: Timestamp,
 }
 
 impl FailureDetector {
@@ -85,6 +89,7 @@ impl FailureDetector {
             ping_delay,
             queueing_delay: Duration::ZERO,
             probe_backoff: Duration::ZERO,
+            awaiting_pong_since: Timestamp::NEVER,
         }
     }
 
@@ -241,6 +246,10 @@ impl FailureDetector {
     pub fn record_round_trip(&mut self, server: ServerId, sent_at: Timestamp, now: Timestamp) {
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| sent_at >= peer.recovered_at)
         {
+            if now - sent_at < peer.round_trips.get_minimum().unwrap_or_default() + SLOW_PING_DELAY
+            {
+                self.awaiting_pong_since = Timestamp::NEVER;
+            }
             peer.round_trips.record_sample(now - sent_at);
         }
     }
@@ -269,6 +278,14 @@ impl FailureDetector {
     /// Returns the part of [`Self::get_ping_delay`] that fewer packets may shorten.
     pub fn get_queueing_delay(&self) -> Duration {
         self.queueing_delay
+    }
+
+    /// Returns whether the cause of late pongs is at this server. A delay that began too recently to
+    /// show in [`Self::get_ping_delay`] counts if none of several servers has answered promptly since.
+    pub fn is_worker_slow(&self, now: Timestamp) -> bool {
+        self.ping_delay >= SLOW_PING_DELAY
+            || now - self.awaiting_pong_since >= PROMPT_PONG_TIMEOUT
+                && self.iterate_responsive(now).nth(1).is_some()
     }
 
     /// Pings `server`, behind all that this turn has sent to it.
@@ -324,6 +341,9 @@ impl FailureDetector {
                 + if is_watched { Duration::ZERO } else { self.probe_backoff };
             let is_ping_allowed = is_watched || now - peer.last_ping >= repeat_interval;
             if needs_pong && is_ping_allowed {
+                if is_watched && !peer.is_suspected {
+                    self.awaiting_pong_since = self.awaiting_pong_since.min(now);
+                }
                 peer.last_ping = now;
                 write_ping(self.worker_index, server, now, outbox);
             }
@@ -335,7 +355,7 @@ impl FailureDetector {
             }
             now < peer.known_until
         });
-        if outbox.policy.is_active() {
+        if outbox.policy.is_active() || self.awaiting_pong_since < now {
             self.sample_delay(now, outbox);
         }
         let watched = self.peers.values().filter(|peer| now < peer.watched_until);
@@ -357,6 +377,7 @@ impl FailureDetector {
         let is_sampled = |peer: &Peer| now < peer.watched_until && peer.last_ping <= peer.last_pong;
         let candidates = self.peers.iter_mut().filter(|(_, peer)| is_sampled(peer));
         if let Some((&server, peer)) = candidates.min_by_key(|(_, peer)| peer.last_ping) {
+            self.awaiting_pong_since = self.awaiting_pong_since.min(now);
             peer.last_ping = now;
             write_ping(self.worker_index, server, now, outbox);
         }

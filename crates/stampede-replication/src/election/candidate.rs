@@ -5,7 +5,6 @@ use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 
-use super::order::is_worker_slow;
 use crate::{Context, LocalCopy};
 
 /// Why an election is held, which decides who wins it and how the winner's epoch begins. Each index
@@ -52,7 +51,7 @@ impl Candidate {
 
     /// The candidate asks itself too, so that its own vote counts only once it is durable.
     pub fn send_vote_requests(&self, partition: PartitionId, context: &mut Context<'_>) {
-        let is_slow = is_worker_slow(context.get_view());
+        let is_slow = context.peers.is_worker_slow(context.turn.now);
         let request =
             VoteRequest { epoch: self.epoch, last: self.last, kind: self.kind.clone(), is_slow };
         for server in self.configuration.iterate_servers() {

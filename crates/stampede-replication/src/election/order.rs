@@ -1,7 +1,6 @@
 //! The order in which members with equal logs campaign, so that the votes do not split.
 
 use stampede_protocol::membership::{Configuration, Member};
-use stampede_transport::SLOW_PING_DELAY;
 
 use crate::View;
 use crate::log::ReplicatedLog;
@@ -31,7 +30,7 @@ impl CandidateOrder {
 
     /// Returns the key of this server process.
     pub fn from_own_member(log: &ReplicatedLog, view: View<'_>) -> Self {
-        Self::new(view.turn.member, is_worker_slow(view), log, view)
+        Self::new(view.turn.member, view.peers.is_worker_slow(view.turn.now), log, view)
     }
 }
 
@@ -46,8 +45,4 @@ pub fn compute_rank(log: &ReplicatedLog, view: View<'_>) -> u32 {
             && CandidateOrder::new(member, false, log, view) < order
     };
     members.filter(is_earlier).count() as u32
-}
-
-pub fn is_worker_slow(view: View<'_>) -> bool {
-    view.peers.get_ping_delay() >= SLOW_PING_DELAY
 }
