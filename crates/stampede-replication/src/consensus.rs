@@ -110,9 +110,20 @@ impl Consensus {
     pub fn handle_peer_change(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         if self.get_primary().is_some() {
             self.check_quorum(copy, context);
-        } else if copy.log.has_copy() && self.get_live_primary(context.get_view()).is_none() {
+        } else if copy.log.has_copy()
+            && self.get_live_primary(context.get_view()).is_none()
+            && !self.is_awaiting_winner(copy, context.get_view())
+        {
             self.schedule_campaign(copy, context.get_view());
         }
+    }
+
+    /// Returns whether the replica has voted for another live process, and not heard the result.
+    /// A campaign before its timer expires could depose that winner.
+    fn is_awaiting_winner(&self, copy: &LocalCopy, view: View<'_>) -> bool {
+        matches!(self.role, Role::Follower(Follower { primary: None, .. }))
+            && (copy.hard_state.vote)
+                .is_some_and(|vote| vote != view.turn.member && view.peers.is_live(vote))
     }
 
     pub fn watch_peers(&self, copy: &LocalCopy, context: &mut Context<'_>) {

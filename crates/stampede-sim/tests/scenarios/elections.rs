@@ -1,6 +1,6 @@
 //! Who votes and who campaigns while members change or restart (R3 to R6).
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use stampede_protocol::admin::PlannerRequest;
@@ -190,4 +190,28 @@ fn repeated_pre_vote_does_not_waste_the_unasked_vote() {
     simulation.set_disk_condition(candidate, DiskCondition::Healthy);
     assert_eq!(wait_for_new_primary(&mut simulation, HOME, primary), candidate);
     assert_eq!(simulation.get_replica_status(candidate, HOME).unwrap().epoch, old_epoch.to_next());
+}
+
+#[test]
+fn voter_does_not_depose_the_winner_when_another_peer_changes() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [primary, winner, voter] = simulation.get_members(HOME);
+    simulation.run_for(to_millis(100));
+    let campaign_count = Rc::new(Cell::new(0));
+    let shared_count = Rc::clone(&campaign_count);
+    simulation.set_filter(move |message| {
+        if let Body::Peer(PeerMessage::Replication(ReplicationMessage::RequestVote(_))) =
+            message.body
+            && (message.source, message.partition) == (voter.into(), HOME)
+        {
+            shared_count.set(shared_count.get() + 1);
+        }
+        if get_append(message, HOME).is_some() { Verdict::Drop } else { Verdict::Deliver }
+    });
+    simulation.kill_server(primary);
+    simulation.run_for(to_millis(10));
+    assert_eq!(simulation.get_replica_status(winner, HOME).unwrap().primary, Some(winner));
+    simulation.start_server(primary);
+    simulation.run_for(to_millis(60));
+    assert_eq!(campaign_count.get(), 0);
 }
