@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{PlannerRequest, PlannerResponse, ServerRequest, ServerResponse};
 use crate::commit::HomeToken;
 use crate::comparison::{ComparisonId, ComparisonStatus};
+use crate::encoding::read_varint;
 use crate::error::Error;
 use crate::forwarding::ResponseKey;
+use crate::frame::Frame;
 use crate::id::{ClientGeneration, PartitionId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
@@ -15,6 +17,8 @@ use crate::transaction::{DeclineReason, TransactionRequest, TransactionResponse}
 
 /// The `request_id` of a response that answers no request.
 pub const NOTIFICATION_ID: u64 = 0;
+/// The variant indexes of [`RequestBody::Transaction`] and [`TransactionRequest::Prepare`].
+const PREPARE_TAGS: [u8; 2] = [0, 9];
 
 /// A frame from a client.
 #[derive(Debug, Serialize, Deserialize)]
@@ -24,6 +28,15 @@ pub struct Request<'a> {
     /// What the client asks for.
     #[serde(borrow)]
     pub body: RequestBody<'a>,
+}
+
+impl Request<'_> {
+    /// Returns whether `frame` holds a [`TransactionRequest::Prepare`], without decoding it.
+    #[inline]
+    pub fn is_prepare_frame(frame: &Frame<'_>) -> bool {
+        let mut body = frame.get_body();
+        read_varint(&mut body).is_some() && body.starts_with(&PREPARE_TAGS)
+    }
 }
 
 /// The kinds of request.
@@ -112,4 +125,27 @@ pub enum ResponseBody<'a> {
     Declined(DeclineReason),
     /// The answer to [`RequestBody::QueryForwarding`].
     Forwarding,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frame::write_frame;
+
+    #[test]
+    fn only_a_prepare_is_a_prepare_frame() {
+        let mut prepare_count = 0;
+        for tags in (0..32u8).flat_map(|outer| (0..32).map(move |inner| [outer, inner])) {
+            let mut bytes = Vec::new();
+            write_frame(&mut bytes, PartitionId(0), &(u64::MAX, tags, [[0u8; 32]; 2]));
+            let frame = Frame::split(&mut &bytes[..], bytes.len()).unwrap().unwrap();
+            let is_prepare = matches!(
+                frame.decode(),
+                Ok(Request { body: RequestBody::Transaction(TransactionRequest::Prepare(_)), .. })
+            );
+            assert_eq!(Request::is_prepare_frame(&frame), is_prepare, "{tags:?}");
+            prepare_count += usize::from(is_prepare);
+        }
+        assert_eq!(prepare_count, 1);
+    }
 }

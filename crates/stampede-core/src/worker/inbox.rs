@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::client::Request;
 use stampede_protocol::forwarding::ForwardingMessage;
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::id::PartitionId;
@@ -55,7 +56,8 @@ impl Worker {
         self.ingress.frame_count
     }
 
-    /// Returns the number of requests that the worker has received for its own partitions.
+    /// Returns the number of requests that the worker has received for its own partitions. The `Prepare`s
+    /// of a client are part of one request.
     pub fn get_request_count(&self) -> u64 {
         self.ingress.request_count
     }
@@ -196,7 +198,7 @@ impl Worker {
         if let Some(owner) = self.find_other_owner(frame.partition) {
             return self.environment.outbox.forward_request(owner, source, frame);
         }
-        self.ingress.request_count += 1;
+        self.ingress.request_count += u64::from(!Request::is_prepare_frame(&frame));
         if self.admission.admit_request(source, frame, &mut self.environment) {
             self.push_to_inbox(Origin::Client(source.client), frame.bytes);
         }
