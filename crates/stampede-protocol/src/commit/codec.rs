@@ -26,6 +26,8 @@ const WOUND: u8 = 10;
 const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
+const URGENT_PREPARED: u8 = 14;
+const EXPEDITE: u8 = 15;
 
 /// The start of every message. Results and errors follow it, up to the end of the frame.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -65,6 +67,9 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
+            CommitBody::Prepared { intent_index, is_urgent: true, .. } => {
+                (URGENT_PREPARED, intent_index)
+            }
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
             CommitBody::Rejected(_) => (REJECTED, 0),
             CommitBody::Oversized { result_bytes } => (OVERSIZED, result_bytes.into()),
@@ -74,6 +79,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Inquire(intent_index) => (INQUIRE, intent_index),
             CommitBody::Acknowledge => (ACKNOWLEDGE, 0),
             CommitBody::Replicating => (REPLICATING, 0),
+            CommitBody::Expedite => (EXPEDITE, 0),
         };
         let header = Header {
             tag: COMMIT_MESSAGE_TAG,
@@ -134,9 +140,15 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
-        PREPARED => {
+        PREPARED | URGENT_PREPARED => {
+            let is_urgent = header.kind == URGENT_PREPARED;
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
-            CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
+            CommitBody::Prepared {
+                intent_index: argument,
+                digest: digest.get(),
+                is_urgent,
+                results,
+            }
         }
         REJECTED => CommitBody::Rejected(decode(remainder).ok()?),
         OVERSIZED => CommitBody::Oversized { result_bytes: argument.try_into().ok()? },
@@ -146,6 +158,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         INQUIRE => CommitBody::Inquire(argument),
         ACKNOWLEDGE => CommitBody::Acknowledge,
         REPLICATING => CommitBody::Replicating,
+        EXPEDITE => CommitBody::Expedite,
         _ => return None,
     };
     let relay = Relay {
@@ -180,7 +193,9 @@ mod tests {
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,
-            CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
+            CommitBody::Prepared { intent_index: 5, digest: 16, is_urgent: false, results: b"row" },
+            CommitBody::Prepared { intent_index: 5, digest: 0, is_urgent: true, results: b"" },
+            CommitBody::Expedite,
             CommitBody::Rejected(Error::new(ErrorCode::Conflict, "cause").with_operation_index(6)),
             CommitBody::Oversized { result_bytes: 7 },
             CommitBody::Queued { is_stalled: true },

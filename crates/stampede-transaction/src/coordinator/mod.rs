@@ -232,6 +232,9 @@ impl Coordinator {
                 }
                 return;
             }
+            Some((_, Attempt::Decided(pending))) if matches!(body, CommitBody::Expedite) => {
+                return pending.expedite_commit(context, sender);
+            }
             Some((_, Attempt::Decided(pending))) => pending.find_intent(sender.partition),
             Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
             None if self.tokens.is_open(context.service.partition, sender.attempt) => {

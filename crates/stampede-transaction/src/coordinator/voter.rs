@@ -8,7 +8,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::plan::Share;
 use crate::context::Context;
-use crate::messenger::Address;
+use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::MIN_VOTE_TIMEOUT;
 
 /// The extra time that a participant gets for each byte of its `Prepare`.
@@ -34,6 +34,8 @@ pub(super) struct Voter {
     pub is_suspect: bool,
     /// The participant has answered this `Prepare` with `Replicating`.
     pub is_replicating: bool,
+    /// Work is likely to wait for the intent.
+    pub is_urgent: bool,
     /// The size of the results that the participant has announced as oversized, or 0.
     pub announced_bytes: u32,
     /// Where the `Prepare` went, and then where the vote came from.
@@ -58,6 +60,7 @@ impl Voter {
             vote: Vote::Unsent,
             is_suspect: false,
             is_replicating: false,
+            is_urgent: false,
             announced_bytes: 0,
             server: None,
             last_contact: Timestamp::default(),
@@ -76,6 +79,19 @@ impl Voter {
     #[inline]
     pub fn is_awaited(&self) -> bool {
         matches!(self.vote, Vote::Awaited | Vote::Queued)
+    }
+
+    /// Sends the decision to commit `attempt`, which is logged.
+    #[inline]
+    pub fn send_commit(&self, context: &mut Context, attempt: AttemptId) {
+        let address = self.get_address(attempt);
+        if !self.share.has_writes {
+            // Locks that only read have done their work at the serialization point.
+            return context.send_message(address, ImmediateMessage::Abort);
+        }
+        let to_message =
+            if self.is_urgent { GatedMessage::Commit } else { GatedMessage::DeferredCommit };
+        context.hold_message(address, to_message(self.intent_index));
     }
 
     /// Returns whether an older transaction waits for the intent that the vote names or will name.

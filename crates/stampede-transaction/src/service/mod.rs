@@ -5,6 +5,7 @@ pub(crate) mod load;
 pub(crate) mod outcomes;
 pub(crate) mod reservations;
 pub(crate) mod scheduler;
+mod waits;
 
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use self::load::PartitionLoad;
 use self::outcomes::Outcomes;
 use self::reservations::Reservations;
 use self::scheduler::Scheduler;
+use self::waits::RecentWaits;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::Feeds;
@@ -76,6 +78,7 @@ pub struct PartitionService {
     pub(crate) attempt_count: u64,
     /// Until then, the home tests its operations before it sends `Prepare`s.
     pub(crate) early_test_deadline: Timestamp,
+    pub(crate) waits: RecentWaits,
     pub(crate) load: PartitionLoad,
     /// The earliest of `deadlines`.
     earliest_deadline: Timestamp,
@@ -107,6 +110,7 @@ impl PartitionService {
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
             early_test_deadline: Timestamp::default(),
+            waits: RecentWaits::default(),
             load: PartitionLoad::default(),
             earliest_deadline: now,
             completed_decisions: SmallVec::new(),
