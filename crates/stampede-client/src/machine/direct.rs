@@ -95,7 +95,7 @@ impl DirectAttempts {
             }
             let prepare = DirectPrepare { home, attempt, id, priority, operations: &self.buffer };
             let body = RequestBody::Transaction(TransactionRequest::Prepare(prepare));
-            router.links.send_control(spans[0].link, spans[0].partition, body, now);
+            router.links.send_paced(spans[0].link, spans[0].partition, body, now);
         }
         Some(attempt)
     }

@@ -397,8 +397,20 @@ impl Links {
         body: RequestBody,
         now: Timestamp,
     ) {
-        self.send_frame(index, partition, &Request { request_id: CONTROL_REQUEST_ID, body }, now);
+        self.send_paced(index, partition, body, now);
         self.pacer.expedite_output(index);
+    }
+
+    /// Like [`Self::send_control`], but the frame may wait for a packet to share.
+    #[inline]
+    pub fn send_paced(
+        &mut self,
+        index: LinkIndex,
+        partition: PartitionId,
+        body: RequestBody,
+        now: Timestamp,
+    ) {
+        self.send_frame(index, partition, &Request { request_id: CONTROL_REQUEST_ID, body }, now);
     }
 
     #[inline]
