@@ -2,7 +2,7 @@
 
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{Operation, iterate_keys, iterate_operations};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const COUNTER_COUNT: usize = 1 << 13;
 /// The number of increments after which all counts are halved.
@@ -10,6 +10,10 @@ const DECAY_PERIOD: u32 = 4 * COUNTER_COUNT as u32;
 
 /// A transaction with one operation has no choice of home, so only one in this many is counted.
 const SAMPLING_PERIOD: u32 = 7;
+/// A transaction with this many hot rows locks some of them whichever partition is its home.
+const MANY_HOT_ROW_COUNT: usize = 4;
+/// Coordinating this many operations costs a worker far more than an intent does.
+const MANY_OPERATION_COUNT: usize = 12;
 
 /// Counts recent accesses per row, in a count-min sketch with two counters per row.
 pub(super) struct HomeSelector {
@@ -27,7 +31,8 @@ impl HomeSelector {
 
     /// Returns the partition of the hottest written row, because the home locks no row across a
     /// round trip. Among cold rows the largest write wins, because the home logs its writes once
-    /// and a participant twice.
+    /// and a participant twice. Large transactions with many hot rows spread their homes instead, or
+    /// one worker would coordinate them all.
     #[inline]
     pub fn select_home(&mut self, operations: &[u8], partition_count: u16) -> PartitionId {
         let mut keys = iterate_keys(operations);
@@ -37,13 +42,18 @@ impl HomeSelector {
                 return PartitionId::from_key(only.key, partition_count);
             }
         }
-        let mut best = None;
+        let (mut best, mut operation_count, mut hot_row_count) = (None, 0, 0);
         for operation in iterate_operations(operations) {
             let access_count = self.record_access(&operation);
+            operation_count += 1;
+            hot_row_count += usize::from(access_count > 0);
             let rank = (operation.kind.is_write(), access_count, operation.bytes.len());
             if best.is_none_or(|(best_rank, _)| best_rank < rank) {
                 best = Some((rank, operation.key));
             }
+        }
+        if hot_row_count >= MANY_HOT_ROW_COUNT && operation_count >= MANY_OPERATION_COUNT {
+            return PartitionId::from_key(select_arbitrary_key(operations), partition_count);
         }
         PartitionId::from_key(best.map_or(&[], |(_, key)| key), partition_count)
     }
@@ -71,6 +81,15 @@ impl HomeSelector {
     }
 }
 
+/// Returns the key of one of `operations`, and of a write if there is any. Each is equally likely.
+#[inline(never)]
+fn select_arbitrary_key(operations: &[u8]) -> &[u8] {
+    let seed = xxh3_64(operations);
+    iterate_operations(operations)
+        .max_by_key(|operation| (operation.kind.is_write(), xxh3_64_with_seed(operation.key, seed)))
+        .map_or(&[], |operation| operation.key)
+}
+
 #[cfg(test)]
 mod tests {
     use stampede_protocol::{Row, Transaction};
@@ -95,5 +114,17 @@ mod tests {
         // The first accesses look cold, and rarely a cold row shares both counters with hot ones.
         assert!(miss_count <= 5, "{miss_count} misses");
         assert_eq!(select_checkout_home(&mut selector, "cold", "ada"), get_partition("ada"));
+    }
+
+    #[test]
+    fn large_baskets_of_hot_rows_spread_their_homes() {
+        let mut selector = HomeSelector::new();
+        let homes = (0..1000).map(|number| {
+            let mut basket = Transaction::new();
+            (1..=20).for_each(|size| basket.get(("stock", &(number % size).to_string())));
+            selector.select_home(basket.as_bytes(), 4096)
+        });
+        let hottest_count = homes.filter(|&home| home == PartitionId::from_key(b"0", 4096)).count();
+        assert!(hottest_count < 200, "the hottest row is the home of {hottest_count} baskets");
     }
 }
