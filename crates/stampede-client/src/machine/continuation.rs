@@ -134,6 +134,13 @@ impl<T> ClientMachine<T> {
         let state = &mut *transaction.0;
         let session = state.session.unwrap_or_else(|| self.create_session(Some(Duration::ZERO)));
         let (operations, session) = match step {
+            Step::Fetch(ref reads)
+                if state.is_first_fetch()
+                    && let Some(reads) =
+                        self.contended_rows.select_reads(reads, self.executor.now) =>
+            {
+                return self.start_reservation(token, transaction, session, reads, None);
+            }
             Step::Fetch(reads) => (reads, Session { reservation: None, ..session }),
             Step::Validate(operations) => {
                 self.release_reservation(state, &operations);
@@ -145,7 +152,8 @@ impl<T> ClientMachine<T> {
                 return self.run_step(token, transaction, step);
             }
             Step::Reserve(check_index) => {
-                return self.start_reservation(token, transaction, session, check_index);
+                let reads = state.restart();
+                return self.start_reservation(token, transaction, session, reads, check_index);
             }
             Step::Emit(event) => {
                 if matches!(event, InteractiveEvent::Finished(_) | InteractiveEvent::Aborted) {

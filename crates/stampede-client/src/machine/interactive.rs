@@ -144,6 +144,8 @@ pub(super) struct InteractiveState {
     workspace: Workspace,
     /// The number of requests from which the cached reads stem. One request reads atomically.
     fetch_count: u32,
+    /// The number of the attempt's calls of [`Self::start_read`].
+    read_call_count: u32,
     /// The failure of a fetch, which ends the transaction even if the caller ignores it.
     fetch_failure: Option<Failure>,
     keeps_key_open: bool,
@@ -152,10 +154,25 @@ pub(super) struct InteractiveState {
 
 impl InteractiveState {
     pub fn start_read(&mut self, reads: &Transaction) -> Step {
+        self.read_call_count += 1;
         match validate_operation_kinds(reads, true) {
             Ok(()) => self.resolve_reads(reads),
             Err(error) => Step::Emit(InteractiveEvent::Read(Err(self.create_failure(error)))),
         }
+    }
+
+    /// Returns whether the running read is the transaction's first, and nothing is fetched or reserved.
+    pub fn is_first_fetch(&self) -> bool {
+        self.fetch_count == 0 && self.session.is_some_and(|session| session.reservation.is_none())
+    }
+
+    /// Iterates over the attempt's reads, each with whether a reservation at the first read suits it.
+    /// That of a row which is only read, or of only some of the rows, would delay others for nothing.
+    pub fn iterate_read_uses(&self) -> impl Iterator<Item = (Operation<'_>, bool)> {
+        self.workspace.iterate_used_reads().map(|(read, _)| {
+            let is_suited = self.read_call_count == 1 && self.workspace.has_write(&read);
+            (read, is_suited)
+        })
     }
 
     fn resolve_reads(&mut self, reads: &Transaction) -> Step {
@@ -314,7 +331,7 @@ impl InteractiveState {
             reads.push(&read);
         }
         self.attempt_count += 1;
-        (self.fetch_count, self.keeps_key_open) = (0, false);
+        (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
         reads
     }
 
@@ -325,8 +342,20 @@ impl InteractiveState {
         }
     }
 
-    /// Ends a transaction that has no time for another attempt.
+    /// Answers the read that has waited for a reservation, or else has the next attempt run.
+    pub fn resume_attempt(&mut self) -> Step {
+        match std::mem::take(&mut self.phase) {
+            Phase::Reading { reads, .. } => self.resolve_reads(&reads),
+            _ => Step::Emit(InteractiveEvent::Restart),
+        }
+    }
+
+    /// Ends a transaction that has no time to reserve its rows.
     pub fn finish_with_conflict(&mut self) -> Step {
+        if matches!(self.phase, Phase::Reading { .. }) {
+            let message = "the timeout passed while other transactions held the rows";
+            return self.handle_result(Err(Error::new(ErrorCode::Conflict, message).into()));
+        }
         let message = format!("the reads of all {} attempts were out of date", self.attempt_count);
         self.finish_with_failure(Error::new(ErrorCode::Conflict, message).into(), None)
     }

@@ -8,6 +8,7 @@
 
 mod backoff;
 mod cluster_change;
+mod contended_rows;
 mod continuation;
 mod diagnosis;
 mod direct;
@@ -46,6 +47,7 @@ use stampede_protocol::transaction::Priority;
 use stampede_protocol::{Transaction, quote_bytes};
 
 use self::cluster_change::ClusterChange;
+use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
 use self::executor::{Executor, Submission};
 use self::idempotency::KeyClaim;
@@ -107,6 +109,7 @@ pub struct ClientMachine<T> {
     executor: Executor<Continuation<T>>,
     replies: VecDeque<(T, Reply)>,
     reservations: BTreeMap<u64, PendingReservation<T>>,
+    contended_rows: ContendedRows,
     cluster_change: Option<ClusterChange>,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
@@ -125,6 +128,7 @@ impl<T> ClientMachine<T> {
             executor: Executor::new(addresses, settings, &mut rng, now),
             replies: VecDeque::new(),
             reservations: BTreeMap::new(),
+            contended_rows: ContendedRows::default(),
             cluster_change: None,
             buffer: Transaction::new(),
             settings,

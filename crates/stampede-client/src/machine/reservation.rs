@@ -1,4 +1,4 @@
-//! Protects the next attempt of an interactive transaction: schedules its rows, reserves them, and
+//! Protects an attempt of an interactive transaction: schedules its rows, reserves them, and
 //! releases both.
 
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use rand::Rng;
 use stampede_protocol::Transaction;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::time::Timestamp;
 
 use super::ClientMachine;
 use super::continuation::Continuation;
@@ -25,23 +26,23 @@ pub(super) struct PendingReservation<T> {
     token: T,
     transaction: InteractiveTransaction,
     session: Session,
-    /// The reads of the failed attempt.
     reads: Transaction,
     /// The number of partitions that have not answered their `Reserve`.
     remaining_count: usize,
+    /// When the `Reserve`s were sent.
+    reserve_time: Timestamp,
 }
 
 impl<T> ClientMachine<T> {
-    /// Starts to reserve the rows that the failed attempt read. `check_index` is the position of the
-    /// outdated one among them.
+    /// Starts to reserve the rows of `reads`. `check_index` is the position of one that was outdated.
     pub(super) fn start_reservation(
         &mut self,
         token: T,
         mut transaction: InteractiveTransaction,
         session: Session,
+        reads: Transaction,
         check_index: Option<u32>,
     ) {
-        let reads = transaction.0.restart();
         let Some(first_read) = reads.iterate().next() else {
             return self.run_step(token, transaction, Step::Emit(InteractiveEvent::Restart));
         };
@@ -56,7 +57,14 @@ impl<T> ClientMachine<T> {
         let reservation = self.rng.random();
         let session = Session { reservation: Some(reservation), ..session };
         (transaction.0.session, transaction.0.scheduler) = (Some(session), scheduler);
-        let pending = PendingReservation { token, transaction, session, reads, remaining_count: 0 };
+        let pending = PendingReservation {
+            token,
+            transaction,
+            session,
+            reads,
+            remaining_count: 0,
+            reserve_time: Timestamp::default(),
+        };
         match scheduler {
             Some(scheduler) => self.submit_schedule(reservation, pending, scheduler),
             None => self.submit_reserves(reservation, pending),
@@ -104,6 +112,7 @@ impl<T> ClientMachine<T> {
         }
         pending.transaction.0.reserved_partitions = shares.keys().copied().collect();
         pending.remaining_count = shares.len();
+        pending.reserve_time = self.executor.now;
         for (partition, reads) in shares {
             let continuation = Continuation::Reservation(reservation, Box::new(reads.clone()));
             let submission = Submission::new(Kind::Reserve, pending.session, reads.as_bytes());
@@ -126,7 +135,8 @@ impl<T> ClientMachine<T> {
         if pending.remaining_count > 0 {
             self.reservations.insert(reservation, pending);
         } else {
-            let step = Step::Emit(InteractiveEvent::Restart);
+            self.contended_rows.record_reserve_latency(self.executor.now - pending.reserve_time);
+            let step = pending.transaction.0.resume_attempt();
             self.run_step(pending.token, pending.transaction, step);
         }
     }
@@ -143,6 +153,9 @@ impl<T> ClientMachine<T> {
         let Some(session) = state.session.filter(|session| session.reservation.is_some()) else {
             return;
         };
+        for (read, is_contended) in state.iterate_read_uses() {
+            self.contended_rows.record_read(&read, is_contended, self.executor.now);
+        }
         let partition_count = self.get_partition_count();
         for operation in operations.iterate() {
             let partition = PartitionId::from_key(operation.key, partition_count);

@@ -39,6 +39,11 @@ impl Workspace {
         &self.writes
     }
 
+    /// Returns whether a write of the row of `read` is buffered.
+    pub fn has_write(&self, read: &Operation) -> bool {
+        self.write_index.get(read.group).is_some_and(|rows| rows.contains_key(read.sort_key))
+    }
+
     pub fn buffer_writes(&mut self, writes: &Transaction) {
         let mut offset = self.writes.as_bytes().len();
         for (index, operation) in (self.writes.get_operation_count() as u32..).zip(writes.iterate())
