@@ -48,6 +48,15 @@ fn interactive_checkouts_need_few_attempts() {
 }
 
 #[test]
+fn interactive_checkouts_reserve_contended_rows_at_their_first_read() {
+    let options =
+        SaleOptions { is_interactive: true, checkouts_per_s: 3000.0, ..Default::default() };
+    let report = run_sale(11, options, 600 * MILLISECOND);
+    assert!(report.failures.is_empty(), "{:?}", report.failures[0]);
+    assert_eq!(get_quantile(&report.attempt_counts, 0.95), 1);
+}
+
+#[test]
 fn interactive_checkouts_keep_most_rows_busy() {
     let options =
         SaleOptions { is_interactive: true, checkouts_per_s: 4000.0, ..Default::default() };
@@ -205,6 +214,20 @@ fn pending_restock_prevents_a_false_sell_out() {
     stock.simulation.run_for(10 * MILLISECOND);
     stock.release_votes();
     stock.simulation.wait_for_transaction(waiting).expect("the restock commits first");
+    stock.simulation.audit();
+}
+
+#[test]
+fn additions_that_wait_for_the_creation_of_their_field_then_share_the_row() {
+    let mut stock = Stock::new(12, 0);
+    let mut addition = create_checkout(&[&stock.home_sku], 1);
+    addition.update(("stock", &stock.sku)).add("sold", 1);
+    stock.start_pending(&addition);
+    let tickets = [(); 50].map(|()| stock.simulation.start_transaction(0, &addition));
+    stock.simulation.run_for(10 * MILLISECOND);
+    stock.release_votes();
+    stock.simulation.run_for(15 * MILLISECOND);
+    assert!(tickets.iter().all(|&ticket| stock.simulation.has_reply(ticket)));
     stock.simulation.audit();
 }
 

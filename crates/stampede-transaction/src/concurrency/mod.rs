@@ -182,7 +182,12 @@ impl LockManager {
             let lock = self.table.add_user(group, extent);
             let fields = access.get_escrow_fields();
             let awaits_escrow = !self.table[lock].can_admit_fields(fields, execution.has_failed());
-            Demand { lock, mode: access.mode, awaits_escrow, passive_after: None }
+            // The holder is likely to create the field. As writers, its waiters would take turns.
+            let will_add = access.creates_field
+                && access.mode == Mode::Write
+                && self.table[lock].test_mode(Mode::Add, &requester) != Verdict::Free;
+            let mode = if will_add { Mode::Add } else { access.mode };
+            Demand { lock, mode, awaits_escrow, passive_after: None }
         };
         let demands = execution.get_accesses().iter().map(create_demand).collect();
         let id = self.waiters.insert_waiter(&mut self.table, job, requester, demands);

@@ -55,6 +55,8 @@ pub(crate) struct Access<'a> {
     pub(super) staged: Staged<'a>,
     /// The length of the stored record's value, or 0 if the row is absent.
     pub(super) stored_length: u32,
+    /// Whether it is an addition that locks the row only because it creates its field.
+    pub creates_field: bool,
     /// Whether a result holds the version of the staged row.
     pub(super) is_version_reported: bool,
     /// Whether additions are logged as the after-image of the row.
@@ -73,6 +75,7 @@ impl<'a> Access<'a> {
             fields: SmallVec::new(),
             staged: Staged::Unchanged,
             stored_length: 0,
+            creates_field: false,
             is_version_reported: false,
             logs_after_image: false,
         }
@@ -191,6 +194,7 @@ impl<'a> Access<'a> {
                 claim.is_some_and(|claim| claim.record_addition(delta))
             });
         if !is_shared {
+            self.creates_field = self.mode == Mode::Add && is_first_addition(operation, row);
             self.mode = Mode::Write;
         }
     }
@@ -273,6 +277,12 @@ impl<'a> Access<'a> {
             _ => write(AccessKind::Read, key, &[]),
         }
     }
+}
+
+/// Returns whether the update `operation` only adds, and to a field that `row` lacks.
+fn is_first_addition(operation: &Operation, row: RowRef) -> bool {
+    operation.iterate_changes().all(|(_, change)| matches!(change, Change::Add(_)))
+        && operation.iterate_changes().any(|(field, _)| row.get_field(field).is_none())
 }
 
 /// Returns `key` as text, for reports.
