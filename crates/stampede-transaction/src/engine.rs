@@ -26,8 +26,8 @@ use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
-    Messenger, PartitionService, Statistics, TICK_PERIOD, bulk_requests, compute_next_tick, expiry,
-    interactive, outcomes,
+    Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, interactive,
+    outcomes,
 };
 
 /// A snapshot of tables needs a marker too. Its reader cannot use up those that backups need.
@@ -74,10 +74,9 @@ impl Engine {
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
     pub fn check_timeouts(&mut self, now: Timestamp) {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
-            let retry_interval = self.policies.timeouts.get_retry_interval();
-            self.coordinator
-                .schedule_checks(now, retry_interval, |job| self.due_checks.push_back(job));
-            self.participant.schedule_checks(now, |job| self.due_checks.push_back(job));
+            let timeouts = &self.policies.timeouts;
+            self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
+            self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();
         }
@@ -86,7 +85,9 @@ impl Engine {
     /// Returns when the next turn is due.
     pub fn finish_turn(&mut self, now: Timestamp) -> Timestamp {
         if !self.coordinator.is_idle() || !self.participant.is_idle() {
-            self.next_tick.get_or_insert_with(|| compute_next_tick(now, TICK_PERIOD));
+            self.next_tick.get_or_insert_with(|| {
+                compute_next_tick(now, self.policies.timeouts.get_tick_period())
+            });
         }
         if self.has_jobs() { now } else { self.next_tick.unwrap_or(Timestamp::NEVER) }
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use stampede_protocol::time::Timestamp;
 
+use crate::{MIN_CHECKED_AGE, TICK_PERIOD};
+
 /// Longer than a commit takes in a healthy cluster.
 pub(crate) const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The vote timeout at that interval.
@@ -18,6 +20,10 @@ const MAX_ADAPTIVE_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The retry interval as a multiple of the mean vote latency.
 const LATENCY_FACTOR: u64 = 8;
+/// The age from which a tick checks work, as a multiple of the mean vote latency. Most work ends sooner.
+const CHECKED_AGE_FACTOR: u64 = 5;
+/// The limit of that age.
+const MAX_CHECKED_AGE: Duration = Duration::from_millis(80);
 /// The number of votes over which their latency is averaged.
 const LATENCY_SAMPLE_COUNT: u64 = 64;
 
@@ -52,6 +58,18 @@ impl TimeoutEstimator {
     fn get_retry_interval_us(&self) -> u64 {
         (self.latency_sum_us * LATENCY_FACTOR / LATENCY_SAMPLE_COUNT)
             .clamp(MIN_RETRY_INTERVAL.as_micros() as u64, MAX_ADAPTIVE_INTERVAL.as_micros() as u64)
+    }
+
+    /// Returns the age below which a tick skips work. If a worker that has fallen behind checked all
+    /// of its work, it would fall further behind.
+    pub fn get_checked_age(&self) -> Duration {
+        Duration::from_micros(self.latency_sum_us * CHECKED_AGE_FACTOR / LATENCY_SAMPLE_COUNT)
+            .clamp(MIN_CHECKED_AGE, MAX_CHECKED_AGE)
+    }
+
+    /// Returns the period of the ticks, each of which visits all work.
+    pub fn get_tick_period(&self) -> Duration {
+        if self.get_checked_age() > 2 * TICK_PERIOD { 2 * TICK_PERIOD } else { TICK_PERIOD }
     }
 
     /// Returns the silence after which a participant counts as unresponsive: 120 to 480 ms. A queued

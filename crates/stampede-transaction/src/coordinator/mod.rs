@@ -45,8 +45,8 @@ use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{admit_reply, check_id, create_cancelled_error, respond_if_decided};
-use crate::retry::ISOLATION_DELAY;
-use crate::{Departure, MIN_CHECKED_AGE, Messenger, PartitionService};
+use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
+use crate::{Departure, Messenger, PartitionService};
 
 /// The number of copies of one request that get its response.
 const MAX_CALLER_COUNT: usize = 4;
@@ -235,6 +235,15 @@ impl Coordinator {
             Some((_, Attempt::Decided(pending))) if matches!(body, CommitBody::Expedite) => {
                 return pending.expedite_commit(context, sender);
             }
+            // The `Commit` leaves with the decision, and a slow round is no outage.
+            Some((_, Attempt::Decided(pending)))
+                if matches!(body, CommitBody::Inquire(_))
+                    && pending.index > context.primary.get_commit_index()
+                    && pending.timer.get_age(context.now) < ISOLATION_DELAY =>
+            {
+                context.send_message(sender, ImmediateMessage::Running);
+                pending.find_intent(sender.partition)
+            }
             Some((_, Attempt::Decided(pending))) => pending.find_intent(sender.partition),
             Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
             None if self.tokens.is_open(context.service.partition, sender.attempt) => {
@@ -288,14 +297,16 @@ impl Coordinator {
     pub fn schedule_checks(
         &mut self,
         now: Timestamp,
-        retry_interval: Duration,
+        timeouts: &TimeoutEstimator,
         mut schedule: impl FnMut(Job),
     ) {
+        let (retry_interval, checked_age) =
+            (timeouts.get_retry_interval(), timeouts.get_checked_age());
         self.attempts.slots.visit_items(|partition, slot, attempt| {
             let is_due = match attempt {
                 Attempt::Early(early) => early.deadline <= now,
                 Attempt::Running(task) => {
-                    task.phase != Phase::Deferred && now - task.start_time >= MIN_CHECKED_AGE
+                    task.phase != Phase::Deferred && now - task.start_time >= checked_age
                         || now >= task.deadline
                 }
                 Attempt::Decided(pending) => pending.timer.is_due(now, retry_interval),
@@ -499,15 +510,11 @@ impl Coordinator {
             && !is_stalled
             && self.attempts.window.must_defer(&votes, context.now)
         {
-            if !self.attempts.window.can_defer() {
+            let job = Job { partition: home, slot, kind: JobKind::StartAttempt };
+            if !self.attempts.window.try_defer(job, context.now) {
                 return Err(create_overload_error(context, CONTENTION_MESSAGE));
             }
             context.record_mark(Mark::TaskDeferred);
-            self.attempts.window.defer_job(Job {
-                partition: home,
-                slot,
-                kind: JobKind::StartAttempt,
-            });
             phase = Phase::Deferred;
         }
         match direct_attempt {

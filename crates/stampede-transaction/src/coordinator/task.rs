@@ -496,7 +496,7 @@ impl Task {
         let address = self.votes.get_voters()[index].get_address(self.votes.attempt);
         context.policies.unresponsive_partitions.entry(address.partition).or_insert(context.now);
         context.messenger.report_timeout(address);
-        if context.now - self.start_time >= ISOLATION_DELAY
+        if self.votes.record_timeout(context, index) >= ISOLATION_DELAY
             && self.isolate_participant(context, index)
         {
             self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_DOUBLING_COUNT);

@@ -36,6 +36,8 @@ pub(super) struct Voter {
     pub is_replicating: bool,
     /// Work is likely to wait for the intent.
     pub is_urgent: bool,
+    /// How long the participant had left earlier `Prepare`s unanswered when they were repeated.
+    pub silence_ms: u16,
     /// The size of the results that the participant has announced as oversized, or 0.
     pub announced_bytes: u32,
     /// Where the `Prepare` went, and then where the vote came from.
@@ -61,6 +63,7 @@ impl Voter {
             is_suspect: false,
             is_replicating: false,
             is_urgent: false,
+            silence_ms: 0,
             announced_bytes: 0,
             server: None,
             last_contact: Timestamp::default(),

@@ -1,5 +1,7 @@
 //! The first phase of an attempt: the `Prepare`s that a home has sent, and the votes that it holds.
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
@@ -172,6 +174,16 @@ impl Votes {
     pub fn record_queued(&mut self, context: &Context, index: usize) {
         self.set_vote(index, Vote::Queued);
         self.voters[index].last_contact = context.now;
+        self.voters[index].silence_ms = 0;
+    }
+
+    /// Records that the voter `index` is late. Returns for how long it has not answered.
+    pub fn record_timeout(&mut self, context: &Context, index: usize) -> Duration {
+        let voter = &mut self.voters[index];
+        let silence =
+            Duration::from_millis(voter.silence_ms.into()) + (context.now - voter.last_contact);
+        voter.silence_ms = silence.as_millis().try_into().unwrap_or(u16::MAX);
+        silence
     }
 
     #[inline]

@@ -19,9 +19,13 @@ use super::votes::Votes;
 use crate::job::Job;
 
 /// The outstanding `Prepare`s below which no task is deferred.
-const MIN_LIMIT: usize = 1024;
+const MIN_LIMIT: usize = 512;
 /// The deferred tasks beyond which requests for contended partitions are refused.
-const MAX_DEFERRED_COUNT: usize = 4096;
+const MAX_DEFERRED_COUNT: usize = 8192;
+/// The same during the [`CONTENTION_PERIOD`] after a refusal. A lasting overload needs no long queue.
+const SHEDDING_DEFERRED_COUNT: usize = 1024;
+/// A wound counts as this many messages, because it can repeat a `Prepare` and its replication.
+const WOUND_WEIGHT: isize = 8;
 /// How long a partition counts as contended after it has queued a `Prepare`.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
 
@@ -36,6 +40,7 @@ pub(super) struct PrepareWindow {
     contention_deadlines: FxHashMap<PartitionId, Timestamp>,
     /// The jobs that start the deferred tasks, oldest first.
     deferred_jobs: VecDeque<Job>,
+    shedding_deadline: Timestamp,
 }
 
 impl Default for PrepareWindow {
@@ -46,6 +51,7 @@ impl Default for PrepareWindow {
             vote_surplus: 0,
             contention_deadlines: FxHashMap::default(),
             deferred_jobs: VecDeque::new(),
+            shedding_deadline: Timestamp::default(),
         }
     }
 }
@@ -56,7 +62,8 @@ impl PrepareWindow {
     pub fn record_message(&mut self, partition: PartitionId, body: &CommitBody, now: Timestamp) {
         match body {
             CommitBody::Prepared { .. } => self.vote_surplus += 1,
-            CommitBody::Inquire(_) | CommitBody::Wound(_) => self.vote_surplus -= 1,
+            CommitBody::Inquire(_) => self.vote_surplus -= 1,
+            CommitBody::Wound(_) => self.vote_surplus -= WOUND_WEIGHT,
             CommitBody::Queued { is_stalled: false } => {
                 self.vote_surplus -= 1;
                 self.contention_deadlines.insert(partition, now + CONTENTION_PERIOD);
@@ -85,12 +92,16 @@ impl PrepareWindow {
                 .any(|voter| self.contention_deadlines.get(&voter.share.partition) > Some(&now))
     }
 
-    pub fn can_defer(&self) -> bool {
-        self.deferred_jobs.len() < MAX_DEFERRED_COUNT
-    }
-
-    pub fn defer_job(&mut self, job: Job) {
+    /// Queues `job`, which starts a task. Returns false if too many wait already.
+    pub fn try_defer(&mut self, job: Job, now: Timestamp) -> bool {
+        let is_shedding = now < self.shedding_deadline;
+        let max_count = if is_shedding { SHEDDING_DEFERRED_COUNT } else { MAX_DEFERRED_COUNT };
+        if self.deferred_jobs.len() >= max_count {
+            self.shedding_deadline = now + CONTENTION_PERIOD;
+            return false;
+        }
         self.deferred_jobs.push_back(job);
+        true
     }
 
     #[inline]

@@ -24,6 +24,8 @@ const STALLED_INQUIRY_COUNT: u32 = 2;
 
 pub(crate) struct InstalledIntent {
     pub index: LogIndex,
+    /// The entry whose commit releases the vote, and then the latest inquiry (R2).
+    awaited_index: LogIndex,
     pub held: HeldLocks,
     pub timer: RetryTimer,
     /// Where the vote or the last inquiry went.
@@ -52,6 +54,7 @@ impl InstalledIntent {
     ) -> Self {
         let mut intent = Self {
             index,
+            awaited_index: index,
             held: HeldLocks::default(),
             timer: RetryTimer::new(context.now),
             home_server: None,
@@ -151,8 +154,8 @@ impl InstalledIntent {
         {
             // A wound may have been lost.
             self.is_wounded = false;
-            // Until the vote has left, the home cannot have decided.
-            if self.index <= context.primary.get_commit_index() {
+            // Until the vote or the last inquiry has left, the home cannot have answered it.
+            if self.awaited_index <= context.primary.get_commit_index() {
                 self.repeat_inquiry(context, header);
             } else if context.primary.is_awaiting_slow_follower(self.index, context.messenger.peers)
             {
@@ -173,6 +176,7 @@ impl InstalledIntent {
     pub fn send_inquiry(&mut self, context: &mut Context, header: &IntentHeader) {
         let home = context.messenger.locate_primary(header.home, header.attempt);
         self.home_server = home.server;
+        self.awaited_index = context.primary.get_next_index() - 1;
         context.hold_message(home, GatedMessage::Inquire(self.index));
     }
 

@@ -30,9 +30,9 @@ use crate::execution::{Execution, to_row_name};
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
-use crate::retry::MIN_RETRY_INTERVAL;
+use crate::retry::{MIN_RETRY_INTERVAL, TimeoutEstimator};
 use crate::slots::Slot;
-use crate::{MIN_CHECKED_AGE, Messenger, PartitionService};
+use crate::{Messenger, PartitionService};
 
 /// The age from which `status` reports an intent.
 const IN_DOUBT_AGE: Duration = Duration::from_secs(1);
@@ -157,11 +157,19 @@ impl Participant {
     }
 
     /// Passes a job for each entry whose timeouts may be due to `schedule`.
-    pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
+    pub fn schedule_checks(
+        &mut self,
+        now: Timestamp,
+        timeouts: &TimeoutEstimator,
+        mut schedule: impl FnMut(Job),
+    ) {
+        let checked_age = timeouts.get_checked_age();
         self.entries.slots.visit_items(|partition, slot, entry| {
-            let is_recent = matches!(&entry.stage, Stage::Installed(intent)
-                if intent.timer.get_age(now) < MIN_CHECKED_AGE);
-            if !is_recent {
+            let is_due = match &entry.stage {
+                Stage::Installed(intent) => intent.timer.get_age(now) >= checked_age,
+                Stage::Queued(queued) => now >= queued.notice_deadline,
+            };
+            if is_due {
                 schedule(Job { partition, slot, kind: JobKind::CheckIntent });
             }
         });
