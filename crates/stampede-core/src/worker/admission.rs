@@ -4,10 +4,13 @@
 //! here, where it holds no lock and no timer, and is shed if it waits too long. See
 //! `journal/overload.md`.
 
+mod limit;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
+use stampede_base::ByteQueue;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
@@ -17,27 +20,17 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_transport::RequestSource;
 
+use self::limit::InFlightLimit;
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
-use stampede_base::ByteQueue;
 
-/// The limit of an overloaded worker is the number of requests that it admits in this time. By Little's
-/// law, that is the mean time that an admitted request takes while the limit binds.
-const TARGET_LATENCY: Duration = Duration::from_millis(20);
-/// The limit is this much higher while nothing is shed. A copy or a checkpoint also makes a worker
-/// busy and slow, and a lower limit would not make it faster.
-const SLACK_FACTOR: usize = 4;
 /// The time in a socket from which the worker reads instead of admitting.
 const MAX_READ_DELAY: Duration = Duration::from_millis(20);
-const BUSY_FRACTION: f32 = 0.8;
-/// A request waits for this many round trips at most. A lower limit would not shorten them, so the
-/// target latency grows by their delay, each counted up to [`TARGET_LATENCY`].
-const ROUND_TRIP_COUNT: u32 = 3;
-const MIN_LIMIT: usize = 32;
-/// A worker with CPU time to spare waits for disks or peers, and raises its limit up to this.
-const IDLE_LIMIT: usize = 4096;
-/// A request is shed after this time in the queue. A shorter burst or stall only delays requests.
+/// During an overload, a request is shed after this time in the queue.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A queue up to this length may stem from a disturbance that will pass, so its requests wait as long
+/// as their timeouts permit. A longer one, or the first request that is shed, shows an overload.
+const MAX_BACKLOG_COUNT: usize = 4096;
 /// Once requests are shed, the queue holds this multiple of the limit, and a flow above its share of
 /// that is refused on arrival.
 const SHEDDING_QUEUE_FACTOR: usize = 2;
@@ -72,28 +65,26 @@ struct QueuedRequest {
     request_id: u64,
     partition: PartitionId,
     arrival_time: Timestamp,
+    timeout_ms: u32,
 }
 
 impl QueuedRequest {
-    fn is_overdue(&self, now: Timestamp) -> bool {
-        self.arrival_time + MAX_QUEUE_DELAY <= now
+    fn is_overdue(&self, is_overloaded: bool, now: Timestamp) -> bool {
+        let delay = now - self.arrival_time;
+        delay >= MAX_QUEUE_DELAY
+            && (is_overloaded
+                || delay + MAX_QUEUE_DELAY >= Duration::from_millis(self.timeout_ms.into()) * 7 / 8)
     }
 }
 
 pub(super) struct AdmissionQueue {
-    /// The largest number of requests in flight.
-    limit: usize,
+    limit: InFlightLimit,
     /// How many more requests may start before the next [`Self::update_limit`].
     free_count: usize,
-    /// The requests admitted in the current period of [`TARGET_LATENCY`], and the mean of earlier ones.
-    admitted_count: usize,
-    mean_admitted_count: usize,
-    period_end: Timestamp,
-    /// The last turn that read a request which had waited long for the driver to read it.
-    last_backlog: Option<Timestamp>,
     last_shed: Option<Timestamp>,
     flows: BTreeMap<Flow, ByteQueue<QueuedRequest>>,
     last_served_flow: Option<Flow>,
+    queued_count: usize,
     queued_bytes: usize,
     spare_buffer: ByteQueue<ClientHandle>,
     /// Counts of queued requests, by partition id modulo the length.
@@ -112,15 +103,12 @@ impl Default for AdmissionQueue {
     fn default() -> Self {
         let error = Error::new(ErrorCode::Overloaded, "the server is overloaded");
         Self {
-            limit: IDLE_LIMIT,
-            free_count: IDLE_LIMIT,
-            admitted_count: 0,
-            mean_admitted_count: 0,
-            period_end: Timestamp::default(),
-            last_backlog: None,
+            limit: InFlightLimit::default(),
+            free_count: InFlightLimit::default().get_count(),
             last_shed: None,
             flows: BTreeMap::new(),
             last_served_flow: None,
+            queued_count: 0,
             queued_bytes: 0,
             spare_buffer: ByteQueue::default(),
             request_counts: Box::new([0; PARTITION_BUCKET_COUNT]),
@@ -154,18 +142,18 @@ impl AdmissionQueue {
         environment: &mut Environment,
     ) -> bool {
         if environment.turn.now > source.arrival_time + MAX_READ_DELAY {
-            self.last_backlog = Some(environment.turn.now);
+            self.limit.last_backlog = Some(environment.turn.now);
             self.free_count = 0;
         }
         // While there is room, counting every request is cheaper than decoding it.
         if self.free_count > 0 && self.queued_bytes == 0 {
             self.free_count -= 1;
-            self.admitted_count += 1;
+            self.limit.admitted_count += 1;
             return true;
         }
         let Ok(request) = frame.decode() else { return true };
         let Some(class) = classify_request(&request) else { return true };
-        self.enqueue_request(source, frame, request.request_id, class, environment);
+        self.enqueue_request(source, frame, &request, class, environment);
         false
     }
 
@@ -173,12 +161,15 @@ impl AdmissionQueue {
         &mut self,
         source: RequestSource,
         frame: Frame<'_>,
-        request_id: u64,
+        request: &Request<'_>,
         class: Class,
         environment: &mut Environment,
     ) {
         let RequestSource { client, arrival_time } = source;
-        let request = QueuedRequest { request_id, partition: frame.partition, arrival_time };
+        let (request_id, timeout_ms) = (request.request_id, get_timeout_ms(request));
+        let request =
+            QueuedRequest { request_id, partition: frame.partition, arrival_time, timeout_ms };
+        self.limit.record_timeout(Duration::from_millis(timeout_ms.into()));
         let is_hot = class == Class::Ordinary && self.count_request(frame.partition);
         let flow = Flow { client, class: if is_hot { Class::Hot } else { class } };
         let is_shedding = self.is_shedding(environment.turn.now);
@@ -186,8 +177,9 @@ impl AdmissionQueue {
         let queue = self.flows.entry(flow).or_default();
         let exceeds_share =
             queue.get_byte_count() + frame.bytes.len() > MAX_QUEUED_BYTES / flow_count;
-        let max_length = (SHEDDING_QUEUE_FACTOR * self.limit / flow_count).max(MIN_FLOW_SHARE);
-        let is_excess = request.is_overdue(environment.turn.now)
+        let max_length =
+            (SHEDDING_QUEUE_FACTOR * self.limit.get_count() / flow_count).max(MIN_FLOW_SHARE);
+        let is_excess = request.is_overdue(is_shedding, environment.turn.now)
             || (is_shedding && queue.get_length() >= max_length);
         if (is_excess && class != Class::Settlement)
             || (self.queued_bytes >= MAX_QUEUED_BYTES && exceeds_share)
@@ -197,6 +189,7 @@ impl AdmissionQueue {
             return send_refusal(&mut self.refusal, client, request, environment);
         }
         queue.push(request, |buffer| buffer.extend_from_slice(frame.bytes));
+        self.queued_count += 1;
         self.queued_bytes += frame.bytes.len();
     }
 
@@ -219,29 +212,11 @@ impl AdmissionQueue {
     /// Sets how many requests may start, given that `in_flight_count` are unanswered.
     #[inline]
     pub fn update_limit(&mut self, in_flight_count: usize, environment: &Environment) {
-        if environment.turn.now >= self.period_end {
-            // A long turn stretches the period.
-            let elapsed = environment.turn.now - self.period_end + TARGET_LATENCY;
-            let count = std::mem::take(&mut self.admitted_count) as f32;
-            let count = (count * TARGET_LATENCY.div_duration_f32(elapsed)) as usize;
-            // The mean rises quickly and falls slowly, so that it outlasts a stall.
-            let weight = if count > self.mean_admitted_count { 2 } else { 16 };
-            self.mean_admitted_count = ((weight - 1) * self.mean_admitted_count + count) / weight;
-            self.period_end = environment.turn.now + TARGET_LATENCY;
-            let is_busy = environment.turn.pressure.busy_fraction > BUSY_FRACTION
-                || self.last_backlog.is_some_and(|time| environment.turn.now - time <= elapsed);
-            let network_delay = environment.turn.pressure.network_delay.min(TARGET_LATENCY);
-            let latency = TARGET_LATENCY + ROUND_TRIP_COUNT * network_delay;
-            let target = (self.mean_admitted_count as f32
-                * latency.div_duration_f32(TARGET_LATENCY)) as usize;
-            self.limit = match (is_busy, self.is_shedding(environment.turn.now)) {
-                (true, true) => target.max(MIN_LIMIT),
-                (true, false) => (SLACK_FACTOR * target).max(MIN_LIMIT),
-                (false, _) => IDLE_LIMIT.min(self.limit * 2).max(SLACK_FACTOR * target),
-            };
-        }
+        let turn = &environment.turn;
+        self.limit.update_count(in_flight_count, self.is_shedding(turn.now), turn);
         // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
-        let limit = if self.last_backlog == Some(environment.turn.now) { 1 } else { self.limit };
+        let limit =
+            if self.limit.last_backlog == Some(turn.now) { 1 } else { self.limit.get_count() };
         self.free_count = limit.saturating_sub(in_flight_count);
     }
 
@@ -250,10 +225,12 @@ impl AdmissionQueue {
         let mut admitted = std::mem::take(&mut self.spare_buffer);
         let now = environment.turn.now;
         self.throttle.resume_requests(&mut admitted, now);
+        let is_overloaded = self.is_shedding(now) || self.queued_count > MAX_BACKLOG_COUNT;
         self.flows.retain(|flow, queue| {
             queue.drain_while(
-                |request| flow.class != Class::Settlement && request.is_overdue(now),
+                |request| flow.class != Class::Settlement && request.is_overdue(is_overloaded, now),
                 |request, bytes| {
+                    self.queued_count -= 1;
                     self.queued_bytes -= bytes.len();
                     self.shed_count += 1;
                     self.last_shed = Some(environment.turn.now);
@@ -275,7 +252,8 @@ impl AdmissionQueue {
                 |request, bytes| {
                     remaining_count.set(remaining_count.get() - 1);
                     self.free_count -= 1;
-                    self.admitted_count += 1;
+                    self.limit.admitted_count += 1;
+                    self.queued_count -= 1;
                     self.queued_bytes -= bytes.len();
                     // Another worker may have read the request after this turn began.
                     self.queue_delay = now - request.arrival_time;
@@ -322,6 +300,15 @@ fn classify_request(request: &Request<'_>) -> Option<Class> {
             Some(Class::Ordinary)
         }
         _ => None,
+    }
+}
+
+#[inline]
+fn get_timeout_ms(request: &Request<'_>) -> u32 {
+    match &request.body {
+        RequestBody::Transaction(TransactionRequest::Execute(execute)) => execute.timeout_ms,
+        RequestBody::Transaction(TransactionRequest::Reserve(reserve)) => reserve.timeout_ms,
+        _ => 0,
     }
 }
 

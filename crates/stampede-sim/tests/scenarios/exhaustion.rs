@@ -110,6 +110,26 @@ fn goodput_holds_when_the_disks_are_overloaded() {
 }
 
 #[test]
+fn goodput_holds_when_overloaded_disks_could_delay_rounds_beyond_the_timeout() {
+    let [capacity, goodput] = [(5000, 5000), (15_000, 500)].map(|(rate, timeout_ms)| {
+        let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
+        options.disk_byte_cost = Duration::from_micros(2);
+        let mut simulation = create_cluster(options);
+        let start = simulation.get_time();
+        let tally = offer_load_with_timeout(&mut simulation, rate, 10, to_millis(timeout_ms));
+        tally.committed_count as f64 / (simulation.get_time() - start).as_secs_f64()
+    });
+    assert!(goodput >= 0.85 * capacity, "{goodput:.0} of {capacity:.0} commits a second");
+}
+
+#[test]
+fn long_syncs_are_not_taken_for_an_overload() {
+    let options = Options { max_sync_latency: to_millis(200), ..Options::new(1, 3) };
+    let tally = offer_load_with_timeout(&mut create_cluster(options), 5000, 5, to_millis(5000));
+    assert_eq!(tally.committed_count, 25_000, "{tally:?}");
+}
+
+#[test]
 fn status_queries_are_answered_during_an_overload() {
     const RATE: u64 = 4500;
     let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };

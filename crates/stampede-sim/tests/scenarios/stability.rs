@@ -22,6 +22,7 @@ fn create_experiment(disturbance: Disturbance) -> Experiment {
 fn reads_and_additions_of_the_same_rows_recover_from_a_slow_server() {
     let report = create_experiment(Disturbance::SlowServer).run_at_rate(2000.0);
     assert!(report.has_recovered(), "{report}");
+    assert_eq!(report.total.failed_count, 0, "{report}");
 }
 
 #[test]
