@@ -120,6 +120,7 @@ function renderPartitions({ partitions, migrations }) {
 }
 
 function describePartition({ id, primary, replicas, requests_per_s, row_count, reason }) {
+  if (replicas.length === 0) return `Partition ${id}: ${reason}`;
   const load = `${formatCompact(requests_per_s)} requests/s · ${formatCount(row_count, "row")}`;
   return `Partition ${id}: ${reason ?? "healthy"} · primary ${primary ?? "none"} of [${replicas.join(", ")}] · ${load}`;
 }
