@@ -43,8 +43,18 @@ row also acknowledged empty pages, which the third does not; that is at most 420
 At 7fb8acd, the highest rate of `flash-sale` was 243,000 to 253,000 transactions/s without a feed, and 206,000 to 228,000 with one
 (3 runs each; `docs/data-out.md` has the command). The medians differ by 12.5%, which misses the target of 10%. The 2 s steps make the search noisy.
 
-What remains is mostly the order being logged and stored twice. Backups could derive the change from the commit, which would save the
-log bytes but make them interpret feed definitions. That is not built.
+What remained was mostly the order being logged and stored twice, and the polls.
+
+| Option | Result |
+|---|---|
+| Backups derive the change from the commit | They would interpret feed definitions, and an image may hold a newer row than the entry wrote. Not built |
+| A change refers to its row in the table, and an entry that replaces the row moves the old one into the change | Chosen, for rows of 128 to 2,048 bytes. At 150,000 transactions/s the feed adds 12% to the synced bytes instead of 28% |
+
+The old row comes from the undo log, so no path that writes a row can omit the move. My first version set the flag and still copied the row.
+Every test passed, and only the unchanged byte count showed it.
+
+Each poll is a request and each acknowledgement a log entry, for a few changes. Only the command line paused, and only if a round over the
+partitions happened to end with a page. Now every interface spreads a round over a second, or less with fewer partitions.
 
 ## Consumers
 

@@ -37,7 +37,7 @@ Valkey has passed at 660,000 on another machine, against which the ratio is 2.27
 passed twice at 1,700,000 tx/s and missed twice at 1,800,000. With ten times the rows, one 8-second run at `366d54e` and
 1,100,000 tx/s had a p99 of 7.1 ms.
 
-Commit `366d54e` alternated with the `baseline` tag in 20-second runs. The ratio is 1.52.
+Commit `366d54e` alternated with the baseline, `6bfd6b0`, in 20-second runs. The ratio is 1.52.
 
 | Build | Best rate within the bound | p99 of its runs | CPU per transaction | The other runs |
 |---|--:|--:|--:|---|

@@ -44,3 +44,6 @@ commit, and requires the audit of every run. `bench` and `demo` repeat a move th
 
 `paused_balancer_and_pinned_partitions_stay` failed under 2 of 300 seeds. It offered 990 reads a second to a worker
 that serves about 995, so the worker was not saturated while the balancer was paused, and the test proved nothing there.
+
+`backup_and_restore_keep_whole_transactions_…` failed under 1 of 80 seed offsets, on its own precondition that a commit precedes
+the backup. It waited 20 ms for one, and with 2 ms of jitter per hop the first took 21.6 ms. It now waits for that commit.

@@ -17,7 +17,14 @@ that few keys change the record. Keys with the default retention log nothing. Th
 a restore in between only shortens the period. One caller's short retention would shorten everyone's period, so a query can state its own.
 
 An absent key is evidence only about its own partition. If `recover --accept-data-loss` loses a home's decision before the key's
-partition has applied it, the key's intent aborts, and the key is `aborted` although that commit was acknowledged.
+partition has applied it, the key's intent aborts, and the key is `aborted` although that commit was acknowledged. A cluster that
+imported an export gave the same wrong answer, since exports have no keys.
+
+| Option | Result |
+|---|---|
+| Limit the period to the age of the partition | Its clock is logged only while it has keys or lifetimes. So the first key of a partition would be `expired` after a failover, when it is needed most |
+| Start a new period only on an import into an empty cluster | One test row defeats it |
+| Both commands start a new period in every partition | Chosen. An import of JSON Lines that is no export also turns earlier uncommitted keys from `aborted` into `expired` |
 
 ## Errors under a key
 

@@ -1,7 +1,7 @@
 # The independent check
 
 The simulator, the load generator and the history checker were written together with the system, so
-they could share its wrong assumptions. `audit/` was written from the requirements and the documentation,
+they could share its wrong assumptions. `audit/` was written from the promises in the documentation,
 by a model that had written none of the code, and uses only the public clients.
 [docs/audit.md](../docs/audit.md) describes it, and [another entry](audit-results-0.1.0.md) has its results for 0.1.0.
 

@@ -107,7 +107,7 @@ forwarding it took 20 workers at 1.2 million tx/s from 15.4 to 14.7 us, in one p
 
 ## A third pass: 4,096 partitions on three workers
 
-**Problem.** At its most efficient point a server took 0.51 of Valkey Cluster's CPU time per transaction, and the requirement is
+**Problem.** At its most efficient point a server took 0.51 of Valkey Cluster's CPU time per transaction, and the target was
 half. There each worker has 4,096 replicas, so nearly every message finds its partition out of the cache.
 
 **Method.** `core_cost --partitions 4096 --rows 300000 --batch 130`, two or more builds at once on each of six CPUs. A repeated

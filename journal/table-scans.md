@@ -6,8 +6,15 @@ Orders fill the memory within a day, and the only way to read a table was to cop
 
 ## Finding a table's rows
 
-Rows are hashed by table and key together. A store for each table would make a scan proportional to the table, but add a lookup to
-every operation. So a scan visits every key of a partition, a bounded number for each request, and sends only the selected rows.
+Rows are hashed by table and key together, and at first a scan loaded every record of a partition.
+
+| Option | Result |
+|---|---|
+| A hash table for each table | Exactly proportional, but adds a dependent cache miss to every lookup. Not built |
+| A list of the groups of each small table | Every insert pays while its table is small, which with 4,096 partitions is most of a sale. Not built |
+| Four bits of the table's hash in each slot, taken from its 19-bit tag | Chosen. A pass still reads 8 bytes for each partition key of any table, but loads on average a sixteenth of the others, one record each |
+
+The four bits depend on the store's hash key. With a fixed function, one pair of tables in sixteen would collide in every partition.
 
 Each copy has its own hash order, and a cursor is a position in one of them.
 
@@ -16,7 +23,11 @@ Each copy has its own hash order, and a cursor is a position in one of them.
 | Start the partition again | Repeats rows |
 | Let the client remember the keys | Its memory grows with the partition, and an HTTP caller cannot do it |
 | Give all copies one hash key | Rows would arrive at a new copy in hash order, which lengthens its probe sequences |
-| Keep a position for each order that was used, and skip what any has passed | Chosen. The server keeps no state. The cursor reveals the hash key |
+| Keep a position for each order that was used, and skip what any has passed | Chosen. The server keeps no state for a scan |
+
+An order is a hash key, and the first cursors contained it, so a reader could compute colliding keys. Encrypting it would need a secret that all
+copies share. The primary instead logs its last 32 orders, and a cursor names one by its log index. The order of the returned rows still shows
+which existing keys have nearby hashes.
 
 A client learns of a commit before the participants do. So a scan first waits for the intents that are older than itself, or it could
 miss an order that was just acknowledged. It waits without locks, and newer intents do not delay it.
@@ -24,6 +35,15 @@ miss an order that was just acknowledged. It waits without locks, and newer inte
 A consistent snapshot by locks would stop checkouts, and one by row history would cost every write. `export --table` is instead a backup whose
 servers drop the other tables' records. Its marker is a write, so a read token may use only the lower half of the marker numbers, and
 only half of a replica's image streams.
+
+## Many small partitions
+
+With 4,096 partitions, round trips set the time of a small table. These are single runs on a busy machine, beside a table of 500,000 rows.
+
+| | Before | After |
+|---|--:|--:|
+| One row over HTTP, once a page reads up to 16 small partitions at a time | 1.00 s | 0.06 s |
+| `export --table` of one row, with up to 64 short passes per server instead of 8 | 0.93 s | 0.71 s |
 
 ## Pipes
 
