@@ -354,7 +354,9 @@ impl Primary {
         }
         self.update_congestion(&copy.log, context.turn);
         self.is_steady = self.check_steadiness(&copy.log, context.turn.member)
-            && !self.tracker.iterate_servers().any(|server| context.peers.is_suspected(server));
+            && (self.tracker.followers.iter()).all(|follower| {
+                context.peers.is_suspected(follower.server) == follower.has_backlog()
+            });
         let handover = self.handover.as_mut()?;
         handover.advance_stage(&self.tracker, copy, context);
         (handover.is_announced() && self.gate.is_empty()).then_some(handover.successor)
@@ -468,8 +470,8 @@ impl Primary {
         self.gate.prefetch_back();
     }
 
-    /// Returns whether the barrier is committed, the followers are exactly the other two members, both
-    /// were sent every submitted entry, and neither the members nor the role are changing.
+    /// Returns whether the barrier is committed, the followers are exactly the other two members, each
+    /// was sent every submitted entry or has a backlog, and neither the members nor the role are changing.
     fn check_steadiness(&self, log: &ReplicatedLog, own_member: Member) -> bool {
         let is_stable =
             |configuration| self.membership.is_stable(configuration, &self.tracker, own_member);
@@ -480,7 +482,7 @@ impl Primary {
                 .tracker
                 .followers
                 .iter()
-                .all(|follower| follower.is_steady(self.submitted_index))
+                .all(|follower| follower.is_steady(self.submitted_index) || follower.has_backlog())
             && self.handover.is_none()
             && !self.is_congested
     }

@@ -94,7 +94,7 @@ impl ProgressTracker {
     }
 
     /// Sends the entries after `previous_index` to the followers of a steady primary, which were sent
-    /// all earlier ones.
+    /// all earlier ones. One that has a backlog is suspected, and gets nothing.
     #[inline]
     pub fn send_steady_round(
         &mut self,
@@ -120,7 +120,7 @@ impl ProgressTracker {
             },
         };
         let partition = copy.get_partition();
-        for follower in &mut self.followers {
+        for follower in self.followers.iter_mut().filter(|follower| !follower.has_backlog()) {
             context.shared.batches.add_append(
                 follower.server,
                 partition,
