@@ -294,6 +294,9 @@ impl Consensus {
             };
             self.start_epoch(epoch, Some(successor), copy, context);
             self.role = Role::Candidate(Box::new(candidate));
+        } else if !context.peers.is_live(successor) {
+            // A vote would depose the primary, which can otherwise resume. A live successor asks for it.
+            return;
         }
         let request = VoteRequest { epoch, last, kind: ElectionKind::Ordinary, is_slow: false };
         self.handle_vote_request(successor, &request, copy, context);
@@ -417,7 +420,10 @@ impl Consensus {
         }
         let own_last = copy.log.get_last_position();
         if request.last < own_last || request.epoch <= copy.get_epoch() {
-            if copy.log.has_copy() && self.get_followed_primary().is_some() {
+            let is_better_candidate =
+                request.epoch > copy.get_epoch() && matches!(self.role, Role::Follower(_));
+            if copy.log.has_copy() && (is_better_candidate || self.get_followed_primary().is_some())
+            {
                 self.step_down(copy, context);
                 self.timer.deadline = context.turn.now;
             }
