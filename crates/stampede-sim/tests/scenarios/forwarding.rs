@@ -253,9 +253,9 @@ fn restarted_follower_forwards_nothing_while_it_is_a_learner() {
 fn primary_of_a_joint_configuration_attaches_nothing() {
     let (mut simulation, [primary, _, other]) = create_forwarding_cluster();
     simulation.restart_server(other);
-    simulation.wait_until("the configuration is joint", |simulation| {
+    assert!(simulation.run_until(stampede_sim::FAILOVER_LIMIT, |simulation| {
         get_configuration(simulation, primary).unwrap().next_voters.is_some()
-    });
+    }));
     let deposit = create_deposit(&simulation, &[HOME]);
     assert_not_forwarded(&mut simulation, &deposit, is_acknowledgement);
 }
