@@ -28,23 +28,3 @@ pub(crate) fn restrict_to_cpus(cpus: &[usize]) -> io::Result<()> {
     cpus.iter().for_each(|&cpu| set.set(cpu));
     if cpus.is_empty() { Ok(()) } else { Ok(sched_setaffinity(None, &set)?) }
 }
-
-/// Sets the time slice of the calling thread, and keeps its priority. Linux ignores it before 6.12.
-#[expect(unsafe_code, reason = "sched_setattr has no safe wrapper")]
-pub(crate) fn request_time_slice(slice: Duration) -> io::Result<()> {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: 0,
-        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
-        sched_nice: rustix::process::getpriority_process(None)?,
-        sched_priority: 0,
-        sched_runtime: slice.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel reads only the `size` bytes of `attributes`.
-    match unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}

@@ -239,9 +239,7 @@ impl AdmissionQueue {
             );
             !queue.is_empty()
         });
-        let max_count = if crate::Worker::has_experiment(b'a') { 128 } else { usize::MAX };
-        let kept_count = self.free_count.saturating_sub(max_count);
-        while self.free_count > kept_count {
+        while self.free_count > 0 {
             let start = self.last_served_flow.take().map_or(Bound::Unbounded, Bound::Excluded);
             let Some((&flow, queue)) = self.flows.range_mut((start, Bound::Unbounded)).next()
             else {

@@ -56,22 +56,13 @@ pub trait TurnIo {
 }
 
 impl Worker {
-    /// Returns whether the variable `X` has `letter`.
-    pub fn has_experiment(letter: u8) -> bool {
-        static LETTERS: std::sync::LazyLock<String> =
-            std::sync::LazyLock::new(|| std::env::var("X").unwrap_or_default());
-        LETTERS.as_bytes().contains(&letter)
-    }
-
     /// Runs one turn that starts at `now`. Returns when the next one is due if no input arrives.
     pub fn run_turn(&mut self, now: Timestamp, io: &mut impl TurnIo) -> Timestamp {
         self.begin_turn(now, io.measure_pressure());
         io.receive_local_input(self);
         io.receive_from_peers(self);
         // The sync of what the backups have accepted overlaps the rest of the turn.
-        if !Self::has_experiment(b'l') {
-            self.persist_records(io);
-        }
+        self.persist_records(io);
         self.transmit_local_frames(io);
         self.admit_client_requests(io);
         self.transmit_local_frames(io);

@@ -40,8 +40,7 @@ impl WorkerDisk {
     /// Queues the batch of a turn, and starts a sync unless one is in progress.
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
         let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
-            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION
-            && !Worker::has_experiment(b'n');
+            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
         self.state.disk.submit(self.index, encode_batch(batch));

@@ -91,9 +91,6 @@ impl WorkerLoop {
     /// Runs turns until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
         let mut deadline = Timestamp(0);
-        if Worker::has_experiment(b's') {
-            crate::system::request_time_slice(Duration::from_millis(100)).unwrap();
-        }
         while !self.io.must_exit {
             let now = self.wait_for_input(deadline);
             deadline = self.run_turn(now).min(self.next_load_period);
