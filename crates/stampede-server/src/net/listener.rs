@@ -25,6 +25,7 @@ use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
     create_invalid_request, read_body, write_message,
 };
+use super::handshake_pool::HandshakePool;
 use super::{Remote, proxy, select_receiver};
 use crate::error::ServerError;
 use crate::state::ServerState;
@@ -76,11 +77,10 @@ pub(crate) async fn accept_connections(
     listener: TcpListener,
     max_handshake_count: usize,
 ) {
-    let handshakes = Arc::new(Semaphore::new(max_handshake_count));
+    let mut handshakes = HandshakePool::new(max_handshake_count);
     let warned_period = Arc::new(AtomicU64::new(0));
     loop {
-        let permit = Arc::clone(&handshakes).acquire_owned().await;
-        let permit = permit.expect("the semaphore is never closed");
+        let permit = handshakes.acquire_permit().await;
         let (socket, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -91,7 +91,7 @@ pub(crate) async fn accept_connections(
         };
         let state = Arc::clone(&state);
         let warned_period = Arc::clone(&warned_period);
-        tokio::spawn(async move {
+        handshakes.spawn_handshake(async move {
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 wait_for_first_byte(&socket, permit.semaphore()).await?;
                 admit_connection(&state, socket).await
