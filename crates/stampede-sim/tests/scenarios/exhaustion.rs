@@ -317,6 +317,41 @@ fn full_cluster_admits_a_bounded_number_of_idempotency_keys_for_deletes_only() {
 }
 
 #[test]
+fn full_cluster_records_a_bounded_number_of_unconfirmed_replies() {
+    let mut simulation = create_cluster(Options { partition_count: 256, ..Options::new(1, 3) });
+    let (key, mut update, mut delete) =
+        (simulation.find_key(HOME), Transaction::new(), Transaction::new());
+    update.update(("carts", &key)).if_exists(true).add("count", 1);
+    delete.delete(("carts", &key)).if_exists(true);
+    simulation.execute(1, &update).unwrap_err();
+    // An unsent id keeps the client from confirming later replies, like a client that has exited.
+    let ticket = simulation.start_request(1, |machine, token| {
+        assert!(machine.prepare(&update).is_some());
+        machine.execute(&update, &TransactionOptions::default(), token);
+    });
+    simulation.wait_for_transaction(ticket).unwrap_err();
+    let execute_prepared = |simulation: &mut Simulation, transaction: &Transaction| {
+        let (ticket, _) = simulation.start_prepared_transaction(1, transaction);
+        simulation.wait_for_transaction(ticket).unwrap_err().error.code
+    };
+    set_cluster_out_of_memory(&mut simulation, true);
+
+    for transaction in [&update, &delete] {
+        let abort_count = (0..5000).position(|_| {
+            execute_prepared(&mut simulation, transaction) != ErrorCode::ConditionFailed
+        });
+        assert!(matches!(abort_count, Some(1000..)), "{abort_count:?}");
+        let reply_count = simulation.count_records(HOME, Space::Replies);
+        assert_eq!(execute_prepared(&mut simulation, transaction), ErrorCode::OutOfMemory);
+        assert_eq!(simulation.count_records(HOME, Space::Replies), reply_count);
+    }
+    assert_eq!(read_balances(&mut simulation), [0, 0], "a read records no outcome");
+
+    set_cluster_out_of_memory(&mut simulation, false);
+    assert_eq!(execute_prepared(&mut simulation, &update), ErrorCode::ConditionFailed);
+}
+
+#[test]
 fn stored_results_expire_after_the_timeout_and_count_as_growth() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let (key, mut write) = (simulation.find_key(HOME), Transaction::new());

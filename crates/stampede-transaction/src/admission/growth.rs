@@ -2,6 +2,7 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{
     OperationKind, is_reserved_table, iterate_operations, split_group,
 };
@@ -12,6 +13,8 @@ use crate::execution::Execution;
 
 /// The idempotency keys that all partitions together admit while they are at a limit.
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
+/// The same for recorded outcomes and their replies. Deletions may use as much again.
+const OUTCOME_RESERVE_BYTES: u32 = 64 << 20;
 
 /// Rejects `execution` if it needs space that a member does not have. Idempotency keys draw on a
 /// reserve, so that a keyed deletion or a status query by key can finish.
@@ -44,23 +47,44 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
     Ok(())
 }
 
-/// Keeps the reserve of [`check_growth`] for deletions: at a limit, rejects `operations` that store
-/// both an idempotency key and a user's row. Only the home sees all operations.
+/// At a limit, refuses `operations` before they add to a reserve that is used up, or that is kept for
+/// deletions. Only the home sees all operations.
 #[inline]
-pub(crate) fn check_key_use(context: &Context, operations: &[u8]) -> Result<(), Error> {
-    let stores_row = |is_reserved: bool| {
-        iterate_operations(operations).any(|operation| {
-            operation.kind.is_write()
-                && operation.kind != OperationKind::Delete
+pub(crate) fn check_reserves(context: &mut Context, operations: &[u8]) -> Result<(), Error> {
+    let Some((server, limit)) = find_reached_limit(context) else {
+        context.service.load.min_outcome_bytes = None;
+        return Ok(());
+    };
+    find_refused_growth(context, operations)
+        .map_or(Ok(()), |subject| Err(create_growth_error(server, limit, subject)))
+}
+
+#[cold]
+fn find_refused_growth(context: &mut Context, operations: &[u8]) -> Option<&'static str> {
+    let mut writes = iterate_operations(operations).filter(|operation| operation.kind.is_write());
+    let [stores_user_row, stores_key] = [false, true].map(|is_reserved| {
+        writes.clone().any(|operation| {
+            operation.kind != OperationKind::Delete
                 && is_reserved_table(operation.table) == is_reserved
         })
-    };
-    match find_reached_limit(context) {
-        Some((server, limit)) if stores_row(true) && stores_row(false) => {
-            Err(create_growth_error(server, limit, "new idempotency keys, except for deletes"))
-        }
-        _ => Ok(()),
+    });
+    if stores_user_row && stores_key {
+        return Some("new idempotency keys, except for deletes");
     }
+    let reserve_bytes = OUTCOME_RESERVE_BYTES / u32::from(context.get_partition_count());
+    let max_bytes = if stores_user_row { reserve_bytes } else { 2 * reserve_bytes };
+    (writes.next().is_some() && measure_outcome_growth(context) >= max_bytes)
+        .then_some("to record further transaction outcomes")
+}
+
+/// Returns the bytes by which the outcomes and their replies have grown since a limit was reached.
+fn measure_outcome_growth(context: &mut Context) -> u32 {
+    let count_bytes = |space| context.primary.get_state().get_store(space).get_byte_count();
+    let byte_count = count_bytes(Space::Outcomes) + count_bytes(Space::Replies);
+    let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
+    let min_bytes = context.service.load.min_outcome_bytes.get_or_insert(byte_count);
+    *min_bytes = byte_count.min(*min_bytes);
+    byte_count - *min_bytes
 }
 
 /// At a limit, rejects a transaction whose results would be stored for a resend.

@@ -5,7 +5,7 @@ mod growth;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 
-pub(crate) use self::growth::{check_growth, check_key_use, check_reply_growth};
+pub(crate) use self::growth::{check_growth, check_reply_growth, check_reserves};
 use crate::context::Context;
 use crate::marks::Mark;
 use crate::service::load::PartitionLoad;

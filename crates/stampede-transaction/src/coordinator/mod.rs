@@ -35,7 +35,7 @@ use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
 use self::tokens::TokenTable;
 use self::votes::Votes;
-use crate::admission::{check_congestion, check_key_use, check_queue, create_overload_error};
+use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Requester};
 use crate::context::Context;
@@ -144,7 +144,7 @@ impl Coordinator {
             let message = "a transaction that can write needs a transaction id";
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        check_key_use(context, operations)?;
+        check_reserves(context, operations)?;
         if !runs.is_local(context.service.partition) {
             self.start_task(context, caller, execute, &mut runs, Phase::Testing, direct_attempt)
         } else if self.execute_at_once(context, caller, execute)? {

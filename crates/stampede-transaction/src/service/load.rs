@@ -7,6 +7,8 @@ pub(crate) struct PartitionLoad {
     pub request_bytes: u32,
     /// The idempotency keys that were admitted since a member reached a limit.
     pub key_reserve_used_bytes: u32,
+    /// The least size of the outcomes and their replies since a member reached a limit.
+    pub min_outcome_bytes: Option<u32>,
 }
 
 impl PartitionLoad {
