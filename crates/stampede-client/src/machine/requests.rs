@@ -15,6 +15,8 @@ const SLOT_BITS: u32 = 24;
 pub(super) const MAX_REQUEST_COUNT: usize = 1 << SLOT_BITS;
 /// A freed slot keeps a body buffer up to this capacity.
 const MAX_RETAINED_BYTES: usize = 2048;
+const CACHE_LINE_BYTES: usize = 64;
+const MAX_PREFETCHED_BODY_BYTES: usize = 384;
 
 /// The position of a request in the table.
 pub(super) type Slot = usize;
@@ -180,7 +182,32 @@ impl<C> RequestTable<C> {
         }
         self.slots[slot].body.extend_from_slice(body);
         self.set_timeout(slot, session.cutoff);
+        self.prefetch_free_slots();
         slot
+    }
+
+    /// Starts to load the body buffer of the next insertion, and the slot of the one after it.
+    #[inline]
+    fn prefetch_free_slots(&self) {
+        if let [.., second, first] = self.free_slots[..] {
+            self.prefetch_slot(second as Slot);
+            let body = &self.slots[first as Slot].body;
+            prefetch_bytes(body.as_ptr(), body.capacity().min(MAX_PREFETCHED_BODY_BYTES));
+        }
+    }
+
+    /// Starts to load the request `id`, which need not exist.
+    #[inline]
+    pub fn prefetch_request(&self, id: RequestId) {
+        self.prefetch_slot(id.0 as Slot % MAX_REQUEST_COUNT);
+    }
+
+    #[inline]
+    fn prefetch_slot(&self, slot: Slot) {
+        prefetch_bytes(
+            self.slots.as_ptr().wrapping_add(slot).cast(),
+            size_of::<PendingRequest<C>>(),
+        );
     }
 
     /// Frees `slot` and returns its continuation.
@@ -237,6 +264,20 @@ impl<C> RequestTable<C> {
             self.earliest_timeout = self.earliest_timeout.min(*timeout);
         }
         expired
+    }
+}
+
+/// Starts to load `byte_count` bytes from `start`, which need not be valid.
+#[inline(always)]
+fn prefetch_bytes(start: *const u8, byte_count: usize) {
+    for _offset in (0..start.addr() % CACHE_LINE_BYTES + byte_count).step_by(CACHE_LINE_BYTES) {
+        #[cfg(target_arch = "x86_64")]
+        #[expect(unsafe_code, reason = "the standard library has no safe prefetch")]
+        // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
+        unsafe {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            _mm_prefetch(start.wrapping_add(_offset).cast(), _MM_HINT_T0);
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use stampede_protocol::client::{NOTIFICATION_ID, Response, ResponseBody};
+use stampede_protocol::encoding::read_varint;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::frame::{Frame, FrameError};
@@ -30,6 +31,7 @@ impl<C> Executor<C> {
         if self.router.links.handle_input(link, self.now) {
             self.handle_routing_event();
         }
+        self.prefetch_requests(input);
         let mut remainder = input;
         while let Some(frame) = Frame::split(&mut remainder, MAX_FRAME_BYTES)? {
             let Response { request_id, body } = frame.decode()?;
@@ -46,6 +48,15 @@ impl<C> Executor<C> {
             }
         }
         Ok(input.len() - remainder.len())
+    }
+
+    /// Starts to load the requests that `input` answers, so that their cache misses overlap.
+    fn prefetch_requests(&self, mut input: &[u8]) {
+        while let Ok(Some(frame)) = Frame::split(&mut input, MAX_FRAME_BYTES)
+            && let Some(request_id) = read_varint(&mut frame.get_body())
+        {
+            self.requests.prefetch_request(RequestId(request_id));
+        }
     }
 
     fn handle_control_response(&mut self, link: LinkIndex, frame: Frame, body: ResponseBody) {
