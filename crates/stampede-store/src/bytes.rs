@@ -3,8 +3,6 @@
 //! Library calls cost more than the work on 20 bytes, and `memcmp` takes a slow path on the dangling
 //! address of an empty slice (see `journal/row-store.md`).
 
-use std::cmp::Ordering;
-
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The longest key that takes the inline paths.
@@ -37,16 +35,6 @@ pub(crate) fn is_equal(left: &[u8], right: &[u8]) -> bool {
         left[..16] == right[..16] && left[length - 16..] == right[length - 16..]
     } else {
         left == right
-    }
-}
-
-/// Orders two byte strings by words, up to the last whole one of the shorter.
-#[inline(always)]
-pub(crate) fn compare_bytes(left: &[u8], right: &[u8]) -> Ordering {
-    let mut words = left.as_chunks().0.iter().zip(right.as_chunks().0).take(MAX_SHORT_BYTES / 8);
-    match words.find(|(left, right)| left != right) {
-        Some((left, right)) => u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right)),
-        None => left.cmp(right),
     }
 }
 

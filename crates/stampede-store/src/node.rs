@@ -8,11 +8,10 @@
 use std::ops::Range;
 
 use crate::block::Block;
-use crate::bytes::{compare_bytes, is_equal};
 use crate::record::{Key, Record};
 
 /// A node with more children is split.
-pub(crate) const MAX_CHILD_COUNT: usize = 14;
+pub(crate) const MAX_CHILD_COUNT: usize = 32;
 const OFFSET_BYTES: usize = size_of::<u32>();
 
 /// A decoded node, which has at least one child.
@@ -79,15 +78,15 @@ impl<'a> Node<'a> {
     /// Returns the index of `sort_key` in a leaf, or the index at which to insert it.
     #[inline]
     pub(crate) fn find_key(&self, sort_key: &[u8]) -> Result<usize, usize> {
-        let index = self.count_keys(|key| compare_bytes(key, sort_key).is_lt());
-        let is_found = index < self.get_child_count() && is_equal(self.get_key(index), sort_key);
+        let index = self.count_keys(|key| key < sort_key);
+        let is_found = index < self.get_child_count() && self.get_key(index) == sort_key;
         if is_found { Ok(index) } else { Err(index) }
     }
 
     /// Returns the index of the child of an inner node that covers `sort_key`.
     #[inline]
     pub(crate) fn find_child(&self, sort_key: &[u8]) -> usize {
-        self.count_keys(|key| compare_bytes(key, sort_key).is_le())
+        self.count_keys(|key| key <= sort_key)
     }
 
     #[inline]
