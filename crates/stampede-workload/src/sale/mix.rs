@@ -154,33 +154,12 @@ impl SaleMix {
     }
 }
 
-/// An experiment: with `STAMPEDE_GROUP_COUNT=G`, the rows of a checkout are in distinct partitions for
-/// every multiple of G partitions. A cluster of G partitions then stands in for one log per group.
-fn has_distinct_groups(cart: CartId, basket: &Basket) -> bool {
-    use stampede_protocol::id::PartitionId;
-
-    use super::rows::{format_item_key, format_shopper_key};
-
-    static GROUP_COUNT: std::sync::LazyLock<Option<u16>> =
-        std::sync::LazyLock::new(|| std::env::var("STAMPEDE_GROUP_COUNT").ok()?.parse().ok());
-    let Some(group_count) = *GROUP_COUNT else { return true };
-    let keys =
-        basket.iter().copied().map(format_item_key).chain([format_shopper_key(cart.shopper)]);
-    let mask = keys.fold(0_u64, |mask, key| mask | 1 << PartitionId::from_key(&key, group_count).0);
-    mask.count_ones() as usize == basket.len() + 1
-}
-
 impl RequestSource for SaleMix {
     #[inline]
     fn draw_request(&mut self, rng: &mut SmallRng) -> SaleRequest {
         match rng.random_range(0..100) {
             percent if percent < self.checkout_percent => {
-                let (cart, basket) = std::iter::repeat_with(|| {
-                    (self.draw_cart(rng), self.draw_basket(self.basket_size, rng))
-                })
-                .find(|(cart, basket)| has_distinct_groups(*cart, basket))
-                .expect("the iterator is endless");
-                SaleRequest::Checkout(cart, basket)
+                SaleRequest::Checkout(self.draw_cart(rng), self.draw_basket(self.basket_size, rng))
             }
             percent if percent < self.checkout_percent + self.read_percent => {
                 SaleRequest::ReadStock(self.draw_item(rng))
