@@ -7,6 +7,7 @@ use stampede_protocol::image::{
 };
 use stampede_protocol::limits::MAX_TABLE_NAME_BYTES;
 use stampede_protocol::mutation::{Space, VersionedMutation};
+use stampede_protocol::replication::Acknowledgement;
 use stampede_protocol::routing::Route;
 use stampede_state::PartitionState;
 use stampede_store::Key;
@@ -23,7 +24,7 @@ use crate::log::ReplicatedLog;
 use crate::marks::Mark;
 use crate::record_writer::RecordWriter;
 use crate::shared::disk::DiskRecord;
-use crate::{Context, View};
+use crate::{Context, SentPart, View};
 
 /// The group of the metadata record that holds the id of the stream that restored the partition.
 pub const RESTORE_GROUP: &[u8] = b"restore";
@@ -135,6 +136,17 @@ impl LocalCopy {
     #[inline]
     pub(crate) fn get_epoch(&self) -> Epoch {
         self.hard_state.epoch
+    }
+
+    /// Describes the primary's `round` up to the entry `index`, which it has handed to its disk.
+    #[inline]
+    pub(crate) fn describe_round(&self, round: u64, index: LogIndex) -> SentPart {
+        SentPart {
+            partition: self.get_partition(),
+            acknowledgement: Acknowledgement { epoch: self.get_epoch(), round, index },
+            disk_batch: self.records.get_last_batch(),
+            needs_every_answer: true,
+        }
     }
 
     /// Returns whether the log belongs to the highest lineage that the replica has heard of. A

@@ -170,7 +170,7 @@ impl Replica {
         let Self { consensus, copy } = self;
         match *message {
             Message::Acknowledge(acknowledgement) => {
-                self.handle_acknowledgement(sender, acknowledgement, context);
+                self.handle_acknowledgement(sender, acknowledgement, false, context);
             }
             Message::Reject(ref rejection) => {
                 consensus.observe_epoch(rejection.epoch, copy, context);
@@ -259,18 +259,24 @@ impl Replica {
         is_accepted.then(|| AcceptedAttachment::new(sender, attachment, records.get_last_batch()))
     }
 
-    /// Handles the acknowledgement of a follower, or of this server's disk. Returns whether the replica
-    /// needs [`Self::finish_turn`]. Usually it does not.
+    /// Handles the acknowledgement of a follower, or of this server's disk. With `is_durable_here` it
+    /// counts for both. Returns whether the replica needs [`Self::finish_turn`]. Usually it does not.
     #[inline]
     pub fn handle_acknowledgement(
         &mut self,
         sender: Member,
         acknowledgement: Acknowledgement,
+        is_durable_here: bool,
         context: &mut Context<'_>,
     ) -> bool {
         let Some(primary) = self.consensus.get_primary_mut() else { return false };
-        acknowledgement.epoch == self.copy.get_epoch()
-            && primary.handle_acknowledgement(sender, acknowledgement, &mut self.copy, context)
+        if acknowledgement.epoch != self.copy.get_epoch() {
+            return false;
+        }
+        if is_durable_here {
+            primary.record_durable_index(acknowledgement.index, self.copy.get_partition(), context);
+        }
+        primary.handle_acknowledgement(sender, acknowledgement, &mut self.copy, context)
     }
 
     /// Handles a part of the image that the replica is fetching.

@@ -87,6 +87,7 @@ impl RoundDispatcher {
             replication.batches.handle_acknowledgement(
                 follower.server,
                 acknowledgement,
+                replication.disk.report.sequence,
                 turn,
                 &mut self.accepted,
             );
@@ -123,16 +124,26 @@ impl RoundDispatcher {
             replicas.iter().copied().for_each(Replica::prefetch_role);
             replicas.into_iter().for_each(Replica::prefetch_held_outputs);
             for part in parts {
+                let is_durable = context.shared.disk.check_durability(part);
                 let is_owned = partitions.update_partition(part.partition, |partition| {
-                    partition.replica.handle_acknowledgement(sender, part.acknowledgement, context)
+                    partition.replica.handle_acknowledgement(
+                        sender,
+                        part.acknowledgement,
+                        is_durable,
+                        context,
+                    )
                 });
                 if !is_owned {
-                    forward_acknowledgement(
-                        sender,
-                        part,
-                        &mut self.forwarded_frame,
-                        context.outbox,
-                    );
+                    for member in
+                        std::iter::once(sender).chain(is_durable.then_some(context.turn.member))
+                    {
+                        forward_acknowledgement(
+                            member,
+                            part,
+                            &mut self.forwarded_frame,
+                            context.outbox,
+                        );
+                    }
                 }
             }
         }

@@ -139,6 +139,12 @@ impl EntryBuffer {
             && self.count_bytes_after(index) >= byte_count
     }
 
+    /// Returns the size of the last buffer, which may begin with trimmed entries.
+    #[inline]
+    pub fn get_tail_bytes(&self) -> usize {
+        self.tail.bytes.len()
+    }
+
     /// Returns whether the entries are in more than one buffer.
     #[inline]
     pub fn has_sealed_segments(&self) -> bool {

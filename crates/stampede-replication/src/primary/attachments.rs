@@ -40,13 +40,13 @@ impl AttachedRounds {
         &mut self,
         output_count: usize,
         forwarder: Member,
-        durable_index: LogIndex,
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) {
         // The last entry is at or after the barrier, and at or after each output's point of execution.
         let position = copy.log.get_last_position();
-        let is_reported = durable_index >= position.index;
+        let is_reported =
+            context.shared.disk.check_durability(&copy.describe_round(0, position.index));
         let sender = &mut context.shared.attachments;
         let partition = copy.get_partition();
         let attachment =

@@ -128,13 +128,7 @@ impl OutputGate {
             }
         });
         if attached_count > 0 {
-            self.attached.send_attachment(
-                attached_count,
-                forwarder,
-                tracker.durable_index,
-                copy,
-                context,
-            );
+            self.attached.send_attachment(attached_count, forwarder, copy, context);
         }
     }
 

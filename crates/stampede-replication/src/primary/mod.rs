@@ -39,7 +39,7 @@ use self::tracker::{ProgressTracker, Quorum};
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
 use crate::marks::Mark;
-use crate::{Context, LocalCopy, SentPart, View};
+use crate::{Context, LocalCopy, View};
 
 /// The state that a replica has only while it is the primary.
 ///
@@ -194,6 +194,20 @@ impl Primary {
         self.handle_new_configuration(previous_index, copy, context);
     }
 
+    /// Records that this server holds the log durably up to `index`. An acknowledgement must follow.
+    #[inline]
+    pub fn record_durable_index(
+        &mut self,
+        index: LogIndex,
+        partition: PartitionId,
+        context: &mut Context<'_>,
+    ) {
+        self.tracker.durable_index = self.tracker.durable_index.max(index);
+        if !self.gate.attached.is_empty() {
+            self.gate.attached.report_durability(partition, index, context);
+        }
+    }
+
     /// Records an acknowledgement of the current epoch, and commits what it allows. Returns whether
     /// that is left to [`Self::finish_turn`].
     #[inline]
@@ -206,10 +220,7 @@ impl Primary {
     ) -> bool {
         let now = context.turn.now;
         if sender == context.turn.member {
-            self.tracker.durable_index = self.tracker.durable_index.max(index);
-            if !self.gate.attached.is_empty() {
-                self.gate.attached.report_durability(copy.get_partition(), index, context);
-            }
+            self.record_durable_index(index, copy.get_partition(), context);
         } else if let Some(follower) = self.tracker.find_member_mut(sender) {
             follower.record_acknowledgement(round, index, now);
         } else if let Some(follower) = self.tracker.record_response(sender, now) {
@@ -313,12 +324,7 @@ impl Primary {
         if self.schedule.poll_round(has_deferred_work, context.turn) {
             let previous_index = self.submitted_index;
             self.submit_entries(copy, context);
-            self.tracker.send_steady_round(
-                previous_index,
-                self.schedule.get_round(),
-                copy,
-                context,
-            );
+            self.tracker.send_steady_round(previous_index, &self.schedule, copy, context);
             self.finish_round(copy, context);
         }
         None
@@ -533,17 +539,7 @@ impl Primary {
     fn submit_entries(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let index = copy.log.get_last_index();
         let previous_index = std::mem::replace(&mut self.submitted_index, index);
-        if !context.shared.disk.is_enabled() {
-            self.tracker.durable_index = index;
-        } else if previous_index < index {
-            copy.records.write_entries(&copy.log, previous_index, index, &mut context.shared.disk);
-            // The primary's own copy counts like any other: once it is acknowledged after a sync.
-            let acknowledgement = Acknowledgement { epoch: copy.get_epoch(), round: 0, index };
-            context
-                .shared
-                .disk
-                .await_sync(SentPart { partition: copy.get_partition(), acknowledgement });
-        }
+        copy.records.write_entries(&copy.log, previous_index, index, &mut context.shared.disk);
     }
 
     fn handle_responses(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {

@@ -7,6 +7,7 @@ use stampede_protocol::replication::{Append, ImageProgress, Rejection};
 use stampede_protocol::time::Timestamp;
 
 use crate::log::{EntryRun, ReplicatedLog};
+use crate::shared::Receivers;
 use crate::{Context, LocalCopy, View};
 
 /// How many failure timeouts a follower may stall, or slow the partition down, before the primary
@@ -247,13 +248,9 @@ impl Progress {
                 entries: run.map_or(&[], |run| run.bytes),
             };
             self.sent_index = run.map_or(self.sent_index, |run| run.last_index);
-            context.shared.batches.add_append(
-                self.server,
-                copy.get_partition(),
-                &append,
-                self.sent_index,
-                context.outbox,
-            );
+            let part = copy.describe_round(round, self.sent_index);
+            let receivers = Receivers::from_server(self.server);
+            context.shared.batches.add_append(receivers, &append, part, context.outbox);
             is_round_due = false;
         }
         if self.sent_index >= last_index {

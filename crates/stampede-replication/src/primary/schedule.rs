@@ -10,6 +10,10 @@ use crate::election::TIMER_PERIOD;
 /// How long writes and outputs that are not urgent wait for a round to share.
 const DEFERRED_ROUND_DELAY: Duration = Duration::from_millis(10);
 
+/// Of the rounds that follow their predecessor within this time, only every so many are sampled.
+const FREQUENT_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+const ROUNDS_PER_SAMPLE: u64 = 8;
+
 /// The rounds and the timers of one primary.
 pub struct RoundSchedule {
     /// The last round that was started.
@@ -17,6 +21,7 @@ pub struct RoundSchedule {
     last_round_time: Timestamp,
     /// Whether to start a round in this turn.
     is_round_due: bool,
+    is_round_sampled: bool,
     /// When to start a round for the writes and outputs that are not urgent.
     deferred_deadline: Timestamp,
     /// When to check the quorum, and to repeat a round or send a keepalive.
@@ -31,6 +36,7 @@ impl RoundSchedule {
             round: 0,
             last_round_time: Timestamp::default(),
             is_round_due: false,
+            is_round_sampled: true,
             deferred_deadline: Timestamp::NEVER,
             check_deadline: turn.now + turn.settings.retransmit_interval,
             keepalive_deadline: Timestamp::default(),
@@ -58,6 +64,13 @@ impl RoundSchedule {
         self.check_deadline.min(self.deferred_deadline)
     }
 
+    /// Returns whether the last round is to record the progress of the slower follower too. If it does
+    /// not, a later round soon will, or else a retransmission.
+    #[inline]
+    pub fn is_round_sampled(&self) -> bool {
+        self.is_round_sampled
+    }
+
     /// Makes this turn start a round.
     #[inline]
     pub fn request_round(&mut self) {
@@ -79,6 +92,8 @@ impl RoundSchedule {
             self.is_round_due = false;
             self.deferred_deadline = Timestamp::NEVER;
             self.round += 1;
+            self.is_round_sampled = self.round.is_multiple_of(ROUNDS_PER_SAMPLE)
+                | (now > self.last_round_time + FREQUENT_ROUND_INTERVAL);
             self.last_round_time = now;
             let retransmit_time = now + turn.settings.retransmit_interval;
             if retransmit_time < self.check_deadline {

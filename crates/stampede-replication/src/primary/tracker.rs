@@ -7,8 +7,13 @@ use stampede_protocol::replication::{Append, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 
 use super::progress::Progress;
+use super::schedule::RoundSchedule;
 use crate::log::ReplicatedLog;
-use crate::{Context, LocalCopy, View};
+use crate::shared::Receivers;
+use crate::{Context, LocalCopy, SentPart, View};
+
+/// A longer log needs the answers of both followers, so that it can be trimmed.
+const MAX_UNSAMPLED_BYTES: usize = 4 << 10;
 
 /// The highest log index and the highest round that a quorum has acknowledged.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,11 +104,11 @@ impl ProgressTracker {
     pub fn send_steady_round(
         &mut self,
         previous_index: LogIndex,
-        round: u64,
+        schedule: &RoundSchedule,
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) {
-        let log = &copy.log;
+        let (log, round) = (&copy.log, schedule.get_round());
         let epoch = copy.get_epoch();
         let last_index = log.get_last_index();
         let append = Append {
@@ -119,16 +124,17 @@ impl ProgressTracker {
                 &[]
             },
         };
-        let partition = copy.get_partition();
-        for follower in self.followers.iter_mut().filter(|follower| !follower.has_backlog()) {
-            context.shared.batches.add_append(
-                follower.server,
-                partition,
-                &append,
-                last_index,
-                context.outbox,
-            );
-            follower.record_sent_index(last_index);
+        let needs_every_answer =
+            schedule.is_round_sampled() || log.get_tail_bytes() > MAX_UNSAMPLED_BYTES;
+        let part = SentPart { needs_every_answer, ..copy.describe_round(round, last_index) };
+        let mut servers =
+            self.followers.iter_mut().filter(|follower| !follower.has_backlog()).map(|follower| {
+                follower.record_sent_index(last_index);
+                follower.server
+            });
+        if let Some(first) = servers.next() {
+            let receivers = Receivers::from_pair(first, servers.next().unwrap_or(first));
+            context.shared.batches.add_append(receivers, &append, part, context.outbox);
         }
     }
 

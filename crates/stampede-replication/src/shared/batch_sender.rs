@@ -7,8 +7,9 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use stampede_base::Turn;
-use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::replication::{Acknowledgement, Append};
 use stampede_protocol::round::{AppendBatch, BatchAcknowledgement, BatchId, MAX_PART_COUNT, Part};
 use stampede_protocol::time::Timestamp;
@@ -26,30 +27,64 @@ pub struct SentPart {
     pub partition: PartitionId,
     /// Its epoch, its round and its last entry.
     pub acknowledgement: Acknowledgement,
+    /// The disk batch with which the primary itself holds that entry durably.
+    pub disk_batch: u64,
+    /// Whether the primary is told of the second follower's answer, after the first made a quorum.
+    pub needs_every_answer: bool,
 }
 
-/// The batch that is being filled for one server.
+/// The receivers of a batch: both followers of steady primaries, or one server.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Receivers([ServerId; 2]);
+
+impl Receivers {
+    #[inline]
+    pub fn from_pair(first: ServerId, second: ServerId) -> Self {
+        Self([first.min(second), first.max(second)])
+    }
+
+    #[inline]
+    pub fn from_server(server: ServerId) -> Self {
+        Self([server; 2])
+    }
+
+    fn get_servers(&self) -> &[ServerId] {
+        &self.0[usize::from(self.0[0] == self.0[1])..]
+    }
+
+    fn has_all(self, other: Self) -> bool {
+        other.0.iter().all(|server| self.0.contains(server))
+    }
+}
+
+/// A batch that is being filled.
 #[derive(Default)]
 struct OpenBatch {
     bytes: Vec<u8>,
     parts: Vec<SentPart>,
 }
 
-/// A batch that awaits answers, or a free slot if `pending_mask` is zero.
+/// A batch that awaits answers, or a free slot.
 #[derive(Default)]
 struct SentBatch {
-    server: ServerId,
     sequence: u64,
-    pending_mask: u64,
+    /// Each receiver, and the parts for which its answer still matters.
+    pending_masks: ArrayVec<(ServerId, u64), 2>,
     parts: Vec<SentPart>,
+}
+
+impl SentBatch {
+    fn is_pending(&self) -> bool {
+        self.pending_masks.iter().any(|&(_, mask)| mask != 0)
+    }
 }
 
 /// The batches of one worker, from their first append to their last answer.
 #[derive(Default)]
 pub struct BatchSender {
     worker_index: u16,
-    /// The servers that this turn has sent to. The batch of each has the same index in `open`.
-    servers: Vec<ServerId>,
+    /// The receivers of the open batches. The batch of each has the same index in `open`.
+    receivers: Vec<Receivers>,
     open: Vec<OpenBatch>,
     slots: Vec<SentBatch>,
     free_slots: Vec<u32>,
@@ -66,21 +101,20 @@ impl BatchSender {
 
     /// Sends the batches of the turn that ends at `now`.
     pub fn finish_turn(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        for index in 0..self.servers.len() {
-            self.send_batch(index, outbox);
-        }
-        self.servers.clear();
+        self.send_batches(|_| true, outbox);
         if now >= self.expiry_time {
             self.forget_lost_batches(now);
         }
     }
 
-    /// Appends the parts that `server` has accepted by `acknowledgement` to `accepted`.
+    /// Appends the parts that `server` has accepted by `acknowledgement` to `accepted`, except those
+    /// that need no further answer. This worker's disk batches up to `synced_batch` are durable.
     #[inline]
     pub fn handle_acknowledgement(
         &mut self,
         server: ServerId,
         acknowledgement: &BatchAcknowledgement,
+        synced_batch: u64,
         turn: &Turn,
         accepted: &mut Vec<SentPart>,
     ) {
@@ -88,88 +122,100 @@ impl BatchSender {
             *acknowledgement;
         let Some(batch) = self.slots.get_mut(id.slot as usize) else { return };
         // An earlier process of this server has used the same slots and sequence numbers.
-        let is_named = incarnation == turn.member.incarnation
-            && batch.server == server
-            && batch.sequence == id.sequence;
-        if !is_named || batch.pending_mask == 0 {
+        let is_named = incarnation == turn.member.incarnation && batch.sequence == id.sequence;
+        if !is_named || !batch.is_pending() {
             return;
         }
-        let mut mask = accepted_mask & batch.pending_mask;
+        let mut masks = batch.pending_masks.iter_mut();
+        let Some((_, pending_mask)) = masks.find(|(receiver, _)| *receiver == server) else {
+            return;
+        };
+        let mut mask = accepted_mask & *pending_mask;
+        *pending_mask &= !(accepted_mask | rejected_mask);
+        let mut completed_mask = 0;
         while mask != 0 {
-            accepted.push(batch.parts[mask.trailing_zeros() as usize]);
+            let part = &batch.parts[mask.trailing_zeros() as usize];
+            let is_completed = !part.needs_every_answer & (part.disk_batch <= synced_batch);
+            completed_mask |= u64::from(is_completed) << mask.trailing_zeros();
+            accepted.push(*part);
             mask &= mask - 1;
         }
-        batch.pending_mask &= !(accepted_mask | rejected_mask);
-        if batch.pending_mask == 0 {
+        batch.pending_masks.iter_mut().for_each(|(_, mask)| *mask &= !completed_mask);
+        if !batch.is_pending() {
             self.free_slots.push(id.slot);
         }
     }
 
-    /// Adds `append`, whose last entry is `last_index`, to the batch for `server`.
+    /// Adds `append`, which `part` describes, to the batch for `receivers`.
     #[inline(always)]
     pub(crate) fn add_append(
         &mut self,
-        server: ServerId,
-        partition: PartitionId,
+        receivers: Receivers,
         append: &Append<'_>,
-        last_index: LogIndex,
+        part: SentPart,
         outbox: &mut Outbox,
     ) {
-        let index = self.find_batch(server).unwrap_or_else(|| self.open_batch(server));
-        let mut batch = &mut self.open[index];
-        if batch.parts.len() == MAX_PART_COUNT
-            || batch.bytes.len() + append.entries.len() > MAX_BATCH_BYTES
-        {
-            self.send_batch(index, outbox);
-            batch = &mut self.open[index];
-        }
-        Part::write_append(&mut batch.bytes, partition, append);
-        let acknowledgement =
-            Acknowledgement { epoch: append.epoch, round: append.round, index: last_index };
-        batch.parts.push(SentPart { partition, acknowledgement });
+        let has_room = |batch: &OpenBatch| {
+            batch.parts.len() < MAX_PART_COUNT
+                && batch.bytes.len() + append.entries.len() <= MAX_BATCH_BYTES
+        };
+        let index = (self.receivers.iter().position(|&other| other == receivers))
+            .filter(|&index| has_room(&self.open[index]))
+            .unwrap_or_else(|| self.open_batch(receivers, outbox));
+        let batch = &mut self.open[index];
+        Part::write_append(&mut batch.bytes, part.partition, append);
+        batch.parts.push(part);
     }
 
     /// Sends the appends for `server` now, so that a later message cannot overtake them.
     pub(crate) fn flush_appends(&mut self, server: ServerId, outbox: &mut Outbox) {
-        if let Some(index) = self.find_batch(server) {
-            self.send_batch(index, outbox);
-        }
+        self.send_batches(|receivers| receivers.0.contains(&server), outbox);
     }
 
-    #[inline(always)]
-    fn find_batch(&self, server: ServerId) -> Option<usize> {
-        self.servers.iter().position(|&other| other == server)
-    }
-
+    /// Returns the index of an empty batch for `receivers`.
     #[cold]
-    fn open_batch(&mut self, server: ServerId) -> usize {
-        self.servers.push(server);
-        if self.open.len() < self.servers.len() {
+    fn open_batch(&mut self, receivers: Receivers, outbox: &mut Outbox) -> usize {
+        // A primary may alternate between a pair and its servers, and its appends must stay in order.
+        let is_earlier = |other: Receivers| other.has_all(receivers) || receivers.has_all(other);
+        self.send_batches(is_earlier, outbox);
+        self.receivers.push(receivers);
+        if self.open.len() < self.receivers.len() {
             self.open.push(OpenBatch::default());
         }
-        self.servers.len() - 1
+        self.receivers.len() - 1
+    }
+
+    /// Sends and closes the batches whose receivers satisfy `predicate`.
+    fn send_batches(&mut self, predicate: impl Fn(Receivers) -> bool, outbox: &mut Outbox) {
+        for index in (0..self.receivers.len()).rev() {
+            if predicate(self.receivers[index]) {
+                self.send_batch(index, outbox);
+                self.receivers.swap_remove(index);
+                self.open.swap(index, self.receivers.len());
+            }
+        }
     }
 
     #[inline(never)]
     fn send_batch(&mut self, index: usize, outbox: &mut Outbox) {
         let OpenBatch { bytes, parts } = &mut self.open[index];
-        if parts.is_empty() {
-            return;
-        }
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.slots.push(SentBatch::default());
             self.slots.len() as u32 - 1
         });
         self.last_sequence += 1;
+        let id = BatchId { worker_index: self.worker_index, slot, sequence: self.last_sequence };
+        let part_mask = u64::MAX >> (MAX_PART_COUNT - parts.len());
         let sent = &mut self.slots[slot as usize];
-        sent.server = self.servers[index];
-        sent.sequence = self.last_sequence;
-        sent.pending_mask = u64::MAX >> (MAX_PART_COUNT - parts.len());
+        sent.sequence = id.sequence;
         sent.parts.clear();
         std::mem::swap(&mut sent.parts, parts);
-        let id = BatchId { worker_index: self.worker_index, slot, sequence: sent.sequence };
-        let batch = AppendBatch { id, part_mask: sent.pending_mask, parts: bytes };
-        outbox.send(Destination::Server(sent.server), PartitionId::NONE, &batch);
+        sent.pending_masks.clear();
+        for &server in self.receivers[index].get_servers() {
+            sent.pending_masks.push((server, part_mask));
+            let batch = AppendBatch { id, part_mask, parts: bytes };
+            outbox.send(Destination::Server(server), PartitionId::NONE, &batch);
+        }
         bytes.clear();
         bytes.shrink_to(2 * MAX_BATCH_BYTES);
     }
@@ -179,7 +225,7 @@ impl BatchSender {
     #[cold]
     fn forget_lost_batches(&mut self, now: Timestamp) {
         for (batch, slot) in self.slots.iter_mut().zip(0..) {
-            if batch.pending_mask != 0 && batch.sequence <= self.expiring_sequence {
+            if batch.is_pending() && batch.sequence <= self.expiring_sequence {
                 *batch = SentBatch::default();
                 self.free_slots.push(slot);
             }
@@ -199,6 +245,9 @@ mod tests {
 
     const MEMBER: Member = Member { server: ServerId(1), incarnation: Incarnation(7) };
     const FOLLOWER: ServerId = ServerId(2);
+    const OTHER_FOLLOWER: ServerId = ServerId(4);
+    const UNSYNCED_PARTITION: u16 = 20;
+    const SAMPLED_PARTITION: u16 = 21;
 
     /// Sends a batch for `partitions` at `time_s`, and returns the acknowledgement of all its parts.
     fn send_batch(
@@ -217,7 +266,18 @@ mod tests {
             entries: &[],
         };
         for &partition in partitions {
-            sender.add_append(FOLLOWER, PartitionId(partition), &append, 0, &mut outbox);
+            let part = SentPart {
+                partition: PartitionId(partition),
+                acknowledgement: Acknowledgement { epoch: append.epoch, round: 1, index: 0 },
+                disk_batch: u64::from(partition == UNSYNCED_PARTITION),
+                needs_every_answer: partition == SAMPLED_PARTITION,
+            };
+            sender.add_append(
+                Receivers::from_pair(FOLLOWER, OTHER_FOLLOWER),
+                &append,
+                part,
+                &mut outbox,
+            );
         }
         sender.finish_turn(Timestamp(time_s * 1_000_000), &mut outbox);
         let slot =
@@ -238,7 +298,7 @@ mod tests {
     ) -> Vec<u16> {
         let turn = Turn::new(MEMBER, 0, Settings::default(), 0, Timestamp(0));
         let mut accepted = Vec::new();
-        sender.handle_acknowledgement(server, &acknowledgement, &turn, &mut accepted);
+        sender.handle_acknowledgement(server, &acknowledgement, 0, &turn, &mut accepted);
         accepted.iter().map(|part| part.partition.0).collect()
     }
 
@@ -250,6 +310,7 @@ mod tests {
         assert_eq!(list_accepted(&mut sender, FOLLOWER, first), [10]);
         assert_eq!(list_accepted(&mut sender, FOLLOWER, all), [12]);
         assert!(list_accepted(&mut sender, FOLLOWER, all).is_empty());
+        assert_eq!(list_accepted(&mut sender, OTHER_FOLLOWER, all), [11]);
         assert_eq!(sender.free_slots, [0]);
     }
 
@@ -265,6 +326,18 @@ mod tests {
         assert!(list_accepted(&mut sender, FOLLOWER, for_other_process).is_empty());
         assert!(list_accepted(&mut sender, ServerId(3), later).is_empty());
         assert_eq!(list_accepted(&mut sender, FOLLOWER, later), [11]);
+    }
+
+    #[test]
+    fn second_answer_counts_only_for_a_sampled_part_or_one_without_a_quorum() {
+        let mut sender = BatchSender::new(0);
+        let partitions = [10, UNSYNCED_PARTITION, SAMPLED_PARTITION, 11];
+        let all = send_batch(&mut sender, &partitions, 0);
+        let first = BatchAcknowledgement { accepted_mask: 0b0111, rejected_mask: 0b1000, ..all };
+        assert_eq!(list_accepted(&mut sender, FOLLOWER, first), partitions[..3]);
+        assert!(sender.free_slots.is_empty());
+        assert_eq!(list_accepted(&mut sender, OTHER_FOLLOWER, all), partitions[1..]);
+        assert_eq!(sender.free_slots, [0]);
     }
 
     #[test]

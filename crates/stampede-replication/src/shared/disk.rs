@@ -1,7 +1,5 @@
 //! The records that a worker logs, and the messages that wait for them to be durable.
 
-use std::collections::VecDeque;
-
 use serde::{Deserialize, Serialize};
 use stampede_base::{ByteQueue, DiskBatch, SyncReport, Turn};
 use stampede_protocol::frame::{FrameBody, encode};
@@ -61,8 +59,8 @@ pub struct DiskWriter {
     pub(crate) replayed_clocks: ReplayedClocks,
     /// Frames, each with the batch that must be durable before it is sent.
     deferred: ByteQueue<(u64, ServerId, PartitionId)>,
-    /// The entries that primaries have written, each with the batch that holds them.
-    unsynced_parts: VecDeque<(u64, SentPart)>,
+    /// The rounds for which a follower's answer or an attachment waits for this server's disk.
+    unsynced_parts: Vec<SentPart>,
 }
 
 impl DiskWriter {
@@ -75,7 +73,7 @@ impl DiskWriter {
             replayed_clocks: ReplayedClocks::default(),
             uptime: UptimeTimer::default(),
             deferred: ByteQueue::default(),
-            unsynced_parts: VecDeque::new(),
+            unsynced_parts: Vec::new(),
         }
     }
 
@@ -144,18 +142,23 @@ impl DiskWriter {
         );
     }
 
-    /// Records that the open batch holds the entries of `part`, which a primary has written.
+    /// Returns whether the primary holds `part` durably. Otherwise [`Self::take_durable_parts`] will
+    /// return it.
     #[inline]
-    pub(crate) fn await_sync(&mut self, part: SentPart) {
-        self.unsynced_parts.push_back((self.batch.sequence, part));
+    pub fn check_durability(&mut self, part: &SentPart) -> bool {
+        let is_durable = part.disk_batch <= self.report.sequence;
+        if !is_durable {
+            self.unsynced_parts.push(*part);
+        }
+        is_durable
     }
 
-    /// Moves the primaries' writes that are now durable to `output`.
+    /// Moves the parts that have become durable since [`Self::check_durability`] to `output`.
     #[inline]
     pub fn take_durable_parts(&mut self, output: &mut Vec<SentPart>) {
-        let count =
-            self.unsynced_parts.partition_point(|(sequence, _)| *sequence <= self.report.sequence);
-        output.extend(self.unsynced_parts.drain(..count).map(|(_, part)| part));
+        output.extend(
+            self.unsynced_parts.extract_if(.., |part| part.disk_batch <= self.report.sequence),
+        );
     }
 
     /// Returns the size of all records so far.

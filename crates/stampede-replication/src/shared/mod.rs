@@ -15,7 +15,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_store::Store;
 use stampede_transport::{FailureDetector, Outbox};
 
-pub use self::batch_sender::{BatchSender, SentPart};
+pub use self::batch_sender::{BatchSender, Receivers, SentPart};
 use self::catch_up::CatchUpBudgets;
 use self::comparison_queue::ComparisonQueue;
 use self::disk::DiskWriter;
