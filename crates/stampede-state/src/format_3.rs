@@ -1,6 +1,6 @@
 //! Converts the intents and decisions of data directory format 3 and backup format 1.
 //!
-//! There they are mutations, keyed by the postcard encoding of their attempt.
+//! There they are mutations, keyed by the two varints of their attempt.
 
 use serde::Deserialize;
 use stampede_protocol::commit::AttemptId;
@@ -41,7 +41,8 @@ pub(crate) fn apply_keyed_item(
             })
         })
     } else {
-        let attempt = decode(mutation.group).ok()?;
+        let (issuer, number) = decode(mutation.group).ok()?;
+        let attempt = AttemptId { issuer, number };
         if let Some(value) = mutation.value {
             Decision { attempt, intents: decode(value).ok()? }.write(&mut payload);
         }
