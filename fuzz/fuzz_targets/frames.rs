@@ -3,6 +3,8 @@
 #![no_main]
 
 use stampede_protocol::client::{Request, Response};
+use stampede_protocol::direct::{read_execute, read_prepare};
+use stampede_protocol::forwarding::{ForwardingMessage, iterate_outputs};
 use stampede_protocol::frame::{Frame, decode};
 use stampede_protocol::handshake::{Hello, HelloReply};
 use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
@@ -20,6 +22,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             batch.iterate_parts().for_each(|(_, part)| _ = part.read_append());
         }
     }
+    _ = (read_execute(bytes), read_prepare(bytes));
+    _ = (ForwardingMessage::read_body(bytes), iterate_outputs(bytes).count());
     _ = decode_scan_check(bytes);
     _ = decode::<Hello>(bytes);
     _ = decode::<HelloReply>(bytes);
