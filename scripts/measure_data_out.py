@@ -11,12 +11,15 @@ import contextlib
 import itertools
 import json
 import os
+import re
 import signal
+import statistics
 import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from urllib.request import urlopen
 
 import stampede
 
@@ -25,6 +28,8 @@ from audit.local_cluster import Server, run_local_cluster, wait_until_healthy
 
 SALE = "stampede bench flash-sale --no-pin --stock-rows 100000 --shoppers 100000"
 FAULT_INTERVAL = 30
+SETTLE_DURATION = 2
+SAMPLE_DURATION = 2
 
 
 def run_shell(command: str) -> str:
@@ -121,13 +126,43 @@ def measure_reads(cluster: Cluster, large_count: int) -> None:
             time_reader(name, count_rows, row_count)
 
 
-def measure_sale(has_feed: bool, bench_arguments: list[str]) -> None:
-    """Run `flash-sale`, optionally with a feed of its orders and a consumer."""
-    with contextlib.ExitStack() as stack:
-        if has_feed:
-            run_shell("stampede feed create orders --table sale.orders")
-            stack.enter_context(run_in_background("stampede feed read orders --follow"))
-        print(run_shell(" ".join([SALE, *bench_arguments])), run_shell("stampede feed list"))
+def count_commits(cluster: Cluster) -> int:
+    """Return the number of transactions that the servers have committed."""
+    texts = (urlopen(f"http://{host}/metrics").read().decode() for host in cluster.http_addresses)
+    return sum(map(int, re.findall(r"^stampede_commits_total (\d+)", "".join(texts), re.MULTILINE)))
+
+
+def measure_commit_rate(cluster: Cluster) -> float:
+    """Wait for the steady state, and return the commits per second."""
+    time.sleep(SETTLE_DURATION)
+    start_count, start_time = count_commits(cluster), time.monotonic()
+    time.sleep(SAMPLE_DURATION)
+    return (count_commits(cluster) - start_count) / (time.monotonic() - start_time)
+
+
+def measure_feed_cost(cluster: Cluster, table: str, pair_count: int, flags: list[str]) -> None:
+    """Compare the rates of an overloaded sale with and without a consumed feed of `table`.
+
+    They alternate within one run, because two runs differ by more than the feed costs.
+    """
+    sale = " ".join([SALE, *flags])
+    run_shell(f"{sale} --step load")
+    run_flags = f"--step run --duration 600 --start-at {int(time.time()) + 2} --result run"
+    with run_in_background(f"{sale} {run_flags}"):
+        time.sleep(SETTLE_DURATION)
+        plain_rates, costs = [measure_commit_rate(cluster)], []
+        for _ in range(pair_count):
+            run_shell(f"stampede feed create orders --table {table}")
+            with run_in_background("stampede feed read orders --follow"):
+                feed_rate = measure_commit_rate(cluster)
+            [feed] = json.loads(run_shell("stampede feed list --json"))
+            run_shell("stampede feed delete orders")
+            plain_rates.append(measure_commit_rate(cluster))
+            plain_rate = statistics.mean(plain_rates[-2:])
+            costs.append(1 - feed_rate / plain_rate)
+            backlog = f"backlog {feed['backlog_bytes'] >> 20} MiB"
+            print(f"{plain_rate:.0f} and {feed_rate:.0f} commits/s, {backlog}", flush=True)
+    print(f"cost: median {statistics.median(costs):.1%}, {min(costs):.1%} to {max(costs):.1%}")
 
 
 def run_soak(cluster: Cluster, servers: list[Server], bench_arguments: list[str]) -> None:
@@ -173,9 +208,11 @@ def describe_memory(cluster: Cluster) -> str:
 def main() -> None:
     """Start a cluster in a temporary directory, and run one measurement."""
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `bench`.")
-    parser.add_argument("mode", choices=["reads", "sale", "sale-with-feed", "soak"])
+    parser.add_argument("mode", choices=["reads", "feed-cost", "soak"])
     parser.add_argument("--binary", type=Path, default=Path("target/release/stampede"))
     parser.add_argument("--row-count", type=int, default=2_000_000)
+    parser.add_argument("--feed-table", default="sale.orders")
+    parser.add_argument("--pair-count", type=int, default=7)
     arguments, bench_arguments = parser.parse_known_args()
     binary = arguments.binary.resolve()
     with (
@@ -190,7 +227,7 @@ def main() -> None:
         elif arguments.mode == "soak":
             run_soak(cluster, servers, bench_arguments)
         else:
-            measure_sale(arguments.mode == "sale-with-feed", bench_arguments)
+            measure_feed_cost(cluster, arguments.feed_table, arguments.pair_count, bench_arguments)
 
 
 if __name__ == "__main__":
