@@ -41,7 +41,7 @@ Consecutive numbers need no order: a new primary finds both ends by binary searc
 row also acknowledged empty pages, which the third does not; that is at most 420 instructions of the mix.
 
 At 7fb8acd, the highest rate of `flash-sale` was 243,000 to 253,000 transactions/s without a feed, and 206,000 to 228,000 with one
-(3 runs each; `docs/data-out.md` has the command). The medians differ by 12.5%, which misses the target of 10%. The 2 s steps make the search noisy.
+(3 runs each of `--find-max`). The medians differ by 12.5%, which misses the target of 10%. The 2 s steps make the search noisy.
 
 What remained was mostly the order being logged and stored twice, and the polls.
 
@@ -55,6 +55,14 @@ Every test passed, and only the unchanged byte count showed it.
 
 Each poll is a request and each acknowledgement a log entry, for a few changes. Only the command line paused, and only if a round over the
 partitions happened to end with a page. Now every interface spreads a round over a second, or less with fewer partitions.
+
+At 5b01c59 the mix takes 18,380 instructions and 748 log bytes with a feed, and 16,431 and 667 without. The target of 10% is still not
+shown. Three runs each gave medians that differ by 8% under overload and by 25% in `--find-max`, with ranges of a quarter and more. So
+`measure_data_out feed-cost` now alternates within one run; on a busy machine its seven pairs gave -5 to 24%, with a median of 23%.
+
+A profile of saturated workers attributes about 12% of their time to the feed, and no function has more than 1.7%: inserting and deleting one record
+per change on each copy, the cache misses from `Feeds` to a cursor's table names, and reading the rows of a page without a prefetch. Blocks of
+changes with an append record would remove most of the first. None of the three is tried.
 
 ## Consumers
 

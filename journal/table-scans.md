@@ -69,3 +69,6 @@ machine that was three times oversubscribed. About every 32 s it killed the arch
 | Requests refused as `overloaded` | 2.6% |
 
 Unarchived, those orders would take over 800 MiB. After an import of the archive, the sale's audit found exactly the acknowledged orders.
+
+A repetition at e872ba6 passed the same audit with 3.6 million orders. The state rose steadily from 43 to 56 MiB. The likely cause is the
+outcomes of transactions, which are kept for an hour; no run was long enough to confirm that.

@@ -55,3 +55,7 @@ a busy machine, and no run found a crash, a timeout or a failed assertion.
 
 `import` is the weakest: it is slow because each input creates five CSV parsers, and in the first run its
 inputs stayed under 100 bytes. Its limits on long records are covered by tests only.
+
+Random bytes rarely name an existing feed, cursor or intent. So the input of `requests` and `images` is a list of edits to what a simulated
+cluster recorded, and the result goes to a new simulated cluster. That reaches 14,000 edges, against 4,000 for `frames`, but only about 35 inputs a second.
+Neither found a fault in 600 s, nor did `frames`, `json`, `backup` or `log_records` in 300 s.
