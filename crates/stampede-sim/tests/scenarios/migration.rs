@@ -8,10 +8,12 @@ use stampede_client::ErrorCode;
 use stampede_core::replication::ReplacementStage;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::admin::status::{MovePhase, MoveReason};
+use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::MAX_ROW_BYTES;
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{
     Body, FAILOVER_LIMIT, Node, Options, Simulation, Ticket, Verdict, WorkloadOptions,
@@ -316,8 +318,17 @@ fn link_slower_than_the_write_rate_ends_the_move_with_a_reason() {
 
 #[test]
 fn long_move_to_a_server_without_a_shared_partition_survives_a_lost_prepare() {
+    check_long_move_with_lost_prepare(false);
+}
+
+#[test]
+fn long_move_to_a_server_without_a_shared_partition_survives_a_lost_direct_prepare() {
+    check_long_move_with_lost_prepare(true);
+}
+
+fn check_long_move_with_lost_prepare(uses_direct_attempts: bool) {
     let mut options = Options { partition_count: 12, scatter_width: 2, ..Options::new(7, 6) };
-    options.client_settings.uses_direct_attempts = false;
+    options.client_settings.uses_direct_attempts = uses_direct_attempts;
     let mut migration = Migration::new(options);
     migration.simulation.load_rows(PARTITION, 700, 10_000);
     migration.throttle_target(500_000);
@@ -340,9 +351,17 @@ fn long_move_to_a_server_without_a_shared_partition_survives_a_lost_prepare() {
     let participant = partitions.find(|&id| simulation.find_primary(id) == Some(target)).unwrap();
     let lost_count = intercept(&mut simulation, Verdict::Drop, |message| {
         matches!(get_commit_body(message), Some(CommitBody::Prepare(_)))
+            || matches!(
+                message.body,
+                Body::Request(Request {
+                    body: RequestBody::Transaction(TransactionRequest::Prepare(_)),
+                    ..
+                })
+            )
     });
     simulation.start_transaction(0, &create_deposit(&simulation, &[PARTITION, participant]));
-    wait_for_count(&mut simulation, &lost_count, 1);
+    // The home repeats the lost `Prepare` of a client.
+    wait_for_count(&mut simulation, &lost_count, 1 + usize::from(uses_direct_attempts));
     run_deposits(&mut simulation, 10);
     assert!(!simulation.has_reply(ticket), "{:?}", simulation.wait_for_planner(ticket));
     simulation.clear_filter();
