@@ -84,6 +84,8 @@ struct SocketState {
     is_open: bool,
     /// The packets in flight to this socket, with their arrival times.
     incoming: VecDeque<(Timestamp, Packet)>,
+    /// When the socket's last packet, in either direction, leaves the interface of its node.
+    queued_until: Timestamp,
 }
 
 /// The conditions from one node to another.
@@ -122,6 +124,9 @@ pub(crate) struct Network {
     interfaces: FxHashMap<Node, Timestamp>,
     /// The bandwidth of each server's interface, for both directions together.
     pub server_bytes_per_second: u64,
+    /// A packet costs this many times less while the previous one of its socket is still in the
+    /// interface, because the two are handled together. A real interface so speeds up under load.
+    pub coalescing_factor: u32,
     pub packet_count: u64,
     /// The nodes that neither send nor receive packets.
     powered_off: BTreeSet<Node>,
@@ -141,6 +146,7 @@ impl Network {
             links: FxHashMap::default(),
             interfaces: FxHashMap::default(),
             server_bytes_per_second: u64::MAX,
+            coalescing_factor: 1,
             packet_count: 0,
             powered_off: BTreeSet::new(),
             stalled: BTreeMap::new(),
@@ -166,7 +172,8 @@ impl Network {
     ) -> Socket {
         let socket = Socket(self.sockets.len() as u32);
         for node in [source, destination] {
-            self.sockets.push(SocketState { node, is_open: true, incoming: VecDeque::new() });
+            let (incoming, queued_until) = Default::default();
+            self.sockets.push(SocketState { node, is_open: true, incoming, queued_until });
         }
         self.send_packet(socket, hello, scheduler);
         socket
@@ -259,8 +266,8 @@ impl Network {
         }
         let arrival = link.busy_until
             + delay
-            + self.occupy_interface(self.get_node(socket), byte_count, scheduler)
-            + self.occupy_interface(self.get_node(remote), byte_count, scheduler);
+            + self.occupy_interface(socket, byte_count, scheduler)
+            + self.occupy_interface(remote, byte_count, scheduler);
         self.packet_count += 1;
         let incoming = &mut self.sockets[remote.0 as usize].incoming;
         if incoming.is_empty() {
@@ -269,20 +276,23 @@ impl Network {
         incoming.push_back((arrival, packet));
     }
 
-    /// Passes one packet through the interface of `node`, and returns how long it queues there.
+    /// Passes one packet of `socket` through its node's interface, and returns how long it queues there.
     fn occupy_interface(
         &mut self,
-        node: Node,
+        socket: Socket,
         byte_count: u64,
         scheduler: &mut Scheduler,
     ) -> Duration {
         if self.options.packet_cost.is_zero() {
             return Duration::ZERO;
         }
-        let busy_until = self.interfaces.entry(node).or_default();
+        let SocketState { node, queued_until, .. } = &mut self.sockets[socket.0 as usize];
+        let busy_until = self.interfaces.entry(*node).or_default();
         let delay = *busy_until - scheduler.now;
         *busy_until = scheduler.now + delay;
-        if scheduler.rng.random_ratio(1, PACKET_BURST_COUNT) {
+        let is_coalesced = std::mem::replace(queued_until, *busy_until) > scheduler.now;
+        let divisor = if is_coalesced { self.coalescing_factor } else { 1 };
+        if scheduler.rng.random_ratio(1, PACKET_BURST_COUNT * divisor) {
             *busy_until = *busy_until + self.options.packet_cost * PACKET_BURST_COUNT;
         }
         if let Node::Server(_) = node {

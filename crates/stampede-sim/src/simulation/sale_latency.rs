@@ -52,8 +52,11 @@ pub struct SaleExperiment {
     #[arg(long, default_value_t = 650)]
     pub latency_us: u64,
     /// The time for which a packet occupies the interface at each end.
-    #[arg(long, default_value_t = 40)]
+    #[arg(long, default_value_t = 45)]
     pub packet_cost_us: u64,
+    /// How many times less a packet costs that queues behind another one of its connection.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub coalescing_factor: u32,
     /// The additional one-way delay between three zones. With 0 there is one zone.
     #[arg(long, default_value_t = 0)]
     pub zone_latency_us: u64,
@@ -108,6 +111,7 @@ impl SaleExperiment {
     /// Loads the stock into `simulation`, offers the load and waits for every reply.
     pub fn measure_latency(&self, simulation: &mut Simulation) -> SaleLatency {
         let tables = Tables::new("");
+        simulation.io.network.coalescing_factor = self.coalescing_factor;
         self.add_zone_latency(simulation);
         self.load_stock(simulation, &tables);
         let network = &mut simulation.io.network;

@@ -15,6 +15,7 @@ const SALE: SaleExperiment = SaleExperiment {
     duration_ms: 500,
     latency_us: 650,
     packet_cost_us: 60,
+    coalescing_factor: 1,
     zone_latency_us: 0,
     server_bytes_per_s: None,
 };
