@@ -296,7 +296,7 @@ impl Links {
         link.silent_since = now;
         link.ping_sent_at = None;
         self.connecting_links.push(index);
-        self.pacer.path_delays.reset_link(index as usize);
+        self.pacer.clear_pings(index);
         self.commands.push(Command::Connect(ConnectionId { link: index, serial: link.serial }));
         self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
     }
@@ -376,10 +376,10 @@ impl Links {
         self.outstanding_count -= 1;
     }
 
-    /// Records the commit of a new transaction that was sent at `sent_at`.
+    /// Counts a new transaction, and measures the link's round trip if that is due.
     #[inline]
-    pub fn record_commit(&mut self, index: LinkIndex, sent_at: Timestamp, now: Timestamp) {
-        if self.pacer.record_commit(index, sent_at, now) && !self.is_closed(index) {
+    pub fn count_transaction(&mut self, index: LinkIndex, now: Timestamp) {
+        if self.pacer.count_transaction(index, self.outstanding_count, now) {
             self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
         }
     }
@@ -397,6 +397,9 @@ impl Links {
         body: RequestBody,
         now: Timestamp,
     ) {
+        if matches!(body, RequestBody::Ping) {
+            self.pacer.record_ping(index, now);
+        }
         self.send_paced(index, partition, body, now);
         self.pacer.expedite_output(index);
     }
@@ -467,7 +470,7 @@ impl Links {
     }
 
     pub fn handle_pong(&mut self, index: LinkIndex, now: Timestamp) {
-        self.pacer.path_delays.record_pong(index as usize, now);
+        self.pacer.record_pong(index, now);
         let link = &mut self.links[index as usize];
         link.is_suspected = false;
         if let Some(sent_at) = link.pong_awaited_since.take() {

@@ -22,7 +22,6 @@ mod key_query;
 mod links;
 mod one_shot;
 mod pacer;
-mod path_delays;
 mod request_window;
 mod requests;
 mod reservation;

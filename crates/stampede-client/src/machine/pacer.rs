@@ -1,10 +1,19 @@
 //! Applies the send policy and the request windows to a client's links.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use stampede_pacing::{ResponseTimes, SendConditions, SendPolicy, SendSettings, Urgency};
 use stampede_protocol::time::Timestamp;
 
-use super::path_delays::PathDelays;
 use super::request_window::RequestWindow;
+
+/// A client with fewer requests in flight measures no round trip, unless it is limited.
+const MIN_MEASURED_COUNT: u32 = 32;
+/// The bounds on the pings of a client, and on those of one link. They do not grow with an overload.
+const MIN_TRANSACTIONS_PER_PING: u32 = 8;
+const MIN_PING_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_LINK_PING_INTERVAL: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 struct LinkPace {
@@ -12,6 +21,9 @@ struct LinkPace {
     /// Of the unwritten output.
     urgency: Urgency,
     written_at: Timestamp,
+    /// When each unanswered ping was sent, oldest first.
+    ping_times: VecDeque<Timestamp>,
+    next_ping_at: Timestamp,
 }
 
 /// Decides when each link is written, and whether it takes another transaction.
@@ -21,7 +33,9 @@ pub(super) struct Pacer {
     links: Vec<LinkPace>,
     /// With many servers, no link has enough requests in flight for its own window to limit them.
     total_window: RequestWindow,
-    pub path_delays: PathDelays,
+    next_ping_at: Timestamp,
+    /// The transactions since the last ping.
+    transaction_count: u32,
     response_times: ResponseTimes,
     settings: SendSettings,
     policy: SendPolicy,
@@ -29,20 +43,53 @@ pub(super) struct Pacer {
 
 impl Pacer {
     pub fn add_link(&mut self) {
-        self.path_delays.reset_link(self.links.len());
         self.links.push(LinkPace::default());
     }
 
-    /// Records the commit of a transaction that was sent on the link `index` at `sent_at`. Returns
-    /// whether the caller must ping that link.
+    /// Forgets the pings of the link `index`, whose connection has closed.
+    pub fn clear_pings(&mut self, index: u32) {
+        self.links[index as usize].ping_times.clear();
+    }
+
+    /// Counts a new transaction on the link `index`, with which the client has `outstanding_count`
+    /// requests in flight. Returns whether a ping must accompany it.
     #[inline]
-    pub fn record_commit(&mut self, index: u32, sent_at: Timestamp, now: Timestamp) -> bool {
-        let (index, response_us) = (index as usize, now.count_us_since(sent_at));
-        let delay_us = self.path_delays.compute_delay_us(index, response_us, now);
-        self.links[index].window.record_response(sent_at, delay_us, now);
-        self.total_window.record_response(sent_at, delay_us, now);
+    pub fn count_transaction(
+        &mut self,
+        index: u32,
+        outstanding_count: u32,
+        now: Timestamp,
+    ) -> bool {
+        self.transaction_count = self.transaction_count.saturating_add(1);
+        now >= self.next_ping_at
+            && self.transaction_count >= MIN_TRANSACTIONS_PER_PING
+            && now >= self.links[index as usize].next_ping_at
+            && (outstanding_count >= MIN_MEASURED_COUNT
+                || self.total_window.is_limited()
+                || self.get_link_window(index).is_limited())
+    }
+
+    pub fn record_ping(&mut self, index: u32, now: Timestamp) {
+        let link = &mut self.links[index as usize];
+        link.ping_times.push_back(now);
+        link.next_ping_at = now + MIN_LINK_PING_INTERVAL;
+        (self.next_ping_at, self.transaction_count) = (now + MIN_PING_INTERVAL, 0);
+    }
+
+    pub fn record_pong(&mut self, index: u32, now: Timestamp) {
+        let link = &mut self.links[index as usize];
+        if let Some(sent_at) = link.ping_times.pop_front() {
+            link.window.record_pong(sent_at, now);
+            self.total_window.record_pong(sent_at, now);
+        }
+    }
+
+    /// Records the commit of a new transaction that was sent on the link `index` at `sent_at`.
+    #[inline]
+    pub fn record_commit(&mut self, index: u32, sent_at: Timestamp, now: Timestamp) {
+        self.links[index as usize].window.record_commit(sent_at, now);
+        self.total_window.record_commit(sent_at, now);
         self.response_times.record_response(sent_at, now);
-        self.path_delays.try_start_ping(index, response_us, now)
     }
 
     #[inline]

@@ -236,6 +236,8 @@ impl<C> Executor<C> {
         // Other transactions wait for the reserved rows.
         if self.requests[slot].session.reservation.is_some() {
             self.router.links.pacer.expedite_output(link);
+        } else if self.requests[slot].is_new_transaction() {
+            self.router.links.count_transaction(link, self.now);
         }
         let mut request_id = self.requests.set_state(slot, State::Sent(link));
         request_id.0 |= self.select_forwarding_flag(slot, link);

@@ -118,7 +118,7 @@ impl<C> Executor<C> {
             (_, ResponseBody::Transaction(TransactionResponse::Committed { results })) => {
                 let request = &self.requests[slot];
                 if request.is_new_transaction() {
-                    self.router.links.record_commit(link, request.sent_at, self.now);
+                    self.router.links.pacer.record_commit(link, request.sent_at, self.now);
                 }
                 self.handle_commit(slot, results);
             }
