@@ -60,12 +60,17 @@ impl EventLoopHost {
         if has_run { Duration::ZERO } else { timeout.min(HANDOVER_POLL_TIMEOUT) }
     }
 
+    /// Leaves the loop to its own thread until [`Self::run_tasks`] is called again.
+    pub fn stop_hosting(&mut self) {
+        self.registration.take().inspect(|_| self.event_loop.resume_own_thread());
+    }
+
     /// Starts or stops hosting, by the rate in the period that ends at `now`.
     fn update_registration(&mut self, now: Instant) {
         let period = now - std::mem::replace(&mut self.period_start, now);
         let rate = self.event_loop.take_transaction_count() as f64 / period.as_secs_f64();
         if rate < MIN_HOSTED_RATE {
-            self.registration.take().inspect(|_| self.event_loop.resume_own_thread());
+            self.stop_hosting();
         } else if self.registration.is_none() {
             let (descriptor, _context) = (self.descriptor.clone(), self.event_loop.handle.enter());
             #[expect(unsafe_code, reason = "tokio has no safe registration of a descriptor")]

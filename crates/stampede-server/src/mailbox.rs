@@ -61,8 +61,12 @@ impl<T> Mailbox<T> {
     pub fn prepare_to_sleep(&mut self) -> bool {
         self.signal.is_sleeping.store(true, Ordering::Relaxed);
         fence(Ordering::SeqCst);
+        !self.has_message()
+    }
+
+    pub fn has_message(&mut self) -> bool {
         self.peeked = self.receive();
-        self.peeked.is_none()
+        self.peeked.is_some()
     }
 
     pub fn finish_sleep(&self) {

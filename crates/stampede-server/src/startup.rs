@@ -119,6 +119,7 @@ async fn start_threads(
         start: Instant::now(),
         dial_limiter: Default::default(),
         full_queue_count: Default::default(),
+        guest_queue: Default::default(),
         is_out_of_memory: Default::default(),
         resources: Default::default(),
         is_stopping: Default::default(),

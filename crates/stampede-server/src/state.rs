@@ -22,7 +22,7 @@ use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
-use crate::worker::Message;
+use crate::worker::{GuestQueue, Message};
 
 /// What a worker last published about itself. It does so only on request, because that visits every
 /// replica.
@@ -79,6 +79,7 @@ pub(crate) struct ServerState {
     pub start: Instant,
     /// The number of workers whose queue of forwarded requests is full.
     pub full_queue_count: AtomicUsize,
+    pub guest_queue: GuestQueue,
     /// The number of client connections that this server forwards to a peer.
     pub proxy_count: AtomicUsize,
     pub is_out_of_memory: AtomicBool,

@@ -8,6 +8,8 @@ mod io;
 mod links;
 mod load;
 mod network;
+mod shared_thread;
+mod sharing_policy;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -23,6 +25,9 @@ use tokio::sync::oneshot;
 
 use self::batching::TurnBatching;
 use self::io::WorkerIo;
+pub(crate) use self::shared_thread::GuestQueue;
+use self::shared_thread::{is_sharing_due, share_thread};
+use self::sharing_policy::SharingPolicy;
 use crate::mailbox::{Mailbox, WAKER_TOKEN};
 use crate::net::{Remote, Stream};
 use crate::state::{ServerState, WorkerStatus};
@@ -61,6 +66,10 @@ pub(crate) struct WorkerLoop {
     gateway: EventLoopHost,
     io: WorkerIo,
     batching: TurnBatching,
+    /// When the next turn is due if no input arrives.
+    deadline: Timestamp,
+    /// The end of the last turn, while the worker shares a thread.
+    shared_turn_end: Option<Timestamp>,
     next_load_period: Timestamp,
     next_sweep: Timestamp,
 }
@@ -83,6 +92,8 @@ impl WorkerLoop {
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),
             gateway,
+            deadline: now,
+            shared_turn_end: None,
             next_load_period: now,
             next_sweep: now,
         })
@@ -90,11 +101,14 @@ impl WorkerLoop {
 
     /// Runs turns until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
-        let mut deadline = Timestamp(0);
+        let mut sharing = SharingPolicy::new(self.state.options.min_shared_thread_delay);
         while !self.io.must_exit {
-            let now = self.wait_for_input(deadline);
-            deadline = self.run_turn(now).min(self.next_load_period);
+            let now = self.wait_for_input(self.deadline);
+            self.deadline = self.run_turn(now);
             self.wait_for_batching(now);
+            if is_sharing_due(&self, &mut sharing) {
+                self = share_thread(self, &mut sharing);
+            }
         }
         // Peers and clients must see the connections close before a long checkpoint, not after it.
         drop(self.io.network);
@@ -115,7 +129,9 @@ impl WorkerLoop {
             && self.io.mailbox.prepare_to_sleep();
         let mut timeout = if may_sleep { deadline - start } else { Duration::ZERO };
         loop {
-            let result = self.poll.poll(&mut self.events, Some(self.gateway.run_tasks(timeout)));
+            let has_own_thread = self.shared_turn_end.is_none();
+            let remaining = if has_own_thread { self.gateway.run_tasks(timeout) } else { timeout };
+            let result = self.poll.poll(&mut self.events, Some(remaining));
             self.io.mailbox.finish_sleep();
             let now = self.state.read_clock();
             self.io.load.record_idle_time((now - start).min(timeout));
@@ -158,7 +174,7 @@ impl WorkerLoop {
         if std::mem::take(&mut self.io.must_publish_status) {
             self.publish_status(now);
         }
-        deadline
+        deadline.min(self.next_load_period)
     }
 
     fn finish_load_period(&mut self, now: Timestamp) {

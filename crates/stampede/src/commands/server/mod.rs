@@ -102,6 +102,15 @@ pub struct Arguments {
     // Turn it on where CPUs are shared or billed: `journal/flush-policy.md`.
     #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", value_parser = clap::value_parser!(u64).range(..=10_000))]
     min_turn_us: Option<u64>,
+    /// The queueing delay in the network from which the workers of a lightly loaded server share a thread.
+    // On a faster network it saves CPU time, but a burst waits for one core: `journal/shared-thread.md`.
+    #[arg(
+        long,
+        env = "STAMPEDE_MIN_SHARED_THREAD_DELAY_US",
+        value_name = "US",
+        default_value_t = 1000
+    )]
+    min_shared_thread_delay_us: u64,
     /// The round trip between servers from which backups send the responses and votes of a primary.
     // That saves a hop per round. On a faster network it only costs CPU time: `journal/forwarded-outputs.md`.
     #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
@@ -154,6 +163,7 @@ impl Arguments {
             shutdown_timeout: Duration::from_millis(self.shutdown_timeout_ms),
             disk_timeout: Duration::from_millis(self.disk_timeout_ms),
             min_turn_duration: self.min_turn_us.map(Duration::from_micros),
+            min_shared_thread_delay: Duration::from_micros(self.min_shared_thread_delay_us),
             settings,
         }
     }
