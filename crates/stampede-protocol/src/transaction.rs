@@ -52,6 +52,9 @@ pub enum TransactionRequest<'a> {
     /// Records that idempotency keys from before now may be missing, so that no status query reports
     /// them as aborted. Answered by [`TransactionResponse::Committed`].
     RecordKeyLoss,
+    /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
+    /// They are committed, and leave without a replication round if possible (R21).
+    ReserveUnconfirmed(#[serde(borrow)] Reserve<'a>),
 }
 
 /// A transaction to run.
@@ -114,7 +117,7 @@ pub enum DeclineReason {
     Overload,
 }
 
-/// Rows to reserve for one more attempt of an interactive transaction.
+/// Rows to reserve for one attempt of an interactive transaction.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Reserve<'a> {
     /// A random number that identifies the reservation, the same in every partition.

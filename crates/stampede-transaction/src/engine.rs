@@ -20,6 +20,7 @@ use crate::caller::Caller;
 use crate::concurrency::LockManager;
 use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
+use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::marker::log_marker;
 use crate::messenger::{Address, ImmediateResponse};
@@ -175,7 +176,10 @@ impl Engine {
                     coordinator.handle_status_query(context, caller, id)
                 }
                 TransactionRequest::Reserve(reserve) => {
-                    coordinator.handle_reserve(context, caller, reserve)
+                    coordinator.handle_reserve(context, caller, reserve, Freshness::Current)
+                }
+                TransactionRequest::ReserveUnconfirmed(reserve) => {
+                    coordinator.handle_reserve(context, caller, reserve, Freshness::Committed)
                 }
                 TransactionRequest::Schedule(schedule) => {
                     interactive::handle_schedule(context, caller, schedule)

@@ -58,14 +58,16 @@ pub(crate) enum ImmediateMessage<'a> {
     Expedite,
 }
 
-/// A response that says nothing about the partition's state.
-pub(crate) enum ImmediateResponse {
+/// A response that says nothing about the partition's current state.
+pub(crate) enum ImmediateResponse<'a> {
     /// This copy of the request was not executed (R12).
     Refused(Error),
     Redirect(Route),
     Declined(DeclineReason),
     /// The result of a request to the scheduler.
     Scheduled(Result<(), Error>),
+    /// Committed rows, which the client will validate (R21).
+    Reserved(&'a [u8]),
 }
 
 /// The receiver of a commit message, and the attempt that the message concerns.
@@ -149,6 +151,9 @@ impl<'a> Messenger<'a> {
             }
             ImmediateResponse::Redirect(route) => ResponseBody::Redirect(route),
             ImmediateResponse::Declined(reason) => ResponseBody::Declined(reason),
+            ImmediateResponse::Reserved(results) => {
+                ResponseBody::Transaction(TransactionResponse::Committed { results })
+            }
             ImmediateResponse::Scheduled(Ok(())) => {
                 ResponseBody::Transaction(TransactionResponse::Committed { results: &[] })
             }

@@ -140,6 +140,8 @@ pub(super) struct InteractiveState {
     pub reserved_partitions: Vec<PartitionId>,
     /// The partition whose scheduler may hold a grant for the attempt.
     pub scheduler: Option<PartitionId>,
+    /// Whether the attempt's reservation may have returned outdated rows (R21).
+    pub has_unconfirmed_reads: bool,
     attempt_count: u32,
     workspace: Workspace,
     /// The number of requests from which the cached reads stem. One request reads atomically.
@@ -194,7 +196,7 @@ impl InteractiveState {
             return self.finish_with_failure(failure, None);
         }
         let writes = self.workspace.get_writes();
-        if writes.get_operation_count() == 0 && self.claim.is_none() && self.fetch_count <= 1 {
+        if writes.get_operation_count() == 0 && self.claim.is_none() && !self.needs_validation() {
             return self.finish(Ok(Commit::default()));
         }
         let mut transaction = self.workspace.create_validation();
@@ -210,12 +212,16 @@ impl InteractiveState {
     pub fn start_abort(&mut self) -> Step {
         match self.fetch_failure.take() {
             Some(failure) => self.finish_with_failure(failure, None),
-            None if self.fetch_count <= 1 => self.finish_abort(),
+            None if !self.needs_validation() => self.finish_abort(),
             None => {
                 self.phase = Phase::Validating(None);
                 self.start_validation(self.workspace.create_validation())
             }
         }
+    }
+
+    fn needs_validation(&self) -> bool {
+        self.fetch_count > 1 || self.has_unconfirmed_reads
     }
 
     fn start_validation(&mut self, transaction: Transaction) -> Step {

@@ -36,6 +36,7 @@ pub(super) enum Kind {
     /// A transaction whose id the caller knows, and which can therefore use no other.
     PreparedWrite,
     Reserve,
+    ReserveUnconfirmed,
     Schedule,
     Status,
     KeyHorizon,

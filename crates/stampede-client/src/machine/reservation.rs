@@ -113,9 +113,13 @@ impl<T> ClientMachine<T> {
         pending.transaction.0.reserved_partitions = shares.keys().copied().collect();
         pending.remaining_count = shares.len();
         pending.reserve_time = self.executor.now;
+        // The reads of several partitions need a validation in any case.
+        let is_unconfirmed = shares.len() > 1;
+        pending.transaction.0.has_unconfirmed_reads = is_unconfirmed;
+        let kind = if is_unconfirmed { Kind::ReserveUnconfirmed } else { Kind::Reserve };
         for (partition, reads) in shares {
             let continuation = Continuation::Reservation(reservation, Box::new(reads.clone()));
-            let submission = Submission::new(Kind::Reserve, pending.session, reads.as_bytes());
+            let submission = Submission::new(kind, pending.session, reads.as_bytes());
             self.executor.submit_request(submission.with_partition(partition), continuation);
         }
         self.reservations.insert(reservation, pending);

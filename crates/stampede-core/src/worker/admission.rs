@@ -296,7 +296,9 @@ fn classify_request(request: &Request<'_>) -> Option<Class> {
             Some(Class::Settlement)
         }
         TransactionRequest::Execute(_) => Some(Class::Ordinary),
-        TransactionRequest::Reserve(reserve) if !reserve.operations.is_empty() => {
+        TransactionRequest::Reserve(reserve) | TransactionRequest::ReserveUnconfirmed(reserve)
+            if !reserve.operations.is_empty() =>
+        {
             Some(Class::Ordinary)
         }
         _ => None,
@@ -307,7 +309,9 @@ fn classify_request(request: &Request<'_>) -> Option<Class> {
 fn get_timeout_ms(request: &Request<'_>) -> u32 {
     match &request.body {
         RequestBody::Transaction(TransactionRequest::Execute(execute)) => execute.timeout_ms,
-        RequestBody::Transaction(TransactionRequest::Reserve(reserve)) => reserve.timeout_ms,
+        RequestBody::Transaction(
+            TransactionRequest::Reserve(reserve) | TransactionRequest::ReserveUnconfirmed(reserve),
+        ) => reserve.timeout_ms,
         _ => 0,
     }
 }

@@ -41,6 +41,7 @@ use crate::concurrency::{LockManager, Requester};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
+use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
@@ -159,6 +160,7 @@ impl Coordinator {
         context: &mut Context,
         caller: Caller,
         reserve: Reserve,
+        freshness: Freshness,
     ) -> Result<(), Error> {
         let Reserve { reservation, priority, timeout_ms, operations } = reserve;
         let reservation = Some(reservation);
@@ -188,7 +190,7 @@ impl Coordinator {
             operations,
             attempt: None,
         };
-        self.start_task(context, caller, &execute, &mut runs, Phase::Reserving, None)
+        self.start_task(context, caller, &execute, &mut runs, Phase::Reserving(freshness), None)
     }
 
     pub fn handle_status_query(
@@ -485,7 +487,7 @@ impl Coordinator {
         let order = context
             .policies
             .period
-            .compute_order(priority, phase == Phase::Reserving || runs.has_writes());
+            .compute_order(priority, phase.is_reserving() || runs.has_writes());
         let mut votes = Votes::new(context.service.issue_attempt_id(), order, reservation);
         votes.transaction_id = execute.id.filter(|_| context.service.feeds.is_some());
         let (home, partition_count) = (context.service.partition, context.get_partition_count());

@@ -26,7 +26,7 @@ use crate::concurrency::{Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
-use crate::interactive::grant_reservation;
+use crate::interactive::{Freshness, grant_reservation, send_reserved_rows};
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, ImmediateMessage};
@@ -55,7 +55,14 @@ pub(super) enum Phase {
     /// Executes the home's operations and decides.
     Deciding,
     /// Reserves and reads rows.
-    Reserving,
+    Reserving(Freshness),
+}
+
+impl Phase {
+    #[inline]
+    pub fn is_reserving(self) -> bool {
+        matches!(self, Self::Reserving(_))
+    }
 }
 
 /// What has become of a task in one step.
@@ -133,7 +140,7 @@ impl Task {
         let requester = Requester {
             partition,
             rank: Rank::new(self.votes.order, partition, self.votes.attempt),
-            keeps_locks: self.phase == Phase::Reserving,
+            keeps_locks: self.phase.is_reserving(),
             reservation: context.service.find_held_reservation(self.identity.reservation),
             waiter: self.waiter,
         };
@@ -156,14 +163,9 @@ impl Task {
                 drop(execution);
                 return result.unwrap_or_else(|error| self.abort_transaction(context, error));
             }
-            (Evaluation::Ready, Phase::Reserving) => {
-                grant_reservation(
-                    context,
-                    &execution,
-                    &requester,
-                    self.identity.reservation,
-                    &self.callers,
-                );
+            (Evaluation::Ready, Phase::Reserving(freshness)) => {
+                grant_reservation(context, &execution, &requester, self.identity.reservation);
+                send_reserved_rows(context, execution.results, freshness, &self.callers);
                 return Progress::Ended;
             }
             (Evaluation::Ready, Phase::Testing) => {
@@ -209,7 +211,7 @@ impl Task {
             }
             _ => {}
         }
-        self.is_blocked |= is_stalled || self.phase == Phase::Reserving;
+        self.is_blocked |= is_stalled || self.phase.is_reserving();
         context.locks.block_waiter(waiter);
         self.yield_intents(context)
     }
@@ -323,7 +325,7 @@ impl Task {
     #[cold]
     pub fn update_trace(&mut self, context: &mut Context, progress: &Progress) {
         let kind = match self.identity.id {
-            _ if self.phase == Phase::Reserving => TransactionKind::Reservation,
+            _ if self.phase.is_reserving() => TransactionKind::Reservation,
             None => TransactionKind::Read,
             Some(_) if self.votes.get_voters().is_empty() => TransactionKind::Write,
             Some(_) => TransactionKind::MultiPartition,

@@ -209,6 +209,14 @@ impl<'a> Execution<'a> {
         self.accesses.iter_mut().for_each(|access| access.mode = mode);
     }
 
+    /// Gives the existing rows that an intent replaces its index as their version, which is then known
+    /// before the entry that applies them is committed (R21).
+    pub fn fix_versions(&mut self) {
+        for access in &mut self.accesses {
+            access.is_version_reported |= access.mode == Mode::Write && access.stored_length > 0;
+        }
+    }
+
     /// Voids the outcome, and makes the remaining overdue rows the accesses.
     pub fn await_overdue_rows(&mut self) {
         self.accesses = std::mem::take(&mut self.overdue_rows).into();

@@ -3,6 +3,8 @@
 mod scheduling;
 
 use stampede_protocol::error::Error;
+use stampede_protocol::id::LogIndex;
+use stampede_protocol::result::read_get_result;
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Reserve, TransactionResponse};
@@ -16,13 +18,20 @@ use crate::service::reservations::{GRACE_PERIOD, Reservation};
 use crate::service::{InteractiveState, Timer};
 use crate::{Messenger, PartitionService, TICK_PERIOD, compute_next_tick};
 
-/// Reserves the rows of `execution`, and responds with its results.
+/// What a client needs of the rows that it reserves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Freshness {
+    Current,
+    /// The client validates the rows, so a deposed primary may answer (R21).
+    Committed,
+}
+
+/// Reserves the rows of `execution`.
 pub(crate) fn grant_reservation(
     context: &mut Context,
     execution: &Execution,
     requester: &Requester,
     reservation: Option<u64>,
-    callers: &[Caller],
 ) {
     context.statistics.counters.reservation_count += 1;
     // Two copies of the request may have been in the queue.
@@ -40,10 +49,37 @@ pub(crate) fn grant_reservation(
             state.reservations.insert_reservation(&mut context.service.load, reservation, granted);
         });
     }
-    for caller in callers {
-        let response = TransactionResponse::Committed { results: execution.results };
-        caller.hold_response(&mut context.primary, response);
+}
+
+/// Responds to `callers` with the `results` of a reservation.
+pub(crate) fn send_reserved_rows(
+    context: &mut Context,
+    results: &[u8],
+    freshness: Freshness,
+    callers: &[Caller],
+) {
+    let can_send = freshness == Freshness::Committed
+        && has_only_committed_rows(results, context.primary.get_commit_index());
+    for &caller in callers {
+        if can_send {
+            context.send_response(caller, ImmediateResponse::Reserved(results));
+        } else {
+            caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
+        }
     }
+}
+
+/// Returns whether each of `results` is a present row with a version up to `commit_index`.
+///
+/// The entry that applied such a row may be uncommitted if the version is the index of an intent. But
+/// then the intent and its decision are committed, and any later primary writes the same row.
+fn has_only_committed_rows(mut results: &[u8], commit_index: LogIndex) -> bool {
+    while !results.is_empty() {
+        if !matches!(read_get_result(&mut results), Ok(Some(row)) if row.version <= commit_index) {
+            return false;
+        }
+    }
+    true
 }
 
 /// Queues, renews or releases the request of `schedule.reservation`.

@@ -381,6 +381,9 @@ fn evaluate_prepare(
                 Preparation::Rejected
             }
             Evaluation::Ready => {
+                if requester.reservation.is_some() {
+                    execution.fix_versions();
+                }
                 let intent_index = log_intent(context, header, &execution, prepare);
                 let is_urgent = context.service.waits.is_wait_expected(context.now);
                 let digest = home.attempt.compute_digest(prepare.operations);

@@ -261,6 +261,9 @@ impl<C> Executor<C> {
                 TransactionRequest::QueryStatus(id)
             }
             (Kind::KeyHorizon | Kind::RestoreCheck, _) => TransactionRequest::GetKeyHorizon,
+            (Kind::ReserveUnconfirmed, _) => {
+                TransactionRequest::ReserveUnconfirmed(create_reserve())
+            }
             (Kind::Reserve, _) => TransactionRequest::Reserve(create_reserve()),
             (Kind::Schedule, _) => TransactionRequest::Schedule(create_reserve()),
             (kind, id) => {
