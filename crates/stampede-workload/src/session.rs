@@ -47,6 +47,11 @@ pub trait Workload: Send + 'static {
         None
     }
 
+    /// Returns whether the failed `request` is sent again. If so, it has taken `outcome`.
+    fn prepare_resubmission(&mut self, _: &mut Self::Request, _: &Result<Commit, Failure>) -> bool {
+        false
+    }
+
     /// Takes the final outcome of `request`.
     fn handle_outcome(
         &mut self,
@@ -144,10 +149,13 @@ impl<W: Workload> ClientSession<W> {
     #[inline]
     fn complete_request(
         &mut self,
-        pending: PendingRequest<W::Request>,
+        mut pending: PendingRequest<W::Request>,
         outcome: Result<Commit, Failure>,
         recorder: &mut Recorder,
     ) {
+        if outcome.is_err() && self.workload.prepare_resubmission(&mut pending.request, &outcome) {
+            return self.send_request(pending, None);
+        }
         let PendingRequest { request, transaction_type, arrival, attempt_count, .. } = pending;
         let (result, reported_count) = match &outcome {
             Ok(commit) => (Ok(()), commit.attempt_count),

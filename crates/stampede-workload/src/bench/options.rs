@@ -230,12 +230,16 @@ pub enum Fault {
 pub enum Disturbance {
     /// One server runs for 3 ms in every 43, for two seconds
     SlowServer,
+    /// Another writer saturates the servers' disk for two seconds
+    SlowDisk,
     /// The rate is six times as high for 100 ms
     Burst,
     /// One server is killed, and starts again after two seconds
     Failover,
     /// The partition of the most popular item moves
     Migration,
+    /// One server is slow, and clients resubmit every one-shot transaction that takes 100 ms
+    Resubmission,
     /// Nothing
     None,
 }
@@ -301,6 +305,9 @@ pub struct ScenarioOptions {
     /// The transactions of `baskets`.
     #[command(flatten)]
     pub baskets: BasketMix,
+    /// baskets: draw the sizes and the shares from --seed
+    #[arg(long, conflicts_with_all = ["min_basket_size", "max_basket_size", "read_percent", "interactive_percent"])]
+    pub random_mix: bool,
     /// baskets: what happens after a third of the run
     #[arg(long, value_enum, default_value_t = Disturbance::SlowServer)]
     pub disturbance: Disturbance,

@@ -1,5 +1,10 @@
 //! Shoppers who price and buy baskets of many popular items, so that reads and additions conflict.
 
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 use stampede_client::{Commit, Failure, TransactionOptions};
@@ -11,6 +16,8 @@ use super::rows::{RequestEncoder, has_valid_stock};
 use super::{Basket, CartId, DataSet, Digest, OrderId, OrderLog, SaleMix, SaleRequest};
 use crate::load::TransactionType;
 use crate::session::{Plan, Workload};
+
+const RESUBMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The sizes and the kinds of baskets.
 #[derive(clap::Args, Clone, Copy, Debug)]
@@ -29,6 +36,19 @@ pub struct BasketMix {
     pub interactive_percent: u32,
 }
 
+impl BasketMix {
+    /// Draws a mix.
+    pub fn draw_random(rng: &mut impl Rng) -> Self {
+        let max_basket_size = rng.random_range(2..=200);
+        Self {
+            min_basket_size: rng.random_range(1..=max_basket_size.min(20)),
+            max_basket_size,
+            read_percent: rng.random_range(0..=90),
+            interactive_percent: if rng.random() { rng.random_range(1..=5) } else { 0 },
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum BasketAction {
     Read,
@@ -42,6 +62,8 @@ pub struct BasketRequest {
     items: Basket,
     cart: CartId,
     order_id: OrderId,
+    /// Whether it was last sent with [`RESUBMISSION_TIMEOUT`].
+    has_short_timeout: Cell<bool>,
 }
 
 /// The workload of one generator thread, on stock that never sells out.
@@ -50,18 +72,41 @@ pub struct BasketWorkload {
     population: SaleMix,
     encoder: RequestEncoder,
     options: TransactionOptions,
+    short_options: TransactionOptions,
+    is_resubmitting: Arc<AtomicBool>,
     log: OrderLog,
 }
 
 impl BasketWorkload {
-    /// Creates a workload that draws its items and shoppers from `population`.
-    pub fn new(data_set: &DataSet, population: SaleMix, baskets: BasketMix) -> Self {
+    /// Creates a workload that draws its items and shoppers from `population`. While
+    /// `is_resubmitting` is set, one-shot transactions have a short timeout and are repeated.
+    pub fn new(
+        data_set: &DataSet,
+        population: SaleMix,
+        baskets: BasketMix,
+        is_resubmitting: Arc<AtomicBool>,
+    ) -> Self {
         Self {
             baskets,
             population,
             encoder: RequestEncoder::new(data_set.tables.clone()),
             options: TransactionOptions::default(),
+            short_options: TransactionOptions::default().with_timeout(RESUBMISSION_TIMEOUT),
+            is_resubmitting,
             log: OrderLog::new(data_set.load_id),
+        }
+    }
+
+    fn record_outcome(&mut self, request: &BasketRequest, outcome: &Result<Commit, Failure>) {
+        let BasketRequest { action, ref items, cart, order_id, .. } = *request;
+        let is_wrong = match outcome {
+            Ok(commit) => action == BasketAction::Read && !has_valid_stock(&commit.results, items),
+            Err(failure) => failure.error.code == ErrorCode::ConditionFailed,
+        };
+        self.log.ledger.wrong_answer_count += u64::from(is_wrong);
+        if action != BasketAction::Read {
+            let order = Digest::from_order(order_id, cart.shopper, items);
+            self.log.record_change(order, outcome, || None);
         }
     }
 }
@@ -93,11 +138,17 @@ impl Workload for BasketWorkload {
         };
         let items = self.population.draw_basket(size, rng);
         let cart = self.population.draw_cart(rng);
-        (transaction_type, BasketRequest { action, items, cart, order_id: self.log.issue_id() })
+        let (order_id, has_short_timeout) = (self.log.issue_id(), Cell::new(false));
+        (transaction_type, BasketRequest { action, items, cart, order_id, has_short_timeout })
     }
 
     fn encode_request(&mut self, request: &BasketRequest) -> Plan<'_> {
-        let Self { encoder, options, .. } = self;
+        let is_short = self.is_resubmitting.load(Ordering::Relaxed);
+        request
+            .has_short_timeout
+            .set(is_short && request.action != BasketAction::InteractiveCheckout);
+        let options = if is_short { &self.short_options } else { &self.options };
+        let encoder = &mut self.encoder;
         match request.action {
             BasketAction::Read => {
                 Plan::OneShot(encoder.encode_stock_reads(&request.items), options)
@@ -117,22 +168,26 @@ impl Workload for BasketWorkload {
         Some(request.encode_checkout(&mut self.encoder))
     }
 
+    /// An order with an unknown outcome may exist, so the next one has a new id.
+    fn prepare_resubmission(
+        &mut self,
+        request: &mut BasketRequest,
+        outcome: &Result<Commit, Failure>,
+    ) -> bool {
+        if request.has_short_timeout.get() {
+            self.record_outcome(request, outcome);
+            request.order_id = self.log.issue_id();
+        }
+        request.has_short_timeout.get()
+    }
+
     fn handle_outcome(
         &mut self,
         request: BasketRequest,
         outcome: &Result<Commit, Failure>,
         _: Timestamp,
     ) {
-        let BasketRequest { action, items, cart, order_id } = request;
-        let is_wrong = match outcome {
-            Ok(commit) => action == BasketAction::Read && !has_valid_stock(&commit.results, &items),
-            Err(failure) => failure.error.code == ErrorCode::ConditionFailed,
-        };
-        self.log.ledger.wrong_answer_count += u64::from(is_wrong);
-        if action != BasketAction::Read {
-            let order = Digest::from_order(order_id, cart.shopper, &items);
-            self.log.record_change(order, outcome, || None);
-        }
+        self.record_outcome(&request, outcome);
     }
 
     fn finish(self) -> OrderLog {

@@ -121,6 +121,14 @@ async fn baskets_conserve_stock_beside_a_slow_server() {
 }
 
 #[tokio::test]
+async fn random_baskets_conserve_stock_when_clients_resubmit() {
+    let arguments =
+        "baskets --servers 3 --random-mix --disturbance resubmission --rate 20 --duration 1";
+    let report = run_audited_scenario(arguments).await;
+    assert!(report["latency_ms"]["checkout"]["max"].as_f64() > Some(100.0), "{report}");
+}
+
+#[tokio::test]
 async fn random_faults_leave_strictly_serializable_histories() {
     for mode in ["--durability memory", "--overlap"] {
         let report = run_audited_scenario(&format!("faults {mode} --rate 400 --duration 3")).await;

@@ -1,7 +1,13 @@
 //! `baskets`: large transactions on popular rows, at half of their capacity, get a short disturbance.
 
-use std::time::Duration;
+use std::io::{Seek, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use stampede_protocol::id::PartitionId;
 
 use super::{find_recovery_time, report_seconds};
@@ -12,12 +18,14 @@ use crate::bench::{Bench, RunResult};
 use crate::error::BenchError;
 use crate::load::{INTERVAL, Interval};
 use crate::sale::rows::format_item_key;
-use crate::sale::{BasketWorkload, Ledger};
+use crate::sale::{BasketMix, BasketWorkload, Ledger};
 
 const DISTURBANCE_DURATION: Duration = Duration::from_secs(2);
 /// A slow server alternates between these. A stall stays below the failure timeout.
 const STALL_TIME: Duration = Duration::from_millis(40);
 const RUN_TIME: Duration = Duration::from_millis(3);
+/// The size of the synced writes that saturate a disk.
+const FLOOD_WRITE_BYTES: usize = 32 << 20;
 /// Three times the capacity, for one interval.
 const BURST_FACTOR: u64 = 6;
 const MIN_TIME_AFTER_DISTURBANCE: Duration = Duration::from_secs(2);
@@ -35,13 +43,23 @@ pub(super) async fn run_baskets(
     duration: Duration,
 ) -> Result<RunResult, BenchError> {
     let scenario = &bench.options.scenario;
-    if matches!(scenario.disturbance, Disturbance::SlowServer | Disturbance::Failover) {
+    if !matches!(
+        scenario.disturbance,
+        Disturbance::Burst | Disturbance::Migration | Disturbance::None
+    ) {
         bench.deployment.get_local_cluster()?;
     }
     let data_set = bench.create_data_set("baskets");
     bench.load_rows(&data_set).await?;
     let population = bench.create_mix(&data_set);
-    let create_workload = || BasketWorkload::new(&data_set, population.clone(), scenario.baskets);
+    let mut mix = scenario.baskets;
+    if scenario.random_mix {
+        mix = BasketMix::draw_random(&mut SmallRng::seed_from_u64(bench.options.generator.seed));
+        (bench.progress)(&format!("{mix:?}"));
+    }
+    let is_resubmitting = Arc::<AtomicBool>::default();
+    let create_workload =
+        || BasketWorkload::new(&data_set, population.clone(), mix, is_resubmitting.clone());
     let mut trial_orders = Ledger::default();
     let mut capacity = None;
     if bench.options.generator.rate.is_none() {
@@ -55,7 +73,9 @@ pub(super) async fn run_baskets(
     let start = run.options.measurement_start;
     let disturbance_start = (start + duration / 3).round_up(INTERVAL);
     clock.sleep_until(disturbance_start).await;
+    is_resubmitting.store(scenario.disturbance == Disturbance::Resubmission, Ordering::Relaxed);
     disturb_cluster(bench, &run, hot_partition).await?;
+    is_resubmitting.store(false, Ordering::Relaxed);
     let disturbance_end = clock.get_time().round_up(INTERVAL);
     let stop_time = (start + duration).max(disturbance_end + MIN_TIME_AFTER_DISTURBANCE);
     let mut result = bench.finish_sale(run, stop_time).await?;
@@ -124,7 +144,7 @@ async fn disturb_cluster(
     let clock = run.options.clock;
     let end_time = clock.get_time() + DISTURBANCE_DURATION;
     match bench.options.scenario.disturbance {
-        Disturbance::SlowServer => {
+        Disturbance::SlowServer | Disturbance::Resubmission => {
             let cluster = deployment.get_local_cluster()?;
             while clock.get_time() < end_time {
                 cluster.pause_server(0);
@@ -132,6 +152,13 @@ async fn disturb_cluster(
                 cluster.resume_server(0);
                 tokio::time::sleep(RUN_TIME).await;
             }
+        }
+        Disturbance::SlowDisk => {
+            let directory = deployment.get_local_cluster()?.get_options().directory.clone();
+            let flood = tokio::task::spawn_blocking(move || flood_disk(&directory));
+            flood.await.expect("a panic aborts the process").map_err(|error| {
+                BenchError::Scenario(format!("cannot write to the servers' disk: {error}"))
+            })?;
         }
         Disturbance::Burst => {
             run.load.set_rate(BURST_FACTOR * run.options.rate);
@@ -149,6 +176,18 @@ async fn disturb_cluster(
             deployment.migrate_partition(partition, target).await?;
         }
         Disturbance::None => {}
+    }
+    Ok(())
+}
+
+/// Rewrites and syncs a temporary file in `directory` for the duration of a disturbance.
+fn flood_disk(directory: &Path) -> std::io::Result<()> {
+    let (mut file, bytes) = (tempfile::tempfile_in(directory)?, vec![1; FLOOD_WRITE_BYTES]);
+    let start = Instant::now();
+    while start.elapsed() < DISTURBANCE_DURATION {
+        file.rewind()?;
+        file.write_all(&bytes)?;
+        file.sync_data()?;
     }
     Ok(())
 }
