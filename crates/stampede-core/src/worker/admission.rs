@@ -31,6 +31,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// A queue up to this length may stem from a disturbance that will pass, so its requests wait as long
 /// as their timeouts permit. A longer one, or the first request that is shed, shows an overload.
 const MAX_BACKLOG_COUNT: usize = 4096;
+/// An overload counts as lasting for this long after a request was shed. Slow rounds admit in bursts.
+const SHEDDING_PERIOD: Duration = Duration::from_millis(750);
 /// Once requests are shed, the queue holds this multiple of the limit, and a flow above its share of
 /// that is refused on arrival.
 const SHEDDING_QUEUE_FACTOR: usize = 2;
@@ -90,7 +92,7 @@ pub(super) struct AdmissionQueue {
     /// Counts of queued requests, by partition id modulo the length.
     request_counts: Box<[u16; PARTITION_BUCKET_COUNT]>,
     sample_count: u32,
-    /// The queue delay of the request that last left the queue.
+    /// The queue delay of the request that last left the queue, or of one that has since waited longer.
     queue_delay: Duration,
     /// Kept so that shedding allocates nothing.
     refusal: Response<'static>,
@@ -194,7 +196,7 @@ impl AdmissionQueue {
     }
 
     fn is_shedding(&self, now: Timestamp) -> bool {
-        self.last_shed.is_some_and(|time| now - time <= MAX_QUEUE_DELAY)
+        self.last_shed.is_some_and(|time| now - time <= SHEDDING_PERIOD)
     }
 
     /// Counts a request to `partition`, and returns whether that partition is hot.
@@ -218,6 +220,9 @@ impl AdmissionQueue {
         let limit =
             if self.limit.last_backlog == Some(turn.now) { 1 } else { self.limit.get_count() };
         self.free_count = limit.saturating_sub(in_flight_count);
+        if self.is_shedding(turn.now) {
+            self.free_count = self.free_count.min(self.limit.get_paced_count());
+        }
     }
 
     /// Sheds the overdue requests, and returns as many others as may start, taking the flows in turn.
@@ -237,6 +242,9 @@ impl AdmissionQueue {
                     send_refusal(&mut self.refusal, flow.client, request, environment);
                 },
             );
+            if let Some((oldest, _)) = queue.iterate().next() {
+                self.queue_delay = self.queue_delay.max(now - oldest.arrival_time);
+            }
             !queue.is_empty()
         });
         while self.free_count > 0 {

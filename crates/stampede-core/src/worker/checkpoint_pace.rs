@@ -1,5 +1,7 @@
 //! Decides how many bytes of checkpoints a turn writes. See `journal/disk-path-cost.md`.
 
+use std::time::Duration;
+
 use stampede_base::Turn;
 use stampede_protocol::time::Timestamp;
 
@@ -14,6 +16,8 @@ const CHUNKS_PER_TURN: usize = 2;
 const MAX_CREDIT_TURN_COUNT: usize = 8;
 /// The unsynced batches at which checkpoints pause, so that they never queue ahead of commits.
 const MAX_UNSYNCED_BATCH_COUNT: u64 = 64;
+/// They also pause while requests wait this long for admission, which keeps the batches few.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(50);
 
 pub(super) struct CheckpointPace {
     /// The checkpoint bytes that the pace allows now.
@@ -36,7 +40,8 @@ impl CheckpointPace {
         let elapsed = turn.now - std::mem::replace(&mut self.last_credit_time, turn.now);
         let is_urgent = turn.pressure.is_disk_space_low;
         let min_bytes = if is_urgent { LOW_SPACE_FACTOR * logged_bytes } else { 0 };
-        if unsynced_count > MAX_UNSYNCED_BATCH_COUNT {
+        if unsynced_count > MAX_UNSYNCED_BATCH_COUNT || turn.pressure.queue_delay > MAX_QUEUE_DELAY
+        {
             return min_bytes;
         }
         let turn_bytes = compute_turn_bytes(turn);

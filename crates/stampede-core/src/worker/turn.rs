@@ -88,7 +88,7 @@ impl Worker {
     }
 
     fn begin_turn(&mut self, now: Timestamp, pressure: Pressure) {
-        let queue_delay = self.ingress.queue_delay.get_standing_delay();
+        let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
         self.environment.turn.now = now;
         let network_delay = self.get_network_delay().max(pressure.network_delay);
@@ -97,6 +97,11 @@ impl Worker {
         if self.replay.take().is_some() {
             self.finish_replay();
         }
+    }
+
+    /// Returns how long requests currently wait to be read, or else to be admitted.
+    fn get_queue_delay(&self) -> Duration {
+        self.ingress.queue_delay.get_standing_delay().max(self.admission.get_queue_delay())
     }
 
     fn admit_client_requests(&mut self, io: &mut impl TurnIo) {
@@ -150,9 +155,7 @@ impl Worker {
     }
 
     fn run_maintenance(&mut self) -> Timestamp {
-        let read_delay = self.ingress.queue_delay.get_standing_delay();
-        self.environment.turn.pressure.queue_delay =
-            self.admission.get_queue_delay().max(read_delay);
+        self.environment.turn.pressure.queue_delay = self.get_queue_delay();
         let (agent, mut context) = self.split_agent();
         let agent_deadline = agent.finish_turn(&mut context);
         let engine_deadline = self.engine.finish_turn(self.environment.turn.now);

@@ -21,7 +21,7 @@ const MIN_LIMIT: usize = 32;
 const IDLE_LIMIT: usize = 4096;
 /// A replication round may take the requests' timeout divided by this, and at least the minimum. A
 /// longer one is taken for a queue in front of a saturated disk.
-const TIMEOUT_DIVISOR: u32 = 16;
+const TIMEOUT_DIVISOR: u32 = 8;
 const MIN_ROUND_TARGET: Duration = Duration::from_millis(60);
 
 /// How long all responses up to `time` have waited for replication.
@@ -52,6 +52,8 @@ pub(super) struct InFlightLimit {
     /// The most requests in flight since `round_limit` was updated.
     peak_count: usize,
     rounds: RoundTotals,
+    /// The moving average of the latency of rounds.
+    round_latency: Duration,
     /// The requests admitted in the current period of [`TARGET_LATENCY`], and the mean of earlier ones.
     pub admitted_count: usize,
     mean_admitted_count: usize,
@@ -73,6 +75,7 @@ impl Default for InFlightLimit {
             admitted_count: 0,
             mean_admitted_count: 0,
             rounds: RoundTotals::default(),
+            round_latency: Duration::ZERO,
             period_end: Timestamp::default(),
             last_backlog: None,
             timeout: Duration::ZERO,
@@ -85,6 +88,18 @@ impl InFlightLimit {
     #[inline]
     pub fn get_count(&self) -> usize {
         self.cpu_limit.min(self.round_limit as usize)
+    }
+
+    /// Returns how many more requests may start in this period of an overload. A slow round frees
+    /// the whole limit at once. Refilling it at once would make the disks take turns being idle.
+    pub fn get_paced_count(&self) -> usize {
+        if self.round_latency < MIN_ROUND_TARGET {
+            return usize::MAX;
+        }
+        let share = TARGET_LATENCY.div_duration_f32(self.round_latency);
+        ((self.get_count() as f32 * share) as usize)
+            .max(MIN_LIMIT)
+            .saturating_sub(self.admitted_count)
     }
 
     /// Records the timeout of a request that has to queue.
@@ -137,6 +152,7 @@ impl InFlightLimit {
             self.timeout = std::mem::take(&mut self.period_timeout).max(self.timeout * 7 / 8);
         }
         let target = MIN_ROUND_TARGET.max(self.timeout / TIMEOUT_DIVISOR);
+        self.round_latency = (self.round_latency * 7 + latency.min(target)) / 8;
         let peak_count = std::mem::take(&mut self.peak_count);
         if latency > target {
             self.round_limit = self.round_limit.min(peak_count as f32);
