@@ -35,6 +35,16 @@ fn goodput_of_contended_transactions_does_not_fall_under_overload() {
 }
 
 #[test]
+fn interactive_baskets_end_their_deadlocks_at_once() {
+    let mut experiment = create_experiment(Disturbance::Migration);
+    experiment.mix =
+        BasketMix { min_size: 2, max_size: 60, interactive_fraction: 0.05, ..experiment.mix };
+    let report = experiment.run_at_rate(2500.0);
+    assert!(report.control.p99 < Duration::from_millis(30), "{:?}\n{report}", report.control);
+    assert!(report.has_recovered(), "{report}");
+}
+
+#[test]
 #[ignore = "the searches for the capacities take a minute; CI runs it"]
 fn random_baskets_at_half_their_capacity_recover_from_each_disturbance() {
     for (&disturbance, seed) in Disturbance::value_variants().iter().zip(1..) {

@@ -3,11 +3,11 @@
 use smallvec::SmallVec;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
-use super::Rank;
 use super::addition::ClaimNumber;
 use super::escrow::LedgerEntry;
 use super::lock::Lock;
 use super::lock_table::{LockId, LockTable};
+use super::{Rank, Requester};
 use crate::claims::Mode;
 use crate::execution::Access;
 use crate::pool::Pool;
@@ -34,6 +34,8 @@ pub(super) struct Claim {
     pub intent: Option<Slot>,
     pub rank: Rank,
     pub mode: Mode,
+    /// Whether the holder is a reservation, or an intent that has replaced one.
+    pub was_reserved: bool,
     number: ClaimNumber,
     previous: Option<u32>,
     next: Option<u32>,
@@ -60,7 +62,7 @@ impl Holders {
         id: LockId,
         access: &Access,
         holder: Holder,
-        rank: Rank,
+        requester: &Requester,
         held: &mut HeldLocks,
     ) {
         let lock = &mut table[id];
@@ -70,7 +72,8 @@ impl Holders {
         let next = lock.first_claim.replace(claim_index);
         let mode = access.mode;
         claim.intent = if let Holder::Intent(slot) = holder { Some(slot) } else { None };
-        claim.rank = rank;
+        claim.rank = requester.rank;
+        claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();
         claim.mode = mode;
         claim.number = self.next_number;
         claim.previous = None;
@@ -91,7 +94,7 @@ impl Holders {
             lock.reservation = Some(reservation);
         }
         lock.holder_counts[mode as usize] += 1;
-        lock.youngest_rank = lock.youngest_rank.max(rank);
+        lock.youngest_rank = lock.youngest_rank.max(requester.rank);
         held.claims.push((claim_index, id));
     }
 

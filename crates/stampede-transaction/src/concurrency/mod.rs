@@ -33,8 +33,8 @@ use crate::claims::Mode;
 use crate::execution::{Access, Execution};
 use crate::job::{Job, JobKind};
 
-/// The age of a holder from which it yields to an older queued reservation. Such a waiter is usually
-/// the holder's scheduled successor, and only rarely part of a deadlock.
+/// The age from which a holder that has reserved its rows yields to an older queued reservation. Such a
+/// waiter is usually the holder's scheduled successor, and only rarely part of a deadlock.
 const SUCCESSOR_GRACE_PERIOD: Duration = Duration::from_millis(30);
 /// What testing one lock adds to the work of an execution.
 const WORK_BYTES_PER_LOCK: usize = 64;
@@ -126,7 +126,7 @@ impl LockManager {
         for access in execution.get_accesses() {
             let (group, extent) = requester.locate_access(access);
             let id = self.table.add_user(group, extent);
-            self.holders.add_claim(&mut self.table, id, access, holder, requester.rank, held);
+            self.holders.add_claim(&mut self.table, id, access, holder, requester, held);
         }
     }
 
@@ -157,7 +157,11 @@ impl LockManager {
         let mut is_found = false;
         for (id, claim) in self.holders.iterate_held(held) {
             let modes = match claim.mode.get_conflicts() {
-                [others @ .., Mode::Reserve] if age < SUCCESSOR_GRACE_PERIOD => others,
+                [others @ .., Mode::Reserve]
+                    if claim.was_reserved && age < SUCCESSOR_GRACE_PERIOD =>
+                {
+                    others
+                }
                 modes => modes,
             };
             self.table.visit_overlapping(id, |other| {
@@ -331,7 +335,7 @@ impl LockManager {
         self.waiters.publish_ranks(&mut self.table, id, |table, demand| {
             let conflicts = demand.get_queue_mode().get_conflicts();
             table.visit_overlapping(demand.lock, |other| {
-                if table[other].youngest_rank <= rank || demand.mode == Mode::Reserve {
+                if table[other].youngest_rank <= rank {
                     return;
                 }
                 for claim in self.holders.iterate_claims(&table[other]) {

@@ -33,6 +33,12 @@ impl Rank {
         Self { order, tiebreak: attempt_bits << 16 | u64::from(home.0) }
     }
 
+    /// Returns the rank of `reservation`, which is the same in all of its partitions. The transactions
+    /// that a client starts together share their order.
+    pub fn from_reservation(order: u64, reservation: u64) -> Self {
+        Self { order, tiebreak: reservation }
+    }
+
     /// Returns a rank for a waiter that nobody waits for, and that therefore needs no tiebreak.
     pub(super) fn from_order(order: u64) -> Self {
         Self { order, tiebreak: 0 }

@@ -243,8 +243,7 @@ impl Coordinator {
                     && pending.index > context.primary.get_commit_index()
                     && pending.timer.get_age(context.now) < ISOLATION_DELAY =>
             {
-                context.send_message(sender, ImmediateMessage::Running);
-                pending.find_intent(sender.partition)
+                return context.send_message(sender, ImmediateMessage::Running);
             }
             Some((_, Attempt::Decided(pending))) => pending.find_intent(sender.partition),
             Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
@@ -281,6 +280,8 @@ impl Coordinator {
         let Self { attempts, results, .. } = self;
         if let Attempt::Decided(pending) = &mut attempts.slots[job.slot]
             && pending.timer.poll_due(context.now, context.policies.timeouts.get_retry_interval())
+            // Until the decision is committed, its first `Commit`s have not left.
+            && pending.index <= context.primary.get_commit_index()
         {
             pending.resend_commits(context, true);
         }

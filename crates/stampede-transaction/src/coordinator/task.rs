@@ -139,7 +139,10 @@ impl Task {
         let partition = context.service.partition;
         let requester = Requester {
             partition,
-            rank: Rank::new(self.votes.order, partition, self.votes.attempt),
+            rank: match self.identity.reservation.filter(|_| self.phase.is_reserving()) {
+                Some(reservation) => Rank::from_reservation(self.votes.order, reservation),
+                None => Rank::new(self.votes.order, partition, self.votes.attempt),
+            },
             keeps_locks: self.phase.is_reserving(),
             reservation: context.service.find_held_reservation(self.identity.reservation),
             waiter: self.waiter,
