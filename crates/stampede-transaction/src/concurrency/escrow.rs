@@ -16,7 +16,7 @@ use crate::claims::FieldClaim;
 /// One intent's entry for one field in a [`Ledger`].
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LedgerEntry {
-    account_index: usize,
+    field_hash: u64,
     delta: i64,
     /// Bounds on the lowest and the highest possible value, this intent's own addition included.
     floor: i64,
@@ -26,7 +26,11 @@ pub(super) struct LedgerEntry {
 /// The pending guards and additions of one row.
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
-    accounts: SmallVec<[Account; 1]>,
+    /// The entry of a row that has no other. Most rows never need an account.
+    only_entry: Option<LedgerEntry>,
+    /// The number of entries in `accounts`.
+    entry_count: u32,
+    accounts: Vec<Account>,
 }
 
 #[derive(Debug, Default)]
@@ -40,21 +44,67 @@ struct Account {
     ceilings: Multiset,
 }
 
+/// How far the pending additions can move a field, and how far their conditions let it move.
+struct Bounds {
+    decrease: i128,
+    increase: i128,
+    floor: i64,
+    ceiling: i64,
+}
+
 impl Ledger {
     /// Returns whether the results of the claim's conditions are the same whichever pending intents
     /// commit, and whether the conditions of every pending intent still hold if `delta` is added too.
     #[inline]
     pub fn can_admit_claim(&self, claim: &FieldClaim, delta: i64) -> bool {
-        let Some(index) = self.find_account(hash_field(&claim.term)) else { return true };
-        let account = &self.accounts[index];
-        let lowest = i128::from(claim.value) + account.decrease;
-        let highest = i128::from(claim.value) + account.increase;
-        let floor = account.floors.get_maximum().unwrap_or(i64::MIN);
-        let ceiling = account.ceilings.get_minimum().unwrap_or(i64::MAX);
+        let Some(bounds) = self.find_bounds(hash_field(&claim.term)) else { return true };
+        let lowest = i128::from(claim.value) + bounds.decrease;
+        let highest = i128::from(claim.value) + bounds.increase;
         i128::from(claim.term.minimum) <= lowest
             && highest <= i128::from(claim.term.maximum)
-            && i128::from(floor) <= lowest + i128::from(delta.min(0))
-            && highest + i128::from(delta.max(0)) <= i128::from(ceiling)
+            && i128::from(bounds.floor) <= lowest + i128::from(delta.min(0))
+            && highest + i128::from(delta.max(0)) <= i128::from(bounds.ceiling)
+    }
+
+    #[inline]
+    pub fn insert_term(&mut self, term: &Term) -> LedgerEntry {
+        let entry = LedgerEntry {
+            field_hash: hash_field(term),
+            delta: term.delta,
+            floor: term.minimum.saturating_add(term.delta.min(0)),
+            ceiling: term.maximum.saturating_add(term.delta.max(0)),
+        };
+        if self.entry_count == 0 && self.only_entry.is_none() {
+            self.only_entry = Some(entry);
+        } else {
+            if let Some(first) = self.only_entry.take() {
+                self.post_entry(&first);
+            }
+            self.post_entry(&entry);
+        }
+        entry
+    }
+
+    #[inline]
+    pub fn remove_entry(&mut self, entry: &LedgerEntry) {
+        if self.only_entry.take().is_none() {
+            self.remove_posted_entry(entry);
+        }
+    }
+
+    #[inline]
+    fn find_bounds(&self, field_hash: u64) -> Option<Bounds> {
+        if let Some(LedgerEntry { field_hash: other, delta, floor, ceiling }) = self.only_entry {
+            let (decrease, increase) = (delta.min(0).into(), delta.max(0).into());
+            return (other == field_hash).then_some(Bounds { decrease, increase, floor, ceiling });
+        }
+        let account = &self.accounts[self.find_account(field_hash)?];
+        Some(Bounds {
+            decrease: account.decrease,
+            increase: account.increase,
+            floor: account.floors.get_maximum()?,
+            ceiling: account.ceilings.get_minimum()?,
+        })
     }
 
     #[inline]
@@ -62,34 +112,30 @@ impl Ledger {
         self.accounts.iter().position(|account| account.field_hash == field_hash)
     }
 
-    #[inline]
-    pub fn insert_term(&mut self, term: &Term) -> LedgerEntry {
-        let field_hash = hash_field(term);
+    /// Adds `entry` to the account of its field.
+    fn post_entry(&mut self, entry: &LedgerEntry) {
         let find_unused = || self.accounts.iter().position(|account| account.floors.0.is_empty());
-        let account_index = self.find_account(field_hash).or_else(find_unused);
-        let account_index = account_index.unwrap_or_else(|| {
+        let index = self.find_account(entry.field_hash).or_else(find_unused).unwrap_or_else(|| {
             self.accounts.push(Account::default());
             self.accounts.len() - 1
         });
-        let (decrease, increase) = (term.delta.min(0), term.delta.max(0));
-        let floor = term.minimum.saturating_add(decrease);
-        let ceiling = term.maximum.saturating_add(increase);
-        let account = &mut self.accounts[account_index];
-        account.field_hash = field_hash;
-        account.decrease += i128::from(decrease);
-        account.increase += i128::from(increase);
-        account.floors.insert_value(floor);
-        account.ceilings.insert_value(ceiling);
-        LedgerEntry { account_index, delta: term.delta, floor, ceiling }
+        let account = &mut self.accounts[index];
+        account.field_hash = entry.field_hash;
+        account.decrease += i128::from(entry.delta.min(0));
+        account.increase += i128::from(entry.delta.max(0));
+        account.floors.insert_value(entry.floor);
+        account.ceilings.insert_value(entry.ceiling);
+        self.entry_count += 1;
     }
 
-    #[inline]
-    pub fn remove_entry(&mut self, entry: &LedgerEntry) {
-        let account = &mut self.accounts[entry.account_index];
+    fn remove_posted_entry(&mut self, entry: &LedgerEntry) {
+        let index = self.find_account(entry.field_hash).expect("a posted entry has an account");
+        let account = &mut self.accounts[index];
         account.decrease -= i128::from(entry.delta.min(0));
         account.increase -= i128::from(entry.delta.max(0));
         account.floors.remove_value(entry.floor);
         account.ceilings.remove_value(entry.ceiling);
+        self.entry_count -= 1;
     }
 }
 

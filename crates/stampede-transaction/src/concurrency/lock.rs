@@ -18,6 +18,8 @@ pub(super) struct Lock {
     pub group: GroupId,
     pub queue: Option<Box<WaitQueue>>,
     pub range: Option<Box<KeyRange>>,
+    /// The index that lists the lock, unless it is the only one of its group.
+    pub index_id: Option<u32>,
     /// The number of holders and waiters.
     pub user_count: u32,
     /// Indexed by mode.

@@ -67,6 +67,18 @@ impl LockTable {
         self.locks.get_items().iter()
     }
 
+    /// Returns whether any row or range of `group` is locked or awaited.
+    #[inline(always)]
+    pub fn has_group(&self, group: GroupId) -> bool {
+        self.find_group(group).is_some()
+    }
+
+    /// Returns false only if nobody waits for a lock that overlaps the lock `id`.
+    #[inline(always)]
+    pub fn may_have_waiters(&self, id: LockId) -> bool {
+        self.range_count > 0 || self[id].queue.is_some()
+    }
+
     /// Passes each lock that overlaps `extent` of `group` to `visit`.
     #[inline(always)]
     pub fn visit_extent(&self, group: GroupId, extent: Extent, mut visit: impl FnMut(LockId)) {
@@ -135,9 +147,9 @@ impl LockTable {
             return;
         }
         let group = lock.group;
-        match self.find_group(group).expect("a lock is in the index of its group") {
-            GroupLocks::Several(index_id) => self.remove_indexed_lock(index_id, id),
-            locks => self.groups.remove_value(to_key_hash(group.hash), locks),
+        match lock.index_id.take() {
+            Some(index_id) => self.remove_indexed_lock(index_id, id),
+            None => self.groups.remove_value(to_key_hash(group.hash), GroupLocks::SingleRow(id)),
         }
         self.locks.free_item(id.0);
     }
@@ -184,10 +196,12 @@ impl LockTable {
         if let Some(single @ GroupLocks::SingleRow(id)) = locks {
             self.groups.remove_value(to_key_hash(group.hash), single);
             index.rows.insert(self.locks[id.0].sort_key.clone(), id);
+            self.locks[id.0].index_id = Some(index_id);
         }
         self.range_count -= index.ranges.len();
         let id = index.find_or_insert_lock(&mut self.locks, group, extent);
         self.range_count += index.ranges.len();
+        self.locks[id.0].index_id = Some(index_id);
         id
     }
 

@@ -57,6 +57,16 @@ impl LockManager {
     /// addition passes this test first, so it is recorded here.
     #[inline]
     pub fn test_execution(&mut self, execution: &mut Execution, requester: &Requester) -> Verdict {
+        let is_locked = |access| self.table.has_group(requester.locate_access(access).0);
+        if execution.get_accesses().iter().any(is_locked) {
+            self.test_locks(execution, requester)
+        } else {
+            Verdict::Free
+        }
+    }
+
+    #[inline(never)]
+    fn test_locks(&mut self, execution: &mut Execution, requester: &Requester) -> Verdict {
         let is_failure = execution.has_failed();
         let requester =
             Requester { keeps_locks: requester.keeps_locks && !is_failure, ..*requester };
@@ -136,9 +146,10 @@ impl LockManager {
         while let Some((id, mode)) = self.holders.pop_claim(&mut self.table, held) {
             let lock = &self.table[id];
             // Among hundreds of adds, only the last one unblocks a reader that holds them back.
-            if lock.holder_counts[mode as usize] == 0
-                || lock.has_blocked_waiter(WaiterClass::PASSIVE)
-                || lock.has_blocked_waiter(WaiterClass::INDIVIDUAL)
+            if self.table.may_have_waiters(id)
+                && (lock.holder_counts[mode as usize] == 0
+                    || lock.has_blocked_waiter(WaiterClass::PASSIVE)
+                    || lock.has_blocked_waiter(WaiterClass::INDIVIDUAL))
             {
                 self.waiters.record_change(&mut self.table, id);
             }
