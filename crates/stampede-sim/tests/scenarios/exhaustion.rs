@@ -93,33 +93,35 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
     simulation.audit();
 }
 
+/// Offers `rate` deposits a second to disks that cannot keep up. Returns the commits per second too.
+fn overload_disks(rate: u64, timeout: Duration) -> (f64, Tally) {
+    let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    options.disk_byte_cost = Duration::from_micros(2);
+    let mut simulation = create_cluster(options);
+    let start = simulation.get_time();
+    let tally = offer_load_with_timeout(&mut simulation, rate, 10, timeout);
+    let elapsed = simulation.get_time() - start;
+    assert!(elapsed > to_millis(10_100), "the disks kept up with {rate} deposits a second");
+    (tally.committed_count as f64 / elapsed.as_secs_f64(), tally)
+}
+
 #[test]
 fn goodput_holds_when_the_disks_are_overloaded() {
-    let [capacity, goodput] = [7000, 17_000].map(|rate| {
-        let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
-        options.disk_byte_cost = Duration::from_micros(2);
-        let mut simulation = create_cluster(options);
-        let start = simulation.get_time();
-        let tally = offer_load_with_timeout(&mut simulation, rate, 10, to_millis(5000));
-        let elapsed = simulation.get_time() - start;
-        assert!(elapsed > to_millis(10_100), "the disks kept up with {rate} deposits a second");
+    let [capacity, goodput] = [7000, 21_000].map(|rate| {
+        let (goodput, tally) = overload_disks(rate, to_millis(5000));
         assert_eq!(tally.other_count, 0, "{tally:?}");
-        tally.committed_count as f64 / elapsed.as_secs_f64()
+        goodput
     });
     assert!(goodput >= 0.85 * capacity, "{goodput:.0} of {capacity:.0} commits a second");
 }
 
 #[test]
 fn goodput_holds_when_overloaded_disks_could_delay_rounds_beyond_the_timeout() {
-    let [capacity, goodput] = [(5000, 5000), (15_000, 500)].map(|(rate, timeout_ms)| {
-        let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
-        options.disk_byte_cost = Duration::from_micros(2);
-        let mut simulation = create_cluster(options);
-        let start = simulation.get_time();
-        let tally = offer_load_with_timeout(&mut simulation, rate, 10, to_millis(timeout_ms));
-        tally.committed_count as f64 / (simulation.get_time() - start).as_secs_f64()
-    });
+    let (capacity, _) = overload_disks(7000, to_millis(5000));
+    let (goodput, tally) = overload_disks(21_000, to_millis(500));
     assert!(goodput >= 0.85 * capacity, "{goodput:.0} of {capacity:.0} commits a second");
+    // Some requests time out before the first slow round has lowered the limit.
+    assert!(tally.other_count * 100 < tally.committed_count, "{tally:?}");
 }
 
 #[test]
