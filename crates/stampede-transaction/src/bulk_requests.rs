@@ -12,7 +12,6 @@ use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::expiry::log_clock;
-use crate::feed;
 use crate::key_history::KEY_HISTORY_GROUP;
 use crate::records::write_metadata;
 use crate::service::AWAITING_RESTORE_GROUP;
@@ -54,7 +53,7 @@ pub(crate) fn handle_feed_request(
         FeedRequest::List => AccessLevel::ReadOnly,
     })?;
     check_capacity(context)?;
-    let result = feed::handle_request(&mut context.service.feeds, &mut context.primary, request);
+    let result = context.service.feeds.handle_request(&mut context.primary, request);
     hold_result(context, caller, result);
     Ok(())
 }

@@ -15,15 +15,18 @@ pub(crate) fn write_changes(
     intent_index: Option<LogIndex>,
     id: Option<TransactionId>,
 ) {
+    let iterate_writes = || execution.get_accesses().iter().filter(|access| access.is_write());
+    let groups = iterate_writes().map(|access| access.key.group);
+    let has_changes =
+        context.service.feeds.prefetch_if_affected(context.primary.get_state(), groups);
     context.primary.open_entry().write_accesses(|output| {
-        for access in execution.get_accesses().iter().filter(|access| access.is_write()) {
+        for access in iterate_writes() {
             access.write_record(output, intent_index);
         }
     });
     watch_expiring_rows(context, execution);
-    if context.service.feeds.is_some() {
-        let writes = execution.get_accesses().iter().filter(|access| access.is_write());
-        context.queue_changes(writes.map(|access| access.key), ChangeKind::Delete, id);
+    if has_changes {
+        context.queue_changes(iterate_writes().map(|access| access.key), ChangeKind::Delete, id);
     }
 }
 

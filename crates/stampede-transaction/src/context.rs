@@ -149,7 +149,7 @@ impl Context<'_> {
         id: Option<TransactionId>,
     ) {
         let partition_count = self.get_partition_count();
-        if let Some(feeds) = &mut self.service.feeds {
+        if let Some(feeds) = self.service.feeds.get_feeds_mut() {
             feeds.queue_changes(
                 &mut self.primary,
                 keys,

@@ -27,9 +27,7 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
     // A deletion frees about as much as its queued change takes.
     let mut stored_rows = (execution.get_accesses().iter())
         .filter(|access| access.is_write() && access.count_deleted_bytes() == 0);
-    if let Some(feeds) = &context.service.feeds
-        && stored_rows.any(|access| feeds.has_group(access.key.group))
-    {
+    if stored_rows.any(|access| context.service.feeds.has_group(access.key.group)) {
         return Err(create_growth_error(server, limit, "writes that a feed would queue"));
     }
     let max_reserve_bytes = KEY_RESERVE_BYTES / u32::from(context.get_partition_count());

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use stampede_base::prefetch::Lookups;
 use stampede_protocol::feed::{ChangePage, FeedDefinition, FeedStatus, Receipt};
 use stampede_protocol::frame::encode;
 use stampede_protocol::mutation::Space;
@@ -14,7 +16,7 @@ use stampede_state::PartitionState;
 use stampede_store::Key;
 
 use super::item::{QueueItem, QueuePoint};
-use super::queue::MAX_STEP_COUNT;
+use super::queue::{MAX_STEP_COUNT, PREFETCHED_COUNT, Queue};
 use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
@@ -32,7 +34,7 @@ const MAX_SKIPPED_COUNT: usize = 16;
 pub(super) struct FeedCursor {
     pub definition: FeedDefinition,
     /// For each table of the definition, the last change in its queue that the feed does not need.
-    points: Vec<QueuePoint>,
+    points: SmallVec<[QueuePoint; 1]>,
     lost_count: u64,
     acknowledged_lost_count: u64,
     /// The size of the changes after `points`.
@@ -43,7 +45,7 @@ pub(super) struct FeedCursor {
 }
 
 impl FeedCursor {
-    pub fn new(definition: FeedDefinition, points: Vec<QueuePoint>) -> Self {
+    pub fn new(definition: FeedDefinition, points: SmallVec<[QueuePoint; 1]>) -> Self {
         Self {
             definition,
             points,
@@ -76,10 +78,10 @@ impl FeedCursor {
         self.definition.tables.iter().map(String::as_str).zip(self.points.iter().copied())
     }
 
-    /// Returns the cursor's point in the queue of `table`, if the feed has that table.
+    /// Returns the cursor's point in `queue`, if the feed has its table.
     #[inline]
-    pub fn find_point(&self, table: &[u8]) -> Option<QueuePoint> {
-        self.iterate_points().find_map(|(name, point)| (name.as_bytes() == table).then_some(point))
+    pub fn find_point(&self, queue: &Queue) -> Option<QueuePoint> {
+        self.points.iter().copied().find(|point| point.get_queue_id() == queue.end.get_queue_id())
     }
 
     pub fn get_status(&self) -> FeedStatus {
@@ -114,8 +116,15 @@ impl FeedCursor {
 
     /// Returns the encoded [`ChangePage`].
     pub fn read_page(&self, state: &PartitionState) -> Vec<u8> {
-        let (mut changes, mut position) = (Vec::new(), Default::default());
+        let (mut changes, mut position) =
+            (Vec::with_capacity(PAGE_BYTES.min(self.backlog_bytes as usize)), Default::default());
         let mut items = self.iterate_backlog(state);
+        let first_items: ArrayVec<_, PREFETCHED_COUNT> =
+            items.by_ref().take(PREFETCHED_COUNT).collect();
+        let mut lookups = Lookups::new();
+        first_items.iter().for_each(|item| item.prefetch_row(state, &mut lookups));
+        while lookups.advance_lookups() {}
+        let mut items = first_items.into_iter().chain(items);
         for item in items.by_ref().take(MAX_STEP_COUNT) {
             position = item.get_position();
             item.write_change(state, &mut changes);
@@ -129,7 +138,7 @@ impl FeedCursor {
             receipt: Receipt { position, total_lost_count: self.lost_count },
             has_more: items.next().is_some(),
         };
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(changes.len() + size_of::<ChangePage>());
         encode(&mut bytes, &page);
         bytes
     }
@@ -168,8 +177,7 @@ impl FeedCursor {
         &self,
         state: &'a PartitionState,
     ) -> impl Iterator<Item = QueueItem<'a>> + use<'a> {
-        let queues: SmallVec<[_; 2]> = SmallVec::from_slice(&self.points);
-        (queues.into_iter().map(|point| QueueItem::iterate_after(state, point)))
+        (self.points.clone().into_iter().map(|point| QueueItem::iterate_after(state, point)))
             .kmerge_by(|first, second| first.get_position() < second.get_position())
     }
 }

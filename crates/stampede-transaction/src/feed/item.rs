@@ -5,6 +5,8 @@
 //! which appending and deleting cost twice as much (`journal/change-feed.md`).
 
 use serde::{Deserialize, Serialize};
+use stampede_base::prefetch::Lookups;
+use stampede_protocol::encoding::read_slice;
 use stampede_protocol::feed::{CHANGE_GROUP_PREFIX, ChangePosition, QueuedChange};
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::LogIndex;
@@ -12,6 +14,7 @@ use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::operation::validate_row;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::PartitionState;
+use stampede_store::prefetch::prefetch_elements;
 use stampede_store::{Key, Record};
 
 use crate::records::{decode_record, to_key};
@@ -118,6 +121,17 @@ impl<'a> QueueItem<'a> {
         })
     }
 
+    /// Adds the lookup of the row that the change refers to, if any, to `lookups`.
+    pub fn prefetch_row(&self, state: &'a PartitionState, lookups: &mut Lookups<'a>) {
+        // The group is the first field of a change.
+        if self.location == RowLocation::Table
+            && let Some(group) = read_slice(&mut { self.change })
+        {
+            let rows = state.get_store(Space::Rows);
+            lookups.add_hash(rows, rows.hash_group(group), true);
+        }
+    }
+
     fn decode_reference(&self) -> Option<QueuedChange<'a>> {
         (self.location == RowLocation::Table).then(|| decode_record(self.change))
     }
@@ -152,6 +166,12 @@ impl ChangeRecord {
     pub fn to_mutation(&self) -> Mutation<'_> {
         let Self { group, value } = self;
         Mutation { space: Space::Metadata, group, sort_key: &[], value: Some(value) }
+    }
+
+    /// Starts to load the room for a change that refers to its row.
+    #[inline]
+    pub(super) fn prefetch_buffer(&self) {
+        prefetch_elements(&self.value, 0, 96);
     }
 
     /// Frees the memory of a large change.

@@ -8,6 +8,7 @@ mod change;
 mod cursor;
 mod item;
 mod queue;
+mod slot;
 
 use std::ops::Bound;
 
@@ -31,12 +32,13 @@ use self::cursor::{CURSOR_GROUP, FeedCursor};
 pub(crate) use self::item::ChangeRecord;
 use self::item::{QueuePoint, RowLocation};
 use self::queue::Queue;
+pub(crate) use self::slot::FeedSlot;
 use crate::records::{decode_record, delete_record};
 
 /// The feeds of one primary, which are at least one.
 #[derive(Default)]
 pub(crate) struct Feeds {
-    cursors: Vec<FeedCursor>,
+    cursors: SmallVec<[FeedCursor; 1]>,
     /// One for each table of some feed.
     queues: SmallVec<[Queue; 1]>,
     /// A buffer.
@@ -77,14 +79,16 @@ impl Feeds {
         let (entry_index, mut change_count) = (primary.get_next_index(), 0);
         for key in keys {
             let Some(queue_index) = self.find_group_queue(key.group) else { continue };
-            let change = reader.read_change(primary.get_state(), key);
             let queue = &mut self.queues[queue_index];
+            queue.prefetch_end(primary.get_state());
+            self.record.prefetch_buffer();
+            let change = reader.read_change(primary.get_state(), key);
             let (location, byte_count) =
                 (queue.choose_location(&change, entry_index), queue.append_change(&change));
             self.record.set_change(queue.end, location, &change);
             change_count += 1;
             for index in 0..self.cursors.len() {
-                if self.cursors[index].find_point(&self.queues[queue_index].table).is_some() {
+                if self.cursors[index].find_point(&self.queues[queue_index]).is_some() {
                     self.enforce_retention(primary, index, partition_count, now);
                     let backlog_bytes = &mut self.cursors[index].backlog_bytes;
                     *backlog_bytes = backlog_bytes.saturating_add(byte_count);
@@ -203,7 +207,9 @@ impl Feeds {
                     self.open_queue(primary.get_state(), table, start)
                 };
                 let points = definition.tables.iter().map(open_queue).collect();
-                self.cursors.push_mut(FeedCursor::new(definition, points)).log_state(primary);
+                let cursor = FeedCursor::new(definition, points);
+                cursor.log_state(primary);
+                self.cursors.push(cursor);
                 Ok(())
             }
         }
@@ -217,9 +223,7 @@ impl Feeds {
         if is_trimmed {
             delete_record(primary, Space::Metadata, self.cursors.remove(index).get_key());
             let Self { cursors, queues, .. } = self;
-            queues.retain(|queue| {
-                cursors.iter().any(|cursor| cursor.find_point(&queue.table).is_some())
-            });
+            queues.retain(|queue| cursors.iter().any(|cursor| cursor.find_point(queue).is_some()));
         } else {
             self.cursors[index].log_state(primary);
         }
@@ -241,6 +245,11 @@ impl Feeds {
             )
         })?;
         let cursor = &mut self.cursors[index];
+        for queue in &self.queues {
+            cursor
+                .find_point(queue)
+                .inspect(|&point| queue.prefetch_changes(primary.get_state(), point));
+        }
         if let Some(receipt) = receipt {
             cursor.apply_receipt(primary.get_state(), receipt);
             cursor.log_state(primary);
@@ -271,9 +280,8 @@ impl Feeds {
     fn trim_queues(&mut self, primary: &mut PrimaryHandle, cursor_index: usize) -> bool {
         let mut is_trimmed = true;
         for queue in &mut self.queues {
-            if self.cursors[cursor_index].find_point(&queue.table).is_some() {
-                let points =
-                    self.cursors.iter().filter_map(|cursor| cursor.find_point(&queue.table));
+            if self.cursors[cursor_index].find_point(queue).is_some() {
+                let points = self.cursors.iter().filter_map(|cursor| cursor.find_point(queue));
                 let oldest = points.fold(queue.end, Ord::min);
                 is_trimmed &= queue.delete_up_to(primary, oldest);
             }
@@ -300,19 +308,6 @@ impl Feeds {
     fn find_cursor(&self, name: &str) -> Option<usize> {
         self.cursors.iter().position(|cursor| cursor.definition.name == name)
     }
-}
-
-/// Carries out `request` on the feeds in `slot`, and returns its results.
-pub(crate) fn handle_request(
-    slot: &mut Option<Box<Feeds>>,
-    primary: &mut PrimaryHandle,
-    request: FeedRequest,
-) -> Result<Vec<u8>, Error> {
-    let mut feeds = slot.take().unwrap_or_default();
-    let results = feeds.apply_request(primary, request);
-    *slot = Some(feeds).filter(|feeds| !feeds.cursors.is_empty());
-    primary.finish_entry();
-    results
 }
 
 /// Returns whether a metadata record of a restored image has the form that this module reads, if it does.

@@ -6,6 +6,7 @@
 use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
+use stampede_base::prefetch::Lookups;
 use stampede_protocol::feed::QueuedChange;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
@@ -20,6 +21,8 @@ use crate::records::{delete_record, to_key};
 const RECORD_OVERHEAD_BYTES: usize = 88;
 /// The number of changes that one call reads or deletes.
 pub(super) const MAX_STEP_COUNT: usize = 512;
+/// The number of changes whose cache misses overlap.
+pub(super) const PREFETCHED_COUNT: usize = 128;
 /// The sizes of the rows that changes refer to. The upper bound limits what one entry moves.
 const REFERENCED_ROW_BYTES: RangeInclusive<usize> = 128..=2048;
 /// Only the first changes of an entry refer to their rows, which bounds the search for one.
@@ -91,6 +94,22 @@ impl Queue {
             .take(MAX_REFERENCE_COUNT.into()))
         .take_while(|item| item.index == replaced.version)
         .find_map(|item| item.move_row(replaced))
+    }
+
+    /// Starts to load the hash slot of the next change.
+    #[inline]
+    pub fn prefetch_end(&self, state: &PartitionState) {
+        let store = state.get_store(Space::Metadata);
+        store.prefetch_bucket(store.hash_group(&encode_group(self.end.sequence.wrapping_add(1))));
+    }
+
+    /// Loads the first changes after `point` into the cache.
+    pub fn prefetch_changes(&self, state: &PartitionState, point: QueuePoint) {
+        let mut lookups = Lookups::new();
+        for previous in (point.sequence..self.end.sequence).take(PREFETCHED_COUNT) {
+            lookups.add(state.get_store(Space::Metadata), &encode_group(previous + 1));
+        }
+        while lookups.advance_lookups() {}
     }
 
     /// Adds the deletion of some changes up to `point` to the open entry. Returns whether none is left.

@@ -13,7 +13,6 @@ use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
 use crate::execution::{Execution, Source};
 use crate::expiry::watch_expiry;
-use crate::feed::Feeds;
 use crate::marks::Mark;
 use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::retry::RetryTimer;
@@ -108,11 +107,11 @@ impl InstalledIntent {
         if self.has_operations {
             return self.commit_operations(context);
         }
-        let feed_payload = context
-            .service
-            .feeds
-            .as_ref()
-            .and_then(|feeds| self.copy_payload_for_feeds(context, feeds));
+        let feed_payload = if context.service.feeds.is_none() {
+            None
+        } else {
+            self.copy_payload_for_feeds(context)
+        };
         if let Some(expiry_ms) = context.primary.open_entry().commit_intent(self.index) {
             watch_expiry(context, expiry_ms);
         }
@@ -193,13 +192,13 @@ impl InstalledIntent {
         self.send_inquiry(context, header);
     }
 
-    /// Returns the encoding of the intent, if it writes to a table of `feeds`.
+    /// Returns the encoding of the intent, if it may write to the table of a feed.
     #[inline(never)]
-    fn copy_payload_for_feeds(&self, context: &Context, feeds: &Feeds) -> Option<Vec<u8>> {
-        let payload = context.primary.get_state().get_intents().get_payload(self.index)?;
-        iterate_written_keys(payload)
-            .any(|key| feeds.has_group(key.group))
-            .then(|| payload.to_vec())
+    fn copy_payload_for_feeds(&self, context: &Context) -> Option<Vec<u8>> {
+        let state = context.primary.get_state();
+        let payload = state.get_intents().get_payload(self.index)?;
+        let groups = iterate_written_keys(payload).map(|key| key.group);
+        context.service.feeds.prefetch_if_affected(state, groups).then(|| payload.to_vec())
     }
 
     #[cold]

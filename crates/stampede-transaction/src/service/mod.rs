@@ -25,7 +25,7 @@ use self::scheduler::Scheduler;
 use self::waits::RecentWaits;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
-use crate::feed::Feeds;
+use crate::feed::{FeedSlot, Feeds};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::records::read_metadata;
 
@@ -71,7 +71,7 @@ pub(crate) struct InteractiveState {
 pub struct PartitionService {
     pub(crate) partition: PartitionId,
     pub(crate) is_awaiting_restore: bool,
-    pub(crate) feeds: Option<Box<Feeds>>,
+    pub(crate) feeds: FeedSlot,
     pub(crate) epoch: Epoch,
     /// The newest logged backup marker.
     pub(crate) marker: u64,
@@ -105,7 +105,7 @@ impl PartitionService {
             partition: primary.get_partition(),
             is_awaiting_restore: read_metadata(primary.get_state(), AWAITING_RESTORE_GROUP)
                 .unwrap_or_default(),
-            feeds: Feeds::load(primary.get_state()),
+            feeds: FeedSlot::new(Feeds::load(primary.get_state())),
             epoch: primary.get_epoch(),
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
