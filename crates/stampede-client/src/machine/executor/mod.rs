@@ -191,6 +191,7 @@ impl<C> Executor<C> {
             }
         }
         self.lost_roles.clear();
+        self.backlogs.clear();
         self.router.reset();
         self.ids.change_client();
         self.prepared_ids.change_client();
@@ -353,5 +354,28 @@ impl<'a> Submission<'a> {
 
     pub fn with_id(self, id: TransactionId) -> Self {
         Self { partition: Some(id.home), id: Some(id), ..self }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+
+    #[test]
+    fn backlog_of_a_link_ends_with_its_cluster() {
+        let (mut rng, seeds) = (SmallRng::seed_from_u64(1), vec!["seed:7400".to_owned()]);
+        let mut executor = Executor::<()>::new(seeds, Settings::default(), &mut rng, Timestamp(0));
+        let link = executor
+            .router
+            .links
+            .add_link(Some(stampede_protocol::id::ServerId(1)), "db1:7400".to_owned());
+        let backlog = executor.backlogs.entry(WindowKey::Link(link)).or_default();
+        backlog.push_request(RequestId(1), Timestamp(5_000_000), Timestamp(0));
+        executor.forget_cluster(&Error::new(ErrorCode::ClusterChanged, "another cluster"));
+        executor.handle_timeouts();
+        assert_eq!(executor.get_deadline(), Timestamp::NEVER);
     }
 }
