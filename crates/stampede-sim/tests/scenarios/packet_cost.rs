@@ -22,7 +22,6 @@ const SALE: SaleExperiment = SaleExperiment {
 
 fn measure_sale(sale: SaleExperiment, change_options: impl FnOnce(&mut Options)) -> SaleLatency {
     let mut options = sale.create_options(1);
-    options.client_settings.uses_direct_attempts = false;
     change_options(&mut options);
     sale.measure_latency(&mut Simulation::new(options))
 }
@@ -47,15 +46,26 @@ fn send_policy_costs_no_latency_on_a_fast_network() {
 
 #[test]
 fn goodput_holds_when_the_network_is_overloaded() {
-    let measure_goodput = |rate| {
-        let server_bytes_per_s = std::num::NonZero::new(1_000_000);
-        let sale =
-            SaleExperiment { workers: 1, rate, duration_ms: 5000, server_bytes_per_s, ..SALE };
-        measure_sale(SaleExperiment { clients: Some(3), ..sale }, |_| {}).goodput
+    let server_bytes_per_s = std::num::NonZero::new(1_000_000);
+    let sale = SaleExperiment {
+        workers: 1,
+        clients: Some(3),
+        duration_ms: 5000,
+        server_bytes_per_s,
+        ..SALE
     };
-    let goodputs = [2000.0, 2500.0, 6500.0].map(measure_goodput);
-    let maximum = goodputs.into_iter().fold(0.0, f64::max);
-    assert!((1800.0..2400.0).contains(&maximum) && goodputs[2] >= 0.85 * maximum, "{goodputs:?}");
+    // A direct attempt sends its operations twice, which lowers the capacity.
+    for (is_direct, min_capacity) in [(false, 1800.0), (true, 1500.0)] {
+        let set_path =
+            |options: &mut Options| options.client_settings.uses_direct_attempts = is_direct;
+        let goodputs = [2000.0, 2500.0, 6500.0]
+            .map(|rate| measure_sale(SaleExperiment { rate, ..sale }, set_path).goodput);
+        let maximum = goodputs.into_iter().fold(0.0, f64::max);
+        assert!(
+            (min_capacity..2400.0).contains(&maximum) && goodputs[2] >= 0.85 * maximum,
+            "{goodputs:?}"
+        );
+    }
 }
 
 #[test]
