@@ -17,6 +17,8 @@ pub struct Pressure {
     pub queue_delay: Duration,
     /// The recent share of time that the worker was busy, from 0 to 1.
     pub busy_fraction: f32,
+    /// The share of the busy time in which other processes or the hypervisor had the worker's core.
+    pub descheduled_fraction: f32,
     /// The time that a round trip to a peer currently spends in queues of the network. The worker
     /// measures it, and takes a driver's value as a lower bound.
     pub network_delay: Duration,

@@ -17,6 +17,12 @@ const SMOOTHING_DIVISOR: u32 = 8;
 const MAX_INTERVAL_COUNT: u32 = 2;
 /// This much output fills its packets, and is written at once.
 const FULL_WRITE_BYTES: usize = 32 << 10;
+/// A sender whose work takes this many times its CPU time shares its core with the processing of
+/// packets. Each further multiple counts as [`DELAY_PER_SLOWDOWN`]. Pings do not show that delay,
+/// because it lengthens the sender's own turns.
+const TOLERATED_SLOWDOWN: f32 = 2.0;
+const MAX_SLOWDOWN: f32 = 4.0;
+const DELAY_PER_SLOWDOWN: Duration = Duration::from_millis(10);
 
 /// When output waits for a packet to share.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +66,8 @@ pub struct SendConditions {
     pub queueing_delay: Duration,
     /// The part of the time that the sender spends in turns.
     pub busy_fraction: f32,
+    /// The part of the turns in which the sender's thread does not run.
+    pub descheduled_fraction: f32,
     /// The number of other threads that share the free writes.
     pub sibling_count: u16,
 }
@@ -141,17 +149,20 @@ impl SendPolicy {
     fn update_cost(&mut self, now: Timestamp, settings: &SendSettings, conditions: SendConditions) {
         let SendSettings { free_writes_per_s, tolerated_delay, interval_factor, max_hold, .. } =
             *settings;
-        let SendConditions { queueing_delay, busy_fraction, sibling_count } = conditions;
+        let SendConditions { queueing_delay, busy_fraction, sibling_count, .. } = conditions;
+        let slowdown = 1.0 / (1.0 - conditions.descheduled_fraction).max(1.0 / MAX_SLOWDOWN);
         let period =
             std::mem::replace(&mut self.period, Period { start: now, ..Period::default() });
         let elapsed = now - period.start;
         let writes_per_s =
             period.write_count as f32 * f32::from(sibling_count + 1) / elapsed.as_secs_f32();
-        self.is_active = writes_per_s > free_writes_per_s as f32;
+        self.is_active = writes_per_s * slowdown > free_writes_per_s as f32;
         // A round trip also takes about three turns, which fewer packets would not shorten.
         let turn_duration = elapsed.mul_f32(busy_fraction) / period.turn_count;
         let delay = if self.is_active {
-            queueing_delay.saturating_sub(3 * turn_duration)
+            let descheduling_delay =
+                DELAY_PER_SLOWDOWN.mul_f32((slowdown - TOLERATED_SLOWDOWN).max(0.0));
+            queueing_delay.saturating_sub(3 * turn_duration).max(descheduling_delay)
         } else {
             Duration::ZERO
         };
@@ -207,7 +218,12 @@ mod tests {
     /// Returns the policy after two seconds of turns that each make one write.
     fn create_policy(turn_us: u64, busy_fraction: f32, ping_delay_us: u64) -> SendPolicy {
         let queueing_delay = Duration::from_micros(ping_delay_us);
-        let conditions = SendConditions { queueing_delay, busy_fraction, sibling_count: 0 };
+        let conditions =
+            SendConditions { queueing_delay, busy_fraction, ..SendConditions::default() };
+        run_turns(turn_us, conditions)
+    }
+
+    fn run_turns(turn_us: u64, conditions: SendConditions) -> SendPolicy {
         let mut policy = SendPolicy::default();
         for now in (turn_us..=2_000_000).step_by(turn_us as usize) {
             policy.record_write(WRITE_BYTES);
@@ -230,6 +246,15 @@ mod tests {
             assert_eq!(compute_hold_us(&policy, 1), 0);
             assert_eq!(policy.get_network_delay(), Duration::ZERO);
         }
+    }
+
+    #[test]
+    fn sender_that_gets_under_half_of_its_core_holds_its_output() {
+        let holds_ms = [0.0, 0.45, 0.6, 1.0].map(|descheduled_fraction| {
+            let conditions = SendConditions { descheduled_fraction, ..SendConditions::default() };
+            compute_hold_us(&run_turns(1500, conditions), WRITE_BYTES) / 1000
+        });
+        assert_eq!(holds_ms, [0, 0, 7, 15]);
     }
 
     #[test]

@@ -200,9 +200,12 @@ impl Outbox {
     /// Counts a turn for the send policy. The worker's pings spend `queueing_delay` in queues.
     #[inline]
     pub fn record_turn(&mut self, turn: &Turn, queueing_delay: Duration) {
-        let (busy_fraction, sibling_count) =
-            (turn.pressure.busy_fraction, self.workers.get_worker_count() as u16 - 1);
-        let conditions = SendConditions { queueing_delay, busy_fraction, sibling_count };
+        let conditions = SendConditions {
+            queueing_delay,
+            busy_fraction: turn.pressure.busy_fraction,
+            descheduled_fraction: turn.pressure.descheduled_fraction,
+            sibling_count: self.workers.get_worker_count() as u16 - 1,
+        };
         self.policy.record_turn(turn.now, &turn.settings.send, conditions);
     }
 

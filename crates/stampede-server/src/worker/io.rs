@@ -143,6 +143,7 @@ impl TurnIo for WorkerIo {
             is_disk_space_low: self.state.disk.is_space_low.load(Ordering::Relaxed),
             queue_delay: Duration::ZERO,
             busy_fraction: self.load.get_busy_fraction(),
+            descheduled_fraction: self.load.get_descheduled_fraction(),
             network_delay: Duration::ZERO,
         }
     }
