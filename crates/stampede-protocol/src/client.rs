@@ -9,7 +9,7 @@ use crate::encoding::read_varint;
 use crate::error::Error;
 use crate::forwarding::ResponseKey;
 use crate::frame::Frame;
-use crate::id::{ClientGeneration, PartitionId};
+use crate::id::{ClientGeneration, LogPosition, PartitionId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
 use crate::routing::{Route, RoutingTable};
@@ -80,6 +80,8 @@ pub enum RequestBody<'a> {
     /// For the server, which does not answer. The connection may then carry the response to any request
     /// with [`FORWARDABLE_FLAG`](crate::forwarding::FORWARDABLE_FLAG) from a connection with this key.
     RegisterKey(ResponseKey),
+    /// Like [`Self::GetRoute`], but not answered unless the route is newer than this version.
+    CheckRoute(LogPosition),
 }
 
 /// A frame to a client. Its header repeats the partition of the request.

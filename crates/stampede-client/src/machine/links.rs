@@ -173,8 +173,6 @@ pub(super) struct Links {
     first_serial: u32,
     /// Whether any handshake has ever failed for its credentials.
     pub has_seen_rejection: bool,
-    /// When any connection last failed.
-    pub last_failure_at: Option<Timestamp>,
 }
 
 impl Links {
@@ -190,7 +188,6 @@ impl Links {
             next_check_at: Timestamp::NEVER,
             first_serial: 0,
             has_seen_rejection: false,
-            last_failure_at: None,
         }
     }
 
@@ -481,7 +478,6 @@ impl Links {
     /// Closes the link, which stays suspected until it has connected again.
     pub fn record_failure(&mut self, index: LinkIndex, error: Error, now: Timestamp) {
         self.close_link(index);
-        self.last_failure_at = Some(now);
         self.has_seen_rejection |= error.code == ErrorCode::Unauthenticated;
         let link = &mut self.links[index as usize];
         let delay =

@@ -31,12 +31,9 @@ const GENERATION_REFRESH_AGE: Duration = Duration::from_secs(10);
 /// The age at which it dates no more ids, because their outcomes would expire early.
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(60);
 
-/// How often a busy client asks a primary for its route. So it learns of replaced backups before
-/// the last server that it knows is replaced too.
-const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// The same for [`REPAIR_PERIOD`] after a connection has failed, when replacements are likely.
-const REPAIR_ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
-const REPAIR_PERIOD: Duration = Duration::from_secs(60);
+/// How often a busy client asks a primary whether its route has changed. So it learns of replaced
+/// backups before the last server that it knows is replaced too. The check shares a request's packet.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Paces the attempts to learn one thing.
 #[derive(Clone, Copy, Default)]
@@ -161,9 +158,13 @@ impl Router {
         let primary = self.primaries[partition.to_index()];
         match primary.map(|link| self.links.acquire_link(link, now)) {
             Some(Availability::Ready) => {
-                if let Some(link) = primary.filter(|_| self.is_route_check_due(now)) {
+                if let Some(link) =
+                    primary.filter(|_| now - self.route_checked_at >= ROUTE_CHECK_INTERVAL)
+                {
                     self.route_checked_at = now;
-                    self.links.send_control(link, partition, RequestBody::GetRoute, now);
+                    let check =
+                        RequestBody::CheckRoute(self.table.routes[partition.to_index()].version);
+                    self.links.send_control(link, partition, check, now);
                 }
                 return primary;
             }
@@ -171,14 +172,6 @@ impl Router {
             Some(Availability::Suspected) | None => return self.find_proxied(partition, now),
         }
         None
-    }
-
-    #[inline]
-    fn is_route_check_due(&self, now: Timestamp) -> bool {
-        let age = now - self.route_checked_at;
-        age >= REPAIR_ROUTE_CHECK_INTERVAL
-            && (age >= ROUTE_CHECK_INTERVAL
-                || self.links.last_failure_at.is_some_and(|time| now - time < REPAIR_PERIOD))
     }
 
     /// Returns a proxied link to the primary if it can take a request. Otherwise continues the search.

@@ -176,7 +176,7 @@ impl Harness {
                     ResponseBody::Refused(create_error(ErrorCode::Unavailable))
                 }
                 RequestBody::GetRoute => ResponseBody::Redirect(self.route.clone()),
-                RequestBody::QueryForwarding => continue,
+                RequestBody::QueryForwarding | RequestBody::CheckRoute(_) => continue,
                 RequestBody::GetTokens => ResponseBody::Tokens(Vec::new()),
                 RequestBody::GetRouting => {
                     let servers =

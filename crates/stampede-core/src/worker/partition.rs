@@ -113,6 +113,11 @@ impl Partition {
         engine: &mut Engine,
     ) {
         self.service.follow_role(&mut self.replica, environment, engine);
+        if let RequestBody::CheckRoute(version) = body
+            && environment.inspect(&self.replica).get_route().version <= version
+        {
+            return;
+        }
         // The candidate keeps requests until it has won. If it is slow, its own answer would be late.
         if matches!(body, RequestBody::GetRoute)
             && let Some(candidate) = environment.inspect(&self.replica).get_elected_candidate()

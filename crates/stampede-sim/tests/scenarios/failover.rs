@@ -264,6 +264,28 @@ fn prepare_that_a_candidate_returned_reaches_it_once_it_is_elected() {
 }
 
 #[test]
+fn client_without_a_failed_connection_learns_of_replaced_backups_within_a_second() {
+    let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 3) });
+    let deposit = create_deposit(&simulation, &[HOME]);
+    let [primary, backups @ ..] = simulation.get_members(HOME);
+    let client_index = simulation.add_client(&[primary]);
+    let run_deposit = |simulation: &mut Simulation| {
+        simulation.execute(client_index, &deposit).unwrap();
+        simulation.run_for(to_millis(100));
+    };
+    for backup in backups {
+        run_deposit(&mut simulation);
+        let replacement = simulation.replace_server(backup);
+        while !simulation.get_members(HOME).contains(&replacement) || !simulation.is_healthy() {
+            run_deposit(&mut simulation);
+        }
+        (0..5).for_each(|_| run_deposit(&mut simulation));
+    }
+    simulation.replace_server(primary);
+    run_deposit(&mut simulation);
+}
+
+#[test]
 fn busy_client_survives_the_replacement_of_every_server() {
     let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 3) });
     let deposit = create_deposit(&simulation, &[HOME]);
