@@ -252,7 +252,7 @@ impl Block {
     #[inline]
     pub(crate) fn prefetch(&self) {
         for line_index in 0..PREFETCH_LINE_COUNT {
-            heap::prefetch(self.get_start().wrapping_add(line_index * 64));
+            stampede_prefetch::prefetch(self.get_start().wrapping_add(line_index * 64));
         }
     }
 
@@ -262,7 +262,7 @@ impl Block {
         let header = self.get_header();
         if !self.get_children().is_empty() {
             for offset in (0..header.get_size() + 63).step_by(64) {
-                heap::prefetch(self.get_start().wrapping_add(offset));
+                stampede_prefetch::prefetch(self.get_start().wrapping_add(offset));
             }
         }
     }
@@ -270,8 +270,8 @@ impl Block {
     /// Starts to load the first 48 bytes of the allocation.
     #[inline]
     pub(crate) fn prefetch_header(&self) {
-        heap::prefetch(self.get_start());
-        heap::prefetch(self.get_start().wrapping_add(47));
+        stampede_prefetch::prefetch(self.get_start());
+        stampede_prefetch::prefetch(self.get_start().wrapping_add(47));
     }
 
     #[inline]

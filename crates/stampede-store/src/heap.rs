@@ -16,6 +16,7 @@ use std::sync::{Mutex, MutexGuard};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::chunk::{CHUNK_BYTES, acquire_chunk, release_chunk};
+use crate::prefetch::prefetch;
 
 /// The alignment of every allocation, and the distance between size classes.
 pub(crate) const ALIGNMENT: usize = 8;
@@ -155,18 +156,6 @@ unsafe fn free_uncached(pointer: NonNull<u8>, size: usize) {
         }
     }
     unreachable!("no heap contains {pointer:p}");
-}
-
-/// Starts to load the cache line of `pointer`, which need not be valid.
-#[inline(always)]
-pub(crate) fn prefetch<T>(pointer: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(pointer.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = pointer;
 }
 
 /// Starts to load the block that the next allocation of `size` bytes returns.

@@ -13,7 +13,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::block::{Block, CLASS_BITS, TAG_BITS};
 use crate::bytes::{Hasher, is_equal};
-use crate::heap::prefetch;
+use crate::prefetch::prefetch;
 
 const MIN_SLOT_COUNT: usize = 8;
 /// A segment of this size is split instead of enlarged.

@@ -1,6 +1,7 @@
 //! The table of unfinished requests.
 
 use serde::Serialize;
+use stampede_prefetch::prefetch_elements;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{PartitionId, TransactionId};
@@ -15,7 +16,6 @@ const SLOT_BITS: u32 = 24;
 pub(super) const MAX_REQUEST_COUNT: usize = 1 << SLOT_BITS;
 /// A freed slot keeps a body buffer up to this capacity.
 const MAX_RETAINED_BYTES: usize = 2048;
-const CACHE_LINE_BYTES: usize = 64;
 const MAX_PREFETCHED_BODY_BYTES: usize = 384;
 
 /// The position of a request in the table.
@@ -191,24 +191,16 @@ impl<C> RequestTable<C> {
     #[inline]
     fn prefetch_free_slots(&self) {
         if let [.., second, first] = self.free_slots[..] {
-            self.prefetch_slot(second as Slot);
+            prefetch_elements(&self.slots, second as Slot, 1);
             let body = &self.slots[first as Slot].body;
-            prefetch_bytes(body.as_ptr(), body.capacity().min(MAX_PREFETCHED_BODY_BYTES));
+            prefetch_elements(body, 0, body.capacity().min(MAX_PREFETCHED_BODY_BYTES));
         }
     }
 
     /// Starts to load the request `id`, which need not exist.
     #[inline]
     pub fn prefetch_request(&self, id: RequestId) {
-        self.prefetch_slot(id.0 as Slot % MAX_REQUEST_COUNT);
-    }
-
-    #[inline]
-    fn prefetch_slot(&self, slot: Slot) {
-        prefetch_bytes(
-            self.slots.as_ptr().wrapping_add(slot).cast(),
-            size_of::<PendingRequest<C>>(),
-        );
+        prefetch_elements(&self.slots, id.0 as Slot % MAX_REQUEST_COUNT, 1);
     }
 
     /// Frees `slot` and returns its continuation.
@@ -265,20 +257,6 @@ impl<C> RequestTable<C> {
             self.earliest_timeout = self.earliest_timeout.min(*timeout);
         }
         expired
-    }
-}
-
-/// Starts to load `byte_count` bytes from `start`, which need not be valid.
-#[inline(always)]
-fn prefetch_bytes(start: *const u8, byte_count: usize) {
-    for _offset in (0..start.addr() % CACHE_LINE_BYTES + byte_count).step_by(CACHE_LINE_BYTES) {
-        #[cfg(target_arch = "x86_64")]
-        #[expect(unsafe_code, reason = "the standard library has no safe prefetch")]
-        // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
-        unsafe {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            _mm_prefetch(start.wrapping_add(_offset).cast(), _MM_HINT_T0);
-        }
     }
 }
 

@@ -1,10 +1,21 @@
 //! Cache prefetching for any memory. A prefetch is a hint: it never faults and changes no result.
 
-use crate::heap::prefetch;
-
 const CACHE_LINE_BYTES: usize = 64;
 /// The hardware prefetcher takes over in a longer range.
 const MAX_RANGE_BYTES: usize = 16 * CACHE_LINE_BYTES;
+
+/// Starts to load the cache line of `pointer`, which need not be valid.
+#[inline(always)]
+#[allow(unsafe_code, reason = "the standard library has no safe prefetch")]
+pub fn prefetch<T>(pointer: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch never faults, and every x86-64 processor has SSE.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(pointer.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = pointer;
+}
 
 /// Starts to load `value`, without following its pointers.
 #[inline(always)]
