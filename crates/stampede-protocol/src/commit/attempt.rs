@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A random number that lets clients issue attempts for one primary of one home. Its highest bit is set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +62,9 @@ impl AttemptId {
     /// has sent both the same ones. It is 0 unless the attempt is direct.
     #[inline]
     pub fn compute_digest(self, operations: &[u8]) -> u32 {
-        if self.is_direct() { xxhash_rust::xxh3::xxh3_64(operations) as u32 } else { 0 }
+        /// XXH3 has a high fixed cost for longer inputs.
+        const CHUNK_BYTES: usize = 240;
+        let chunks = if self.is_direct() { operations } else { &[] }.chunks(CHUNK_BYTES);
+        chunks.fold(0, |digest, chunk| xxh3_64_with_seed(chunk, digest)) as u32
     }
 }

@@ -53,6 +53,7 @@ struct PrepareFields {
     reservation: U64,
     max_result_bytes: U32,
     has_reservation: u8,
+    needs_validation: u8,
     /// Whether a transaction id follows.
     has_id: u8,
 }
@@ -100,6 +101,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                     reservation: prepare.reservation.unwrap_or_default().into(),
                     max_result_bytes: prepare.max_result_bytes.into(),
                     has_reservation: prepare.reservation.is_some().into(),
+                    needs_validation: prepare.needs_validation.into(),
                     has_id: prepare.transaction_id.is_some().into(),
                 };
                 output.extend_from_slice(fields.as_bytes());
@@ -133,6 +135,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
                 reservation: (fields.has_reservation != 0).then(|| fields.reservation.get()),
                 revoked_index: fields.revoked_index.get(),
                 max_result_bytes: fields.max_result_bytes.get(),
+                needs_validation: fields.needs_validation != 0,
                 operations,
             })
         }
@@ -183,11 +186,16 @@ mod tests {
             reservation: None,
             revoked_index: 2,
             max_result_bytes: 3,
+            needs_validation: false,
             operations: b"get",
         };
         for body in [
             CommitBody::Prepare(prepare),
-            CommitBody::Prepare(Prepare { reservation: Some(0), ..prepare }),
+            CommitBody::Prepare(Prepare {
+                reservation: Some(0),
+                needs_validation: true,
+                ..prepare
+            }),
             CommitBody::Prepare(Prepare { transaction_id: "1-2-3-4".parse().ok(), ..prepare }),
             CommitBody::Commit(u64::MAX),
             CommitBody::Abort,

@@ -88,6 +88,8 @@ pub struct Prepare<'a> {
     pub transaction_id: Option<TransactionId>,
     /// The largest results that the vote may carry.
     pub max_result_bytes: u32,
+    /// Whether the home has checked only the framing of `operations`.
+    pub needs_validation: bool,
     /// The encoded operations.
     pub operations: &'a [u8],
 }

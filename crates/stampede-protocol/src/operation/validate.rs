@@ -21,14 +21,15 @@ pub struct TransactionSummary {
 /// A last operation on a reserved table, with which a client inserts an idempotency key, does not
 /// count toward the limits of the transaction.
 pub fn validate_operations(operations: &[u8]) -> Result<TransactionSummary, Error> {
-    validate_operations_with(operations, |_| {})
+    validate_operations_with(operations, |_| true)
 }
 
-/// Like [`validate_operations`], and passes each valid operation to `visit`.
+/// Like [`validate_operations`], but passes each operation to `select` first. If that returns false,
+/// only the framing of the operation is checked.
 #[inline]
 pub fn validate_operations_with(
     mut operations: &[u8],
-    mut visit: impl FnMut(&Operation),
+    mut select: impl FnMut(&Operation) -> bool,
 ) -> Result<TransactionSummary, Error> {
     if operations.len() > MAX_TRANSACTION_BYTES {
         let last = super::iterate_operations(operations).last();
@@ -50,11 +51,15 @@ pub fn validate_operations_with(
                 "operations",
             ));
         }
-        let operation = validate_operation(&mut operations)
-            .map_err(|error| error.with_operation_index(summary.operation_count as u32))?;
+        let attribute_error =
+            |error: Error| error.with_operation_index(summary.operation_count as u32);
+        let operation = Operation::read(&mut operations)
+            .ok_or_else(|| attribute_error(create_malformed_error("operation")))?;
+        if select(&operation) {
+            validate_operation(&operation).map_err(attribute_error)?;
+        }
         summary.operation_count += 1;
         summary.can_write |= operation.kind.is_write();
-        visit(&operation);
     }
     Ok(summary)
 }
@@ -68,9 +73,8 @@ fn is_key_insert(mut operations: &[u8]) -> bool {
 }
 
 #[inline]
-fn validate_operation<'a>(input: &mut &'a [u8]) -> Result<Operation<'a>, Error> {
+fn validate_operation(operation: &Operation) -> Result<(), Error> {
     use OperationKind::*;
-    let operation = Operation::read(input).ok_or_else(|| create_malformed_error("operation"))?;
     if operation.table.is_empty() {
         return Err(create_invalid_error("table is empty: at least 1 byte is required"));
     }
@@ -92,9 +96,9 @@ fn validate_operation<'a>(input: &mut &'a [u8]) -> Result<Operation<'a>, Error> 
         Get | Check | Delete => return Err(create_argument_error(operation.kind, "row")),
         Put | Insert => validate_row(operation.body)?,
         Update => validate_changes(operation.body)?,
-        Scan | CheckRange => validate_range(&operation)?,
+        Scan | CheckRange => validate_range(operation)?,
     }
-    Ok(operation)
+    Ok(())
 }
 
 fn validate_ttl(kind: OperationKind, ttl_ms: u64) -> Result<(), Error> {

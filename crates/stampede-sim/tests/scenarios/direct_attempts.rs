@@ -10,6 +10,7 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage, HomeToken};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientId, PartitionId, ServerId, TransactionId};
+use stampede_protocol::limits::MAX_KEY_BYTES;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::result::read_get_result;
@@ -471,4 +472,23 @@ fn commit_waits_for_a_packet_on_a_slow_network_until_work_waits_for_it() {
     assert!(measure_longest_delay(300, true) < to_millis(4));
     // The partition expects further waits.
     assert!(measure_longest_delay(0, false) < to_millis(2));
+}
+
+#[test]
+fn invalid_operation_of_a_participant_fails_the_transaction_whoever_prepares_it() {
+    for is_prepared in [false, true] {
+        let mut simulation = create_split_cluster(Options::new(1, 6));
+        let mut script = ScriptedAttempt::new(&mut simulation);
+        let (key, sort_key) = (simulation.find_key(PARTICIPANT), "x".repeat(MAX_KEY_BYTES + 1));
+        for operations in [&mut script.transaction, &mut script.share] {
+            operations.put((TABLE, &key, &sort_key), &Row::new());
+        }
+        if is_prepared {
+            script.send_prepare(&mut simulation);
+        }
+        let error = script.send_execute(&mut simulation).unwrap_err();
+        assert_eq!((error.code, error.operation_index), (ErrorCode::LimitExceeded, Some(2)));
+        assert_eq!(simulation.count_marks("participant silent"), u64::from(!is_prepared));
+        assert_balances(&mut simulation, 0);
+    }
 }

@@ -23,7 +23,9 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::{DeclineReason, Execute, Reserve, TransactionResponse};
+use stampede_protocol::transaction::{
+    DeclineReason, DirectPrepare, Execute, Reserve, TransactionResponse,
+};
 use stampede_state::Decision;
 
 use self::conclusion::{Identity, conclude_transaction, finish_trace, pace_callers, start_trace};
@@ -140,7 +142,10 @@ impl Coordinator {
         if reservation.is_none() {
             context.policies.client_clock.record_priority(execute.priority, context.now);
         }
-        let mut runs = Runs::new();
+        // The participants of a direct attempt validate their own operations.
+        let is_split =
+            direct_attempt.is_some() && operations.len() <= DirectPrepare::MAX_OPERATION_BYTES;
+        let mut runs = Runs::new(is_split.then_some(context.service.partition));
         if runs.read_operations(operations, context.get_partition_count())? && id.is_none() {
             let message = "a transaction that can write needs a transaction id";
             return Err(Error::new(ErrorCode::InvalidRequest, message));
@@ -173,7 +178,7 @@ impl Coordinator {
             return Ok(());
         }
         check_congestion(context)?;
-        let (partition, mut runs) = (context.service.partition, Runs::new());
+        let (partition, mut runs) = (context.service.partition, Runs::new(None));
         if runs.read_operations(operations, context.get_partition_count())?
             || !runs.is_local(partition)
         {
@@ -555,7 +560,7 @@ impl Coordinator {
             deadline: context.now + Duration::from_millis(execute.timeout_ms.into()),
             phase,
             is_blocked: false,
-            replaces_direct_attempt: replaced_attempt.is_some(),
+            follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
             timeout_count: 0,
             waiter: None,
             trace: start_trace(context, plan.get_home_operations()),

@@ -5,7 +5,9 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::operation::{iterate_operations, validate_operations_with};
+use stampede_protocol::operation::{
+    iterate_operations, validate_operations, validate_operations_with,
+};
 use stampede_protocol::result::split_result;
 use stampede_store::prefetch::prefetch_elements;
 
@@ -24,13 +26,17 @@ impl Share {
     }
 }
 
-/// Validated operations, as runs of consecutive ones with the same partition.
-pub(super) struct Runs(SmallVec<[Share; 8]>);
+/// Operations as runs of consecutive ones with the same partition.
+pub(super) struct Runs {
+    runs: SmallVec<[Share; 8]>,
+    /// The only partition whose operations are validated, or `None` for all.
+    validated_partition: Option<PartitionId>,
+}
 
 impl Runs {
     #[inline(always)]
-    pub fn new() -> Self {
-        Self(SmallVec::new())
+    pub fn new(validated_partition: Option<PartitionId>) -> Self {
+        Self { runs: SmallVec::new(), validated_partition }
     }
 
     /// Validates `operations` and finds their runs. Returns whether any of them can write.
@@ -45,26 +51,31 @@ impl Runs {
             let partition = PartitionId::from_key(operation.key, partition_count);
             let bytes = end..end + operation.bytes.len() as u32;
             end = bytes.end;
-            match self.0.last_mut() {
+            match self.runs.last_mut() {
                 Some(run) if run.partition == partition => {
                     run.has_writes |= operation.kind.is_write();
                     run.bytes.end = end;
                 }
-                _ => self.0.push(Share { partition, has_writes: operation.kind.is_write(), bytes }),
+                _ => self.runs.push(Share {
+                    partition,
+                    has_writes: operation.kind.is_write(),
+                    bytes,
+                }),
             }
+            self.validated_partition.is_none_or(|validated| validated == partition)
         })?;
         Ok(summary.can_write)
     }
 
     #[inline]
     pub fn has_writes(&self) -> bool {
-        self.0.iter().any(|run| run.has_writes)
+        self.runs.iter().any(|run| run.has_writes)
     }
 
     /// Returns whether all operations belong to `home`.
     #[inline]
     pub fn is_local(&self, home: PartitionId) -> bool {
-        matches!(&self.0[..], [run] if run.partition == home)
+        matches!(&self.runs[..], [run] if run.partition == home)
     }
 }
 
@@ -112,6 +123,8 @@ pub(super) struct Plan {
     request_length: u32,
     partition_count: u16,
     home: Share,
+    /// Whether the participants have to validate their operations.
+    pub needs_validation: bool,
 }
 
 impl Plan {
@@ -128,12 +141,13 @@ impl Plan {
             request_length: operations.len() as u32,
             operations,
             partition_count,
+            needs_validation: runs.validated_partition.is_some(),
             home: Share { partition: home, has_writes: false, bytes: 0..0 },
         };
-        runs.0.sort_unstable_by_key(|run| {
+        runs.runs.sort_unstable_by_key(|run| {
             u64::from(run.partition.0) << 32 | u64::from(run.bytes.start)
         });
-        for runs in runs.0.chunk_by(|left, right| left.partition == right.partition) {
+        for runs in runs.runs.chunk_by(|left, right| left.partition == right.partition) {
             let share = if let [run] = runs { run.clone() } else { plan.gather_runs(runs) };
             if share.partition == home {
                 plan.home = share;
@@ -167,6 +181,12 @@ impl Plan {
     #[inline]
     pub fn get_home_operations(&self) -> &[u8] {
         self.get_operations(&self.home)
+    }
+
+    /// Returns the error of the first invalid operation, if the home has not validated them all.
+    pub fn find_invalid_operation(&self) -> Option<Error> {
+        let request = &self.operations[..self.get_request_length()];
+        self.needs_validation.then(|| validate_operations(request))?.err()
     }
 
     /// Converts the operation index in an error of `partition` to the client's numbering.
@@ -227,7 +247,7 @@ mod tests {
                 _ => transaction.get(("rows", &[key])),
             }
         }
-        let (mut runs, mut shares) = (Runs::new(), Vec::new());
+        let (mut runs, mut shares) = (Runs::new(None), Vec::new());
         assert_eq!(runs.read_operations(transaction.as_bytes(), 4), Ok(true));
         let plan =
             Plan::new(transaction.as_bytes().to_vec(), &mut runs, PartitionId(3), 4, |share| {

@@ -86,8 +86,9 @@ pub(super) struct Task {
     /// The task has waited long for a lock or for an unavailable partition. It uses no CPU time, and
     /// must not keep other requests from being admitted.
     pub is_blocked: bool,
-    /// The client's attempt did not run here. Its intents may have stalled, but are about to abort.
-    pub replaces_direct_attempt: bool,
+    /// An attempt of the client or of another primary came first. Its intents may have stalled, but are
+    /// about to abort.
+    pub follows_foreign_attempt: bool,
     /// The number of attempts that ended because a participant did not answer.
     pub timeout_count: u32,
     /// The task's positions in the queues of the home's rows. A contended task keeps them while it
@@ -109,7 +110,7 @@ impl Task {
                 context.decline_direct_attempts(self.callers[0], DeclineReason::Contention);
             }
             self.phase = Phase::Voting;
-            self.votes.await_direct_votes(context);
+            self.votes.await_direct_votes(context.now);
             return Progress::Running;
         }
         if needs_test || self.votes.has_suspects() {
@@ -298,6 +299,7 @@ impl Task {
                 context.send_message(address, ImmediateMessage::Release(reservation));
             }
         }
+        let error = self.plan.find_invalid_operation().unwrap_or(error);
         conclude_transaction(context, &self.identity, &self.callers, Err(error));
         context.finish_entry();
         Progress::Ended
@@ -313,6 +315,7 @@ impl Task {
             return self
                 .abort_transaction(context, self.create_deadline_error(context, is_stalled));
         }
+        self.votes.locate_voters(&context.messenger);
         let late_index = self.votes.get_voters().iter().position(|voter| {
             let byte_count = self.plan.get_operations(&voter.share).len();
             voter.check_timeout(context, self.timeout_count, byte_count)
@@ -451,7 +454,7 @@ impl Task {
             name_first_row(self.plan.get_operations(&self.votes.get_voters()[index].share))
         });
         let may_await_itself =
-            self.replaces_direct_attempt && context.now - self.start_time < ISOLATION_DELAY;
+            self.follows_foreign_attempt && context.now - self.start_time < ISOLATION_DELAY;
         if is_stalled && !may_await_itself && self.isolate_participant(context, index) {
             return self.restart_attempt(context, results);
         }

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
+use stampede_protocol::time::Timestamp;
 use stampede_state::IntentList;
 
 use super::plan::{Plan, Share};
@@ -121,14 +122,21 @@ impl Votes {
 
     /// Awaits the votes on the `Prepare`s that the client has sent.
     #[inline]
-    pub fn await_direct_votes(&mut self, context: &Context) {
+    pub fn await_direct_votes(&mut self, now: Timestamp) {
         for voter in &mut self.voters {
             voter.vote = Vote::Awaited;
-            voter.server =
-                context.messenger.locate_primary(voter.share.partition, self.attempt).server;
-            voter.last_contact = context.now;
+            voter.last_contact = now;
         }
         self.counts.swap(Vote::Unsent as usize, Vote::Awaited as usize);
+    }
+
+    /// Assumes that the client has sent each unanswered `Prepare` where the home would now.
+    pub fn locate_voters(&mut self, messenger: &Messenger) {
+        for voter in self.voters.iter_mut().filter(|voter| voter.server.is_none()) {
+            if self.attempt.is_direct() {
+                voter.server = messenger.locate_primary(voter.share.partition, self.attempt).server;
+            }
+        }
     }
 
     pub fn send_prepare(&mut self, context: &mut Context, plan: &Plan, index: usize) {
@@ -145,6 +153,7 @@ impl Votes {
             transaction_id: self.transaction_id,
             revoked_index: voter.revoked_index,
             max_result_bytes: share_bytes + voter.announced_bytes,
+            needs_validation: plan.needs_validation,
             operations: plan.get_operations(&voter.share),
         };
         context.send_message(address, ImmediateMessage::Prepare(prepare));
@@ -243,7 +252,9 @@ impl Votes {
     /// Tells the participants that the current attempt has ended without a decision.
     pub fn send_aborts(&self, messenger: &mut Messenger, home: &PartitionService) {
         for voter in self.voters.iter().filter(|voter| voter.vote != Vote::Unsent) {
-            messenger.send_message(home, voter.get_address(self.attempt), ImmediateMessage::Abort);
+            let mut address = messenger.locate_primary(voter.share.partition, self.attempt);
+            address.server = voter.server.or(address.server);
+            messenger.send_message(home, address, ImmediateMessage::Abort);
         }
     }
 

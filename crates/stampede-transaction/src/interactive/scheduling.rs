@@ -33,6 +33,7 @@ pub(super) fn handle_schedule(
     if !operations.is_empty() {
         validate_operations_with(operations, |read| {
             rows.push(FxBuildHasher.hash_one((read.group, read.sort_key)));
+            true
         })?;
         rows.sort_unstable();
         rows.dedup();

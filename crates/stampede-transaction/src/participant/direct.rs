@@ -28,6 +28,7 @@ pub(crate) fn validate_prepare<'a>(
     let mut is_local = true;
     let summary = validate_operations_with(operations, |operation| {
         is_local &= PartitionId::from_key(operation.key, partition_count) == partition;
+        true
     })?;
     // An intent without a home that answers for it would never end.
     let cause = if home.0 >= partition_count || home == partition {
@@ -45,6 +46,7 @@ pub(crate) fn validate_prepare<'a>(
             revoked_index: 0,
             transaction_id: id,
             max_result_bytes: MAX_RESULT_BYTES,
+            needs_validation: false,
             operations,
         });
     };

@@ -10,7 +10,7 @@ use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
-use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::operation::{iterate_operations, validate_operations};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionState};
@@ -86,10 +86,15 @@ impl Participant {
     ) -> Result<(), Error> {
         let (partition, partition_count) =
             (context.service.partition, context.get_partition_count());
-        let mut prepare =
-            validate_prepare(request, partition, partition_count, &context.policies.period)?;
-        prepare.transaction_id.take_if(|_| context.service.feeds.is_none());
         let home = context.messenger.locate_primary(request.home, request.attempt);
+        let mut prepare =
+            validate_prepare(request, partition, partition_count, &context.policies.period)
+                .inspect_err(|error| {
+                    if home.attempt.is_direct() {
+                        context.send_message(home, ImmediateMessage::Refused(error.clone()));
+                    }
+                })?;
+        prepare.transaction_id.take_if(|_| context.service.feeds.is_none());
         if context.has_backlog() || self.entries.slots.get_item_count() >= MAX_DIRECT_ENTRY_COUNT {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
             context.send_message(home, ImmediateMessage::Dropped);
@@ -265,6 +270,9 @@ impl Participant {
         home: Address,
         prepare: &Prepare,
     ) -> Result<(), Error> {
+        if prepare.needs_validation {
+            validate_operations(prepare.operations)?;
+        }
         check_restored(context)?;
         check_congestion(context)?;
         let header =
@@ -306,6 +314,7 @@ impl Participant {
             revoked_index: 0,
             transaction_id: queued.transaction_id,
             max_result_bytes,
+            needs_validation: false,
             operations,
         };
         match evaluate_prepare(context, &mut self.results, home, &prepare, slot, waiter) {
