@@ -492,3 +492,15 @@ fn invalid_operation_of_a_participant_fails_the_transaction_whoever_prepares_it(
         assert_balances(&mut simulation, 0);
     }
 }
+
+#[test]
+fn execute_whose_attempt_has_no_token_is_refused_and_aborts_nothing() {
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    let attempt = AttemptId { issuer: 1, number: 2 };
+    let script = ScriptedAttempt { attempt, ..ScriptedAttempt::new(&mut simulation) };
+    let count =
+        intercept(&mut simulation, Verdict::Deliver, |message| get_commit_body(message).is_some());
+    assert_eq!(script.send_execute(&mut simulation).unwrap_err().code, ErrorCode::InvalidRequest);
+    simulation.run_for(to_millis(50));
+    assert_eq!(count.get(), 0);
+}

@@ -98,6 +98,13 @@ impl Coordinator {
         let Some(attempt) = execute.attempt else {
             return self.run_request(context, caller, execute, None);
         };
+        // The home may yet issue such an id itself, and then must not have aborted it.
+        if !attempt.is_direct() {
+            return Err(Error::new(
+                ErrorCode::InvalidRequest,
+                "the attempt of the Execute has no token",
+            ));
+        }
         let home = context.service.partition;
         if !self.tokens.has_current_token(home, attempt) {
             context.decline_direct_attempts(caller, DeclineReason::StaleToken);

@@ -4,10 +4,9 @@
 //! one that the worker has closed for its issuer. A closed attempt never becomes open again. A client's
 //! requests reach a worker in order, so one number for each client closes few attempts needlessly.
 
-use std::collections::hash_map::Entry;
+use std::collections::hash_map::{Entry, HashMap};
 
 use rand::Rng;
-use rustc_hash::FxHashMap;
 use stampede_base::Turn;
 use stampede_protocol::commit::{AttemptId, HomeToken};
 use stampede_protocol::id::PartitionId;
@@ -21,8 +20,8 @@ const MAX_ISSUER_COUNT: usize = 100_000;
 pub(super) struct TokenTable {
     /// Indexed by partition.
     tokens: Vec<Option<HomeToken>>,
-    /// The highest closed sequence number of each issuer.
-    closed_sequences: FxHashMap<u64, u32>,
+    /// The highest closed sequence number of each issuer. Clients choose those, so the hash is keyed.
+    closed_sequences: HashMap<u64, u32>,
 }
 
 impl TokenTable {
@@ -77,7 +76,7 @@ impl TokenTable {
 
     #[cold]
     fn forget_closed_attempts(&mut self, turn: &mut Turn) {
-        self.closed_sequences = FxHashMap::default();
+        self.closed_sequences = HashMap::new();
         for (home, _) in self.list_tokens() {
             self.draw_token(home, turn);
         }
