@@ -53,10 +53,10 @@ impl<'a> Intent<'a> {
         let has_operations = matches!(self.body, IntentBody::Operations(_));
         let IntentHeader { home, attempt, order } = self.header;
         let start = output.len();
-        let attempt = encode_attempt(attempt);
         output.extend_from_slice(
-            FixedFields { format: 0, home: home.0.into(), order: order.into(), attempt }.as_bytes(),
+            FixedFields { format: 0, home: home.0.into(), order: order.into() }.as_bytes(),
         );
+        write_attempt(output, attempt);
         id.inspect(|id| encode(output, id));
         output[start] = ((output.len() - start) as u8) << 1 | u8::from(has_operations);
         append_bytes(output, body);
@@ -64,9 +64,9 @@ impl<'a> Intent<'a> {
 
     /// Returns `None` if `bytes` are malformed.
     pub fn decode(bytes: &'a [u8]) -> Option<Self> {
-        let (FixedFields { format, home, order, attempt }, _) =
+        let (FixedFields { format, home, order }, mut varints) =
             FixedFields::read_from_prefix(bytes).ok()?;
-        let attempt = decode_attempt(attempt);
+        let attempt = read_attempt(&mut varints)?;
         let header = IntentHeader { home: PartitionId(home.get()), attempt, order: order.get() };
         let to_body = if format & 1 == 0 { IntentBody::Accesses } else { IntentBody::Operations };
         Some(Self { header, body: to_body(bytes.get(usize::from(format >> 1)..)?) })
@@ -74,7 +74,9 @@ impl<'a> Intent<'a> {
 
     /// Returns the id that [`Self::write_with_id`] has put in `bytes`, if any.
     pub fn decode_transaction_id(bytes: &[u8]) -> Option<TransactionId> {
-        decode(bytes.get(size_of::<FixedFields>()..usize::from(bytes.first()? >> 1))?).ok()
+        let mut varints = bytes.get(size_of::<FixedFields>()..usize::from(bytes.first()? >> 1))?;
+        read_attempt(&mut varints)?;
+        decode(varints).ok()
     }
 
     /// Returns the accesses of the encoded intent `bytes`, if it has any.
@@ -85,14 +87,13 @@ impl<'a> Intent<'a> {
     }
 }
 
-/// The start of an encoded intent.
+/// The start of an encoded intent. The attempt follows.
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct FixedFields {
     format: u8,
     home: U16,
     order: U64,
-    attempt: EncodedAttempt,
 }
 
 /// The participants that write, each with the log index of its intent.
@@ -111,7 +112,7 @@ impl Decision {
     /// Appends the encoding to `output`.
     #[inline(always)]
     pub fn write(&self, output: &mut Vec<u8>) {
-        output.extend_from_slice(encode_attempt(self.attempt).as_bytes());
+        write_attempt(output, self.attempt);
         for &(participant, intent_index) in &self.intents {
             output.extend_from_slice(&participant.0.to_le_bytes());
             write_varint(output, intent_index);
@@ -119,9 +120,8 @@ impl Decision {
     }
 
     /// Returns `None` if `bytes` are malformed.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (attempt, mut bytes) = EncodedAttempt::read_from_prefix(bytes).ok()?;
-        let mut decision = Self { attempt: decode_attempt(attempt), intents: IntentList::new() };
+    pub fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let mut decision = Self { attempt: read_attempt(&mut bytes)?, intents: IntentList::new() };
         while let Some((participant, remainder)) = bytes.split_first_chunk() {
             bytes = remainder;
             let participant = PartitionId(u16::from_le_bytes(*participant));
@@ -131,15 +131,25 @@ impl Decision {
     }
 }
 
-/// The id of a direct attempt is random, so varints would be longer.
-type EncodedAttempt = [U64; 2];
-
+/// Writes two varints, of which the first is positive. The id of a direct attempt is random, so it is
+/// shorter as a zero and two fixed-width numbers.
 #[inline(always)]
-fn encode_attempt(attempt: AttemptId) -> EncodedAttempt {
-    [attempt.issuer.into(), attempt.number.into()]
+fn write_attempt(output: &mut Vec<u8>, attempt: AttemptId) {
+    if attempt.is_direct() {
+        output.push(0);
+        output.extend_from_slice([attempt.number, attempt.issuer].map(U64::new).as_bytes());
+    } else {
+        write_varint(output, attempt.number + 1);
+        write_varint(output, attempt.issuer);
+    }
 }
 
 #[inline(always)]
-fn decode_attempt([issuer, number]: EncodedAttempt) -> AttemptId {
-    AttemptId { issuer: issuer.get(), number: number.get() }
+fn read_attempt(input: &mut &[u8]) -> Option<AttemptId> {
+    if let Some(number) = read_varint(input)?.checked_sub(1) {
+        return Some(AttemptId { number, issuer: read_varint(input)? });
+    }
+    let ([number, issuer], remainder) = <[U64; 2]>::read_from_prefix(input).ok()?;
+    *input = remainder;
+    Some(AttemptId { number: number.get(), issuer: issuer.get() })
 }
