@@ -377,7 +377,7 @@ impl Primary {
     ) {
         if self.tracker.followers.iter().any(Progress::has_backlog) {
             self.tracker
-                .release_needed_backlogs(copy.log.expect_configuration(), context.get_view());
+                .prioritize_needed_backlogs(copy.log.expect_configuration(), context.get_view());
         }
         let round = self.schedule.get_round();
         for follower in &mut self.tracker.followers {

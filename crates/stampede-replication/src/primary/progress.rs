@@ -8,6 +8,7 @@ use stampede_protocol::time::Timestamp;
 
 use crate::log::{EntryRun, ReplicatedLog};
 use crate::shared::Receivers;
+use crate::shared::catch_up::BudgetId;
 use crate::{Context, LocalCopy, View};
 
 /// How many failure timeouts a follower may stall, or slow the partition down, before the primary
@@ -48,6 +49,8 @@ const _: () = assert!(size_of::<Progress>() <= 64);
 struct Lag {
     /// In [`FollowerState::CatchUp`], the size of the entries that may wait for the catch-up budget.
     backlog_bytes: u64,
+    /// In [`FollowerState::CatchUp`], whether no commit is possible without the follower.
+    is_needed: bool,
     /// In [`FollowerState::Image`], how far the image has come.
     image: ImageProgress,
     /// Rejections of earlier rounds are stale: they precede the last change of `sent_index`.
@@ -73,6 +76,7 @@ impl Progress {
             state: FollowerState::Replicate,
             lag: Box::new(Lag {
                 backlog_bytes: 0,
+                is_needed: false,
                 image: ImageProgress::default(),
                 resync_round: 0,
                 resync_index: sent_index,
@@ -151,7 +155,11 @@ impl Progress {
     #[inline]
     pub fn observe_incarnation(&mut self, incarnation: Incarnation, now: Timestamp) {
         if self.incarnation != Some(incarnation) {
+            let has_backlog = self.has_backlog();
             *self = Self::new(self.server, self.sent_index, now);
+            if has_backlog {
+                self.start_backlog();
+            }
             self.incarnation = Some(incarnation);
         }
     }
@@ -203,11 +211,9 @@ impl Progress {
         true
     }
 
-    /// Exempts the follower's backlog, if any, from the catch-up budget.
-    pub fn release_backlog(&mut self) {
-        if self.has_backlog() {
-            self.state = FollowerState::Replicate;
-        }
+    /// Gives the follower's backlog, if any, the larger catch-up budget.
+    pub fn prioritize_backlog(&mut self) {
+        self.lag.is_needed = true;
     }
 
     /// Sends the entries up to `last_index` that the follower's window allows, as part of `round`.
@@ -253,8 +259,8 @@ impl Progress {
             context.shared.batches.add_append(receivers, &append, part, context.outbox);
             is_round_due = false;
         }
-        if self.sent_index >= last_index {
-            self.release_backlog();
+        if self.sent_index >= last_index && self.has_backlog() {
+            self.state = FollowerState::Replicate;
         }
     }
 
@@ -308,7 +314,7 @@ impl Progress {
     /// Makes the entries that have not been sent by the next round wait for the catch-up budget.
     fn start_backlog(&mut self) {
         self.state = FollowerState::CatchUp;
-        self.lag.backlog_bytes = u64::MAX;
+        (self.lag.backlog_bytes, self.lag.is_needed) = (u64::MAX, false);
     }
 
     /// Returns the next unsent entries up to `last_index`, if the window and the budget allow them.
@@ -333,7 +339,7 @@ impl Progress {
         let Context { turn, peers, outbox, shared, .. } = context;
         let is_admitted = log.count_bytes_after(run.last_index) >= *backlog_bytes
             || shared.catch_up.admit_backlog(
-                self.server,
+                BudgetId { server: self.server, is_needed: self.lag.is_needed },
                 copy.get_partition(),
                 run.bytes.len(),
                 turn,

@@ -183,9 +183,9 @@ impl ProgressTracker {
         dropped_members
     }
 
-    /// Exempts the followers from the catch-up budget if no commit is possible without them.
+    /// Gives the followers the larger catch-up budget if no commit is possible without them.
     #[cold]
-    pub fn release_needed_backlogs(&mut self, configuration: &Configuration, view: View<'_>) {
+    pub fn prioritize_needed_backlogs(&mut self, configuration: &Configuration, view: View<'_>) {
         let is_waiting = |follower: &Progress| {
             follower.has_backlog() && !view.peers.is_suspected(follower.server)
         };
@@ -195,7 +195,7 @@ impl ProgressTracker {
             member == view.turn.member || self.find_member(member).is_some_and(is_current)
         });
         if !has_quorum && self.followers.iter().any(is_waiting) {
-            self.followers.iter_mut().for_each(Progress::release_backlog);
+            self.followers.iter_mut().for_each(Progress::prioritize_backlog);
         }
     }
 

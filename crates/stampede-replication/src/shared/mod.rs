@@ -1,7 +1,7 @@
 //! What the replicas of one worker share. Nothing here knows a replica.
 
 mod batch_sender;
-mod catch_up;
+pub(crate) mod catch_up;
 mod comparison_queue;
 pub mod disk;
 pub mod uptime;

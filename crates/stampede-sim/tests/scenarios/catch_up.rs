@@ -1,25 +1,45 @@
 //! Followers that have missed entries catch up without pausing commits (P4).
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use crate::support::*;
 
 const LINK_BYTES_PER_S: u64 = 10_000_000;
 
-/// Heals a link over which each of the two servers has 10 MB of entries to send, which takes it a
-/// second. Returns the server that stayed connected to both.
-fn heal_link_with_backlog() -> (Simulation, ServerId) {
+/// Returns a live count of the bytes of entries that primaries send.
+fn count_sent_bytes(simulation: &mut Simulation) -> Rc<Cell<usize>> {
+    let byte_count = Rc::new(Cell::new(0));
+    let shared_count = Rc::clone(&byte_count);
+    simulation.set_filter(move |message| {
+        if let Body::Append(append) = &message.body {
+            shared_count.update(|count| count + append.entries.len());
+        }
+        Verdict::Deliver
+    });
+    byte_count
+}
+
+fn create_cluster_with_long_log() -> Simulation {
     let mut options =
         Options { partition_count: 30, worker_counts: vec![1; 3], ..Options::new(1, 3) };
     options.log.segment_bytes = 8 << 20;
     options.log.min_checkpoint_interval_bytes = 1 << 30;
     let mut simulation = create_cluster(options);
-    let [first, second, third] = simulation.get_members(HOME);
     simulation.run_for(to_millis(300));
+    simulation
+}
+
+/// Heals a link over which each of the two servers has 10 MB of entries to send, which takes it a
+/// second. Returns the server that stayed connected to both.
+fn heal_link_with_backlog() -> (Simulation, ServerId) {
+    let mut simulation = create_cluster_with_long_log();
+    let [first, second, third] = simulation.get_members(HOME);
     simulation.disconnect(first, second);
     simulation.run_for(to_millis(500));
     for server in [first, second] {
@@ -41,6 +61,38 @@ fn backlog_of_a_healed_link_delays_no_commit_and_causes_no_election() {
     assert!(gap < to_millis(200), "{gap:?}");
     assert!(simulation.is_healthy(), "{}", simulation.describe_cluster());
     assert_eq!(simulation.count_marks("primary elected"), election_count);
+    simulation.audit();
+}
+
+/// The new primaries have never heard from the follower.
+#[test]
+fn backlog_of_primaries_elected_during_the_outage_waits_for_the_budget() {
+    let mut simulation = create_cluster_with_long_log();
+    let [isolated, others @ ..] = simulation.get_members(HOME);
+    let partitions = list_primaries(&simulation, isolated);
+    simulation.isolate_from_servers(isolated);
+    simulation.run_for(to_millis(500));
+    partitions.into_iter().for_each(|partition| simulation.load_rows(partition, 20, 50_000));
+    simulation.heal_network();
+    for other in others {
+        simulation.throttle_link(other, isolated, LINK_BYTES_PER_S);
+    }
+    let byte_count = count_sent_bytes(&mut simulation);
+    wait_for_count(&mut simulation, &byte_count, 50_000);
+    simulation.run_for(to_millis(250));
+    // In that time the two links carry 5 MB.
+    assert!(byte_count.get() < 6_000_000, "{} bytes of 10 MB were sent", byte_count.get());
+    simulation.audit();
+}
+
+#[test]
+fn backlog_that_a_quorum_needs_is_not_sent_in_one_turn() {
+    let (mut simulation, third) = heal_link_with_backlog();
+    assert!(simulation.run_until_marked(to_millis(500), "catch-up batch full", 2));
+    let byte_count = count_sent_bytes(&mut simulation);
+    simulation.kill_server(third);
+    simulation.run_for(to_millis(20));
+    assert!(byte_count.get() < 6_000_000, "{} bytes of 20 MB were sent", byte_count.get());
     simulation.audit();
 }
 
