@@ -2,7 +2,8 @@
 //!
 //! Layout: `[marker: u64][checksum: u64][number: u64][history checksum: u32]`, the lengths (`u32`) of
 //! the three parts, and those parts: the directories of the batches, their payloads, and the
-//! partition history. The checksum covers everything from the number to the last directory.
+//! partition history. The checksum covers everything from the number to the last directory. Its seed
+//! includes the offset, so a copy of the group in another block is invalid.
 
 use std::ops::Range;
 
@@ -32,8 +33,8 @@ impl Group {
         self.batches.iter().map(|(_, batch)| batch)
     }
 
-    /// Replaces the content of `blocks` by the group.
-    pub(crate) fn write_to(&self, blocks: &mut BlockBuffer) {
+    /// Replaces the content of `blocks` by the group, which is to be written at `offset`.
+    pub(crate) fn write_to(&self, blocks: &mut BlockBuffer, offset: u64) {
         let lengths = [
             self.iterate_batches().map(EncodedBatch::get_directory_bytes).sum(),
             self.iterate_batches().map(|batch| batch.payload.len()).sum(),
@@ -47,7 +48,7 @@ impl Group {
         for batch in self.iterate_batches() {
             batch.write_directory(|bytes| blocks.extend_from_slice(bytes));
         }
-        let checksum = xxh3_64_with_seed(&blocks[CHECKSUM_RANGE.end..], self.marker);
+        let checksum = xxh3_64_with_seed(&blocks[CHECKSUM_RANGE.end..], self.marker ^ offset);
         blocks[CHECKSUM_RANGE].copy_from_slice(&checksum.to_le_bytes());
         for batch in self.iterate_batches() {
             blocks.extend_from_slice(&batch.payload);
@@ -83,7 +84,7 @@ impl GroupLayout {
         let checked_bytes = content.get(offset + CHECKSUM_RANGE.end..payload_start)?;
         let directory_range = directory_start..payload_start;
         let layout = Self { number, directory_range, history_range, history_checksum };
-        (xxh3_64_with_seed(checked_bytes, marker) == checksum).then_some(layout)
+        (xxh3_64_with_seed(checked_bytes, marker ^ offset as u64) == checksum).then_some(layout)
     }
 
     pub(crate) fn get_end_offset(&self) -> usize {

@@ -30,7 +30,7 @@ impl<F: FileSystem> WriteRequest<F> {
     /// Copies the batches into blocks that are aligned for direct I/O. Their address is stable until
     /// the next call, even if the request moves.
     pub fn assemble_blocks(&mut self) -> &[u8] {
-        self.group.write_to(&mut self.blocks);
+        self.group.write_to(&mut self.blocks, self.offset);
         &self.blocks
     }
 

@@ -247,3 +247,20 @@ fn unsupported_version_is_not_mistaken_for_damage() {
         );
     }
 }
+
+#[test]
+fn misdirected_write_costs_only_the_block_that_it_replaces() {
+    for (source_number, target_number) in [(30, 5), (5, 30)] {
+        let real_log = RealLog::new();
+        let path = real_log.0.path().join(FIRST_SEGMENT);
+        let mut content = std::fs::read(&path).unwrap();
+        let source = (source_number - 1) * BLOCK_BYTES..source_number * BLOCK_BYTES;
+        content.copy_within(source, (target_number - 1) * BLOCK_BYTES);
+        std::fs::write(path, content).unwrap();
+        let erased_log = RealLog::new();
+        erased_log.overwrite_batches(&[target_number as u64], 0);
+        let replay = real_log.replay_log();
+        assert!(replay.damaged_file.is_some());
+        assert_eq!(replay.numbers, erased_log.replay_log().numbers);
+    }
+}
