@@ -109,7 +109,11 @@ pub(super) async fn run_failover(
 
     let kill_time = clock.get_time();
 
-    bench.collect_load(burst, &mut burst_result).await?;
+    // The idle control client must find the new primaries meanwhile, and not only afterward.
+    tokio::try_join!(
+        bench.collect_load(burst, &mut burst_result),
+        read_stock(&bench.deployment, &data_set, &burst_items),
+    )?;
     read_stock(&bench.deployment, &data_set, &burst_items).await?;
     let settle_time = clock.get_time();
     let stop_time = (start + duration).max(settle_time + MIN_TIME_AFTER_FAULT);
