@@ -57,3 +57,4 @@ longer cancelled: it fires, and finds nothing to do.
   another worker, so they stay per partition. After the prefetch, what such a queue could save is two cache lines per round.
 - **A log per group of partitions.** The three functions that visit partitions for replication had 13% of the samples of
   `core_cost`, generator included, before the last change. A group would save only a part of that, and would have to move a partition between logs.
+  [A later entry](group-log.md) measures its bound.

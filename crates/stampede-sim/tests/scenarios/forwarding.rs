@@ -238,8 +238,12 @@ fn follower_in_a_later_epoch_forwards_nothing() {
 fn restarted_follower_forwards_nothing_while_it_is_a_learner() {
     let (mut simulation, [_, forwarder, _]) = create_forwarding_cluster();
     let deposit = create_deposit(&simulation, &[HOME]);
-    simulation.kill_server(forwarder);
+    // It misses an entry, so its rejection tells the primary of the new process.
+    intercept(&mut simulation, Verdict::Drop, move |message| {
+        message.destination == forwarder.into() && is_append(message)
+    });
     simulation.execute(1, &deposit).unwrap();
+    simulation.kill_server(forwarder);
     let is_dropped =
         move |message: &Message| message.source == forwarder.into() && is_acknowledgement(message);
     let counts = watch_messages(&mut simulation, Verdict::Drop, is_dropped);
