@@ -280,6 +280,11 @@ fn client_without_a_failed_connection_learns_of_replaced_backups_within_a_second
             run_deposit(&mut simulation);
         }
         (0..5).for_each(|_| run_deposit(&mut simulation));
+        let ticket = simulation.start_request(client_index, |machine, token| {
+            assert!(machine.get_routing().servers.contains_key(&replacement));
+            machine.execute(&deposit, &Default::default(), token);
+        });
+        simulation.wait_for_transaction(ticket).unwrap();
     }
     simulation.replace_server(primary);
     run_deposit(&mut simulation);
