@@ -200,8 +200,13 @@ fn damage_after_the_watermark_is_detected_unless_it_is_in_the_last_write() {
 #[test]
 fn missing_or_truncated_file_is_reported_if_it_loses_records() {
     let original = MemoryFileSystem::new(0);
-    write_batches(original.clone(), true, 31).close().unwrap();
+    write_batches(original.clone(), true, 30).close().unwrap();
     for name in original.list_files().unwrap() {
+        let mut is_spare = false;
+        original
+            .edit_file(&name, |content| is_spare = content.iter().all(|&byte| byte == 0))
+            .unwrap();
+        let has_records = name.starts_with("wal-") && !is_spare;
         for length in [None, Some(10), Some(150)] {
             let disk = original.duplicate();
             match length {
@@ -209,9 +214,9 @@ fn missing_or_truncated_file_is_reported_if_it_loses_records() {
                 None => disk.remove_file(&name).unwrap(),
             }
             let replay = Replay::new(disk.clone());
-            let lost_numbers = replay.list_lost_numbers(31);
-            assert_eq!(replay.damaged_file.as_ref(), name.starts_with("wal-").then_some(&name));
-            assert_eq!(Replay::new(disk).list_lost_numbers(31), lost_numbers);
+            let lost_numbers = replay.list_lost_numbers(30);
+            assert_eq!(replay.damaged_file.as_ref(), has_records.then_some(&name));
+            assert_eq!(Replay::new(disk).list_lost_numbers(30), lost_numbers);
         }
     }
 }
