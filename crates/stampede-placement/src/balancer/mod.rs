@@ -16,12 +16,17 @@ use stampede_protocol::time::Timestamp;
 
 pub(crate) use self::plan::would_add_load;
 use self::plan::{Plan, Transfer};
+use self::rules::is_overloaded;
 pub use self::rules::{BUSY_FRACTION, is_hot, is_slow_under_load};
-use self::rules::{compute_median_work_rate, has_excess_load, is_overloaded, needs_leveling};
 pub use self::spreader::{Spreader, WorkerMove};
 use crate::cluster::Cluster;
 use crate::moves::PlannedMove;
 
+/// Load is the cause only if a worker has this multiple of the median worker's. One that is merely
+/// preempted, or waits for a slow network, looks just as busy, and stays so whatever it gives up.
+const MIN_MEDIAN_FACTOR: f32 = 1.4;
+/// Most workers may be saturated, so one that has had no idle time for a while needs no such proof.
+const FULL_BUSY_FRACTION: f32 = 0.98;
 /// A peer of an overloaded server is asked for a report if its last one is older than this.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(100);
 /// How long a decision waits for those reports.
@@ -58,9 +63,10 @@ impl Balancer {
             .retain(|transfer| transfer.step.target != source || !is_settled(cluster, transfer));
         workers.retain(|worker| is_overloaded(&worker.load));
         if !workers.is_empty() {
-            let median_rate = compute_median_work_rate(cluster);
+            let min_rate = MIN_MEDIAN_FACTOR * compute_median_work_rate(cluster);
             workers.retain(|WorkerReport { load, .. }| {
-                has_excess_load(load, median_rate) || needs_leveling(load, median_rate)
+                load.work_rate >= min_rate
+                    || load.is_saturated && load.busy_fraction >= FULL_BUSY_FRACTION
             });
         }
         if workers.is_empty() {
@@ -112,6 +118,14 @@ impl Balancer {
         self.transfers.extend(&plan.transfers);
         plan.transfers.iter().map(|transfer| (transfer.partition, transfer.step)).collect()
     }
+}
+
+fn compute_median_work_rate(cluster: &Cluster) -> f32 {
+    let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
+    let mut rates: Vec<_> =
+        running.flat_map(|server| &server.workers).map(|load| load.work_rate).collect();
+    let median_index = (rates.len() - 1) / 2;
+    *rates.select_nth_unstable_by(median_index, f32::total_cmp).1
 }
 
 fn is_settled(cluster: &Cluster, transfer: &Transfer) -> bool {

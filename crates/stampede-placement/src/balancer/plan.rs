@@ -11,10 +11,7 @@ use stampede_protocol::control::{WorkerLoad, WorkerReport};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_transport::compute_default_owner;
 
-use super::rules::{
-    BUSY_FRACTION, compute_median_work_rate, has_excess_load, is_hot, is_improvement,
-    select_hot_partitions,
-};
+use super::rules::{BUSY_FRACTION, is_hot, is_improvement, select_hot_partitions};
 use crate::cluster::{Cluster, Server};
 use crate::members::Members;
 use crate::moves::PlannedMove;
@@ -30,8 +27,6 @@ const DETECTION_DELAY: Duration = Duration::from_millis(200);
 const SECOND_MOVE_DELAY: Duration = Duration::from_secs(1);
 /// A cold partition moves while the target stays below this share of what the source keeps.
 const MAX_COLD_TARGET_SHARE: f32 = 0.95;
-/// The first one needs a wider margin, so that noise in the rates starts none.
-const FIRST_COLD_TARGET_SHARE: f32 = 0.9;
 /// Cold partitions move only if the overload lasts this long, since each move gains little.
 const COLD_MOVE_DELAY: Duration = Duration::from_millis(300);
 /// Together they must also make up this share of the worker's rate.
@@ -75,10 +70,9 @@ impl<'a> Plan<'a> {
 
     /// Plans the moves away from `workers` of `source`, which has been overloaded for `duration`.
     pub fn add_source(&mut self, source: ServerId, workers: &[WorkerReport], duration: Duration) {
-        if self.cluster.record.is_balancing_paused || workers.is_empty() {
+        if self.cluster.record.is_balancing_paused {
             return;
         }
-        let median_rate = compute_median_work_rate(self.cluster);
         for worker in workers {
             let leaving = worker.partitions.iter().filter(|(report, _)| {
                 let partition = self.cluster.partitions.get(report.partition.to_index());
@@ -89,9 +83,7 @@ impl<'a> Plan<'a> {
             let leaving_rate: f32 = leaving.map(|(_, load)| load.request_rate).sum();
             let remaining_rate = worker.load.work_rate - leaving_rate;
             let previous_count = self.transfers.len();
-            if has_excess_load(&worker.load, median_rate) {
-                self.move_hot_partitions(source, worker, remaining_rate, duration);
-            }
+            self.move_hot_partitions(source, worker, remaining_rate, duration);
             if self.transfers.len() == previous_count
                 && leaving_rate == 0.0
                 && duration >= COLD_MOVE_DELAY
@@ -169,11 +161,11 @@ impl<'a> Plan<'a> {
             let owners = backups.filter_map(|server| {
                 self.create_candidate(server, find_owner(cluster, server, id)?.0)
             });
+            // The first move needs a wider margin, so that noise in the rates starts none.
             let has_started = remaining_rate < worker.load.work_rate;
-            let max_share =
-                if has_started { MAX_COLD_TARGET_SHARE } else { FIRST_COLD_TARGET_SHARE };
             if let Some(target) = select_idlest(owners)
-                && target.work_rate + rate <= max_share * (remaining_rate - rate)
+                && (has_started || is_improvement(remaining_rate, target.work_rate, rate))
+                && target.work_rate + rate <= MAX_COLD_TARGET_SHARE * (remaining_rate - rate)
                 && self.transfers.len() < max_count
             {
                 remaining_rate -= rate;

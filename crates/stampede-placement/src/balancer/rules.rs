@@ -5,21 +5,11 @@ use std::time::Duration;
 use stampede_protocol::control::{WorkerLoad, WorkerReport};
 use stampede_protocol::id::PartitionId;
 
-use crate::cluster::Cluster;
-
 /// A worker that is this busy gives up load once its transactions are this slow, although no request
 /// queues yet. Busy time alone proves nothing, because a worker with little load spends it on small
 /// batches. Latency alone may be that of a disk or the network.
 pub const BUSY_FRACTION: f32 = 0.85;
 const SLOW_COMMIT_LATENCY: Duration = Duration::from_millis(4);
-/// Load is the cause only if a worker has this multiple of the median worker's. One that is merely
-/// preempted, or waits for a slow network, looks just as busy, and stays so whatever it gives up.
-const MIN_EXCESS_FACTOR: f32 = 1.4;
-/// Most workers may be saturated, so one that has had no idle time for a while needs no such proof.
-const FULL_BUSY_FRACTION: f32 = 0.98;
-/// Near the capacity of a cluster, the busiest worker sets the latency. Handovers of cold partitions
-/// are cheap enough to start at this multiple of the median.
-const MIN_LEVELING_FACTOR: f32 = 1.1;
 /// A partition below this share of its worker's work is not worth a move.
 const MIN_HOT_SHARE: f32 = 0.02;
 /// Nor is one below this request rate: something else saturates its worker.
@@ -46,25 +36,6 @@ pub fn is_slow_under_load(
 pub(super) fn is_overloaded(load: &WorkerLoad) -> bool {
     load.is_saturated
         || is_slow_under_load(load.busy_fraction, load.commit_latency, load.network_delay)
-}
-
-pub(super) fn compute_median_work_rate(cluster: &Cluster) -> f32 {
-    let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
-    let mut rates: Vec<_> =
-        running.flat_map(|server| &server.workers).map(|load| load.work_rate).collect();
-    let Some(last_index) = rates.len().checked_sub(1) else { return 0.0 };
-    *rates.select_nth_unstable_by(last_index / 2, f32::total_cmp).1
-}
-
-/// Returns whether an overloaded worker has enough work to justify any move to another server.
-pub(super) fn has_excess_load(load: &WorkerLoad, median_rate: f32) -> bool {
-    load.work_rate >= MIN_EXCESS_FACTOR * median_rate
-        || load.is_saturated && load.busy_fraction >= FULL_BUSY_FRACTION
-}
-
-/// Returns whether an overloaded worker has enough work to hand cold partitions over.
-pub(super) fn needs_leveling(load: &WorkerLoad, median_rate: f32) -> bool {
-    load.work_rate >= MIN_LEVELING_FACTOR * median_rate && load.network_delay.is_zero()
 }
 
 /// Returns whether a partition with `request_rate` matters to a worker with `work_rate`.
