@@ -6,7 +6,7 @@ use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
 };
 
-use crate::harness::{TestCluster, create_increment, run_on_cluster, wait_until};
+use crate::harness::{PARTITION_COUNT, TestCluster, create_increment, run_on_cluster, wait_until};
 
 fn create_options(key: impl Into<IdempotencyKey>) -> TransactionOptions {
     TransactionOptions::default().with_idempotency_key(key)
@@ -61,6 +61,23 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
     assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
+}
+
+#[tokio::test]
+async fn import_into_a_cluster_with_rows_keeps_its_keys_aborted() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
+    client.execute(&create_increment("charged")).await.unwrap();
+    wait_until("the status counts the row", async || {
+        let status = client.get_cluster_status().await.unwrap();
+        status.partitions[..PARTITION_COUNT.into()].iter().any(|status| status.row_count > 0)
+    })
+    .await;
+    run_on_cluster(&cluster, &["export", "--output", &path]).await;
+    run_on_cluster(&cluster, &["import", &path]).await;
+    let status = get_status(&client, "payment", sent_at).await;
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
 #[tokio::test]

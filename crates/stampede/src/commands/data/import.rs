@@ -9,7 +9,7 @@ use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
 use stampede_backup::record_key_loss;
-use stampede_client::{Error, ErrorCode, Loader, PartitionId, Transaction};
+use stampede_client::{Client, Error, ErrorCode, Loader, PartitionId, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
@@ -85,9 +85,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(client) = client {
         let is_checked = source.length.is_some();
         if source.schema.is_none() {
-            // JSON Lines may be an export, which has the rows of commits but not their keys.
-            let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-            record_key_loss(&client, partitions).await.context("no row was written")?;
+            expire_keys_if_empty(&client).await.context("no row was written")?;
         }
         let mut loader = Loader::new(client).await?;
         let loaded = load_rows(source, (!is_checked).then(KeyCounter::default), &mut loader).await;
@@ -99,6 +97,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     print_counts(&arguments, counts)
+}
+
+/// An empty cluster may be about to replace the one that was exported. It gets the rows of earlier
+/// commits, but not their idempotency keys. A cluster with rows answers for its own keys.
+async fn expire_keys_if_empty(client: &Client) -> anyhow::Result<()> {
+    let status = client.get_cluster_status().await?;
+    let mut partitions = status.partitions.iter().filter(|status| status.id != PartitionId::SYSTEM);
+    if partitions.all(|status| status.row_count == 0) {
+        record_key_loss(client, (0..client.get_partition_count().await?).map(PartitionId)).await?;
+    }
+    Ok(())
 }
 
 fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> {
