@@ -39,7 +39,8 @@ A round with a write visited its primary three times: for the own sync and for e
 | Total | 4,473 to 4,326 | 12,636 to 12,088 | 52,141 to 50,813 | 17,827 to 17,249 |
 
 The aim was to halve the first row, and it fell by a sixth. Three runs of both builds at once on one CPU of a busy machine took 7.89, 6.40 and
-7.69 us before and 7.93, 6.19 and 7.74 us after, which shows no gain in time.
+7.69 us before and 7.93, 6.19 and 7.74 us after, which shows no gain in time. Four alternating runs of saturated real servers
+took 8.72 to 9.02 us before and 8.60 to 8.93 after with disk durability, and 6.81 to 7.00 against 6.79 to 7.19 with memory durability. That is within the noise too.
 
 What remains is about a tenth of the workers' samples on real servers. It is mostly copying each entry into a log, a disk batch and a
 network batch, and the cache miss on each log's tail.
