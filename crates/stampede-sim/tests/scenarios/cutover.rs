@@ -203,3 +203,17 @@ fn uncommitted_entries_do_not_count_as_the_lag_of_the_target() {
     measure_move(&mut simulation, HOME, target, &probe);
     assert_eq!(simulation.find_primary(HOME), Some(target));
 }
+
+#[test]
+fn backup_does_not_vote_for_a_successor_that_it_suspects() {
+    let mut simulation = create_distant_cluster(0);
+    let [source, target, backup] = simulation.get_members(HOME);
+    let successor = simulation.get_replica_status(target, HOME).unwrap().member;
+    simulation.kill_server(target);
+    simulation.run_for(FAILOVER_LIMIT);
+    let ReplicaStatus { epoch, last, .. } = simulation.get_replica_status(backup, HOME).unwrap();
+    let notice = ReplicationMessage::TakeOver { epoch, successor, last };
+    simulation.inject_message((source, backup), HOME, &PeerMessage::Replication(notice));
+    simulation.run_for(3 * ROUND_TRIP);
+    assert_eq!(simulation.get_replica_status(backup, HOME).unwrap().epoch, epoch);
+}
