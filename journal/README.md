@@ -39,7 +39,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [write-ahead-log](write-ahead-log.md) | Reused segments and direct I/O took a sync of 4 KiB from 296 to 134 us. How damage is told from a torn write |
 | [disk-tail-latency](disk-tail-latency.md) | Workers submit their syncs through io_uring: checkout p99 from 21 to between 8 and 13 ms |
 | [disk-bandwidth](disk-bandwidth.md) | What the log and its checkpoints write, and how that was reduced |
-| [disk-path-cost](disk-path-cost.md) | Each disk mechanism alone. Compression saves a quarter of the bytes, and runs only while the device is saturated |
+| [disk-path-cost](disk-path-cost.md) | Each disk mechanism alone. Compression saves a quarter of the bytes, and runs while a worker has CPU time to spare. An early sync raises the rate; the device limits a restart |
 | [backup](backup.md) | A cut by markers, whose intents are settled outside the cluster |
 
 ## CPU and network

@@ -41,3 +41,11 @@ Repair prefers targets that already share partitions with the surviving members,
 Nothing regroups the copysets later, so many failures and resizes widen them.
 
 The default later became two peers for each worker, from 4 to 12, so that [a worker owns whole copysets](send-policy.md).
+
+## The peers of a worker after a repair
+
+Repair chooses a target by the peers of its server, not of the worker. In the simulator, with 15 servers of four workers in three zones, every worker began with two peers.
+After one server was rebuilt, 38 had two, 4 had three and 14 had four. After a second one, 3 of 52 had five. A target that joins two survivors must gain up to two, so a rule for
+workers could save little, and none was built.
+
+With 64 servers the first plan is less tight than that: 144 of 256 workers have two peers, and the others four to eight.

@@ -28,6 +28,8 @@ The base drifts by 10%, so only the bytes and the larger differences count.
 
 ## Choices
 
+The first has [changed since](#fewer-bytes).
+
 - **Compress only while the device is saturated.** Compression cost 0.6, 0.8 and 0.2 us more than the base run just before it. That is 4% at most,
   not the profile's 12%, and within the drift: below saturation, a worker spends saved time on more turns. The price is a third more bytes on a device that
   keeps up. The trigger is a series of large, slow writes. Its thresholds are estimates, and it was not measured on a throttled device.
@@ -65,3 +67,86 @@ Each held 0.86 GB of data and restarted on four CPUs, with nothing in the guest'
 **A restart is no faster.** Reading on several threads and past the page cache was expected to shorten it. At most it made up for an uncompressed
 log that holds entries instead of a checkpoint; it was not measured alone. Three servers read 2.6 GB/s together, which is probably the device's
 limit. So a load takes 1.5 to 1.8 s per GB with a disk for each server, and the goal of 0.5 s would need a shorter log or a faster device.
+
+## When a sync starts
+
+All runs from here on are `stampede bench` with three servers of two workers, on an otherwise idle 32-core virtual machine with one virtual disk.
+Every audit passed.
+
+At 520,000 tx/s on a busy machine, disk durability cost about 0.7 us of CPU per transaction and 0.2 to 0.3 CPUs of kernel threads, of 8.2 us. The checkout
+median rose by about 2 ms. A sync takes 0.5 to 0.7 ms, although one request takes the device 0.1 ms: the data, the inode and the flush follow each other, and the
+three servers make 5,000 syncs a second. So latency, more than CPU time, is what the disk costs. Commits fb6c2c5 and 8e2e22c have the switches.
+
+| Variant, `flash-sale` for 3 s | Checkout p50 at 560,000 tx/s, ms | At 660,000 | At 740,000 |
+|---|---|---|---|
+| One batch at the end of a turn | 6.3, 5.2, 5.1 | 8.1; 25 with 2% shed | 30 with 3% shed |
+| **A first batch right after the peers' appends** | 6.1, 4.8, 5.3 | 7.9, 9.0 | 10.2 |
+| The next write starts at each completion | 6.1, 5.2, 5.4 | | |
+| The first batch, and a poll before the output | 5.3, 5.2, 5.2 | | |
+| The first batch, and a time slice of 100 ms; at 560,000 with that poll | 5.2, 4.9, 5.0 | 7.6, 8.7 | 13.5 |
+
+The first batch stays. It is within the noise until turns are as long as syncs, and then it saves a turn in each round. The 660,000 and 740,000 runs used a later build.
+
+**A wrong guess:** that the kernel thread which completes a write waits behind a busy worker for a whole time slice. A longer slice for the worker
+should have let it preempt. It waited only 20 to 30 us.
+
+## Fewer bytes
+
+A parsed segment had 28 bytes of headers for a record of one entry. The record's own header shrank from 13 to 3, because its index follows from the
+previous record. A second batch in each turn and more syncs took that gain back: 702 bytes per transaction at 400,000 tx/s, against about 690. Rows and keys alone
+are about 490, by estimate, so 500 needs compression.
+
+| At 400,000 tx/s, two runs of 3 s | Device bytes per transaction | CPU us | Checkout p50, ms | p99 |
+|---|---|---|---|---|
+| No compression | 702, 703 | 10.8, 11.2 | 4.5, 4.6 | 6.0, 6.2 |
+| **LZ4 while the worker is under 80% busy** | 550, 544 | 12.1, 11.6 | 5.1, 4.8 | 7.0, 6.4 |
+
+Near saturation that rule compresses little, and the bytes are 650 to 680. It replaces the detector of a saturated device: such a device leaves the workers
+idle, so they compress. With the detector, a run that the device throttled for 40 s still wrote 681 bytes. A segment now also takes more compressed records, so the files of that run
+took 64 GB instead of 75.
+
+## 180 seconds at 400,000 tx/s
+
+| One run each | Checkout p50, ms | p99 | p99.9 | Failed | Slow period |
+|---|---|---|---|---|---|
+| 681 bytes per transaction | 4.8 | **17.9** | 37 | 0 | 40 to 80 s |
+| 542 bytes | 4.9 | **13.0** | 99 | 0 | 50 to 100 s |
+
+Both miss the bound. In the slow period the median is 6 to 10 ms. Outside it, fewer than 1% of the 100 ms intervals have a p99 above 10 ms. In both
+runs it lasts while the logged bytes go from 11 to 22 GB, which points at [the host's cache](disk-tail-latency.md#the-shared-disk). The guest cannot confirm that.
+Neither run needed a checkpoint cycle, since the orders grow with the log. Three servers of one core would need 7.5 us per transaction at full load, and were not tried.
+
+## The roofline of a restart
+
+`bench restart --workers 4 --rate 400000 --duration 20` leaves 0.86 GB on each server. Every partition committed again after 2.66 s without compression
+and 2.33 s with it, in one run each: 3.1 and 2.7 s per GB. Loading took 2.08 s of the latter, for about 5.4 GB of logs, or 2.6 GB/s. One `dd` with direct reads
+got 2.0 GB/s from that disk. So the device is the limit, and 2 s per GB on it needs a log of 1.5 times the data. That would take a byte of checkpoint for
+every logged byte or more, on a device that already throttles.
+
+On a machine that had not touched its memory, 44% of the CPU time was the kernel clearing pages, and 6% applying writes.
+
+Not built: starting a cycle at twice the data while the log grows slowly. It would halve the longest restart of a server that logs a few MB/s.
+
+An idle server with expiring rows still syncs 33 times a second. That interval is what bounds the growth of a lifetime across a power cut to 50 ms.
+
+## A failover at 80% of the peak
+
+`bench failover --rate 500000`, with 2,400 commits in flight. The two survivors then have almost no capacity to spare.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| With a follower down, every primary left its fast path | 7 to 9% of the profile in `finish_unsteady_turn` | A suspected follower is skipped on the fast path. Not measured alone |
+| The backlog was admitted thousands of requests at once | Turns of 20 to 40 ms, of which a probe crossed several | At most 128 in one pass |
+
+| Admission | Fault | Gap, ms | `settle_ms` | p99 of the next four seconds, ms |
+|---|---|---|---|---|
+| Unbounded | Kill | 145 | 503 | 279, 130, 99, 170, with 1.8% shed |
+| | Pause | 275, 308 | 616, 589 | 373, 11, 13, 25; 373, 13, 77, 66 |
+| 128 | Kill | 78 | 216 | 112, 24, 26, 65 |
+| | Pause | 280, 295 | 544, 508 | 309, 16, 14, 15; 322, 15, 18, 10 |
+
+During a migration, at 100,000 tx/s, the gaps were 41 and 240 ms, and `settle_ms` 76 and 276. In the table, `settle_ms` after a pause includes the time in
+which an idle client of the benchmark detected the failure. That client now does so during the burst.
+
+A silent failure cannot take less than the timeout of 200 ms. A shorter one was not tried: page faults alone stall a worker for that long on these machines.
+Where memory had not been touched, a killed process also took 133 ms to close its sockets, against 6 to 12 ms.

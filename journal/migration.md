@@ -156,3 +156,17 @@ once a round takes 10 ms. It now counts from the commit index.
 With that, three runs of `--durability memory --workers 2 --partition-mb 20 --moves 20` on a machine that was also compiling had worst gaps of 11,
 129 and 1,104 ms. The median of the first was 3 ms. The other two were void: the generator lagged, and the servers shed requests. Before the
 change, two runs had 15 and 41 ms and a third did not end in 100 s. One worker carries the whole partition, and has little headroom at that rate.
+
+## The target's syncs
+
+With disk durability a move of 500 MB took twice as long as with memory, because each window of about 170 kB waited for a sync on the target. The
+acknowledgement of a part now waits only for the part that is 16 before it, so a slow disk still paces the source.
+
+`stampede bench migration` on idle 32-core machines, one run for each build. The later one has other changes too.
+
+| | Moves, s | Checkout p99, ms | Longest gap, ms |
+|---|---|---|---|
+| Before | 3.2, 3.4 | 4.7 | 3.4 |
+| After | 1.6, 1.6, 1.8 | 4.1 | 2.6 |
+
+One second would need a larger window, which [lengthens the target's turns](#the-window).

@@ -131,3 +131,22 @@ silence on. The timeout itself is unchanged.
 On real processes the machine was too busy to show a difference. `bench failover` gave 260 to 327 ms after a
 pause and 67 to 284 ms after a kill, against 282 to 342 and 54 to 297 ms without these two changes. During the
 one kill that we profiled, the workers were busy for less than half of the gap.
+
+## The backlogs of new primaries
+
+The gaps above one second after a link had healed were reproduced on five one-worker processes at 300,000 tx/s, on a busy machine. `nft` cut one server off from all
+of its peers for 5 s. A second after its links returned, a probe paused for 1.15 s and checkouts took up to 2.3 s. Cuts that caused no election did not show it.
+
+Call graphs showed workers clearing pages for their send buffers for over 200 ms. There were two causes.
+
+- A primary that was elected during the outage had never heard from the follower. The first answer reset its progress, and with it the state that ties a backlog to the
+  budget. So some 800 partitions sent their backlogs at once.
+- The peers of a stalled server suspected it. The returning follower was then needed for their quorums, and so exempt from the budget, which stalled them in turn.
+
+The state now survives, and needed backlogs share a budget of 2 MiB. The slowest checkout after the links returned, in alternating runs, was 215, 585 and 745 ms
+before, and 130, 29 and 21 ms after. The simulator charges nothing for page faults, so its two new tests assert the bytes in flight instead of a gap.
+
+**The first guess was TCP's backoff,** since the simulator resumes a connection within 200 ms. With up to 1.6 s, the longest gap of 240 simulated runs was 478 ms, and the
+longest ones began at the cut.
+
+Not fixed: while a follower is away, thousands of retained logs double their buffers at about the same time. Those page faults delayed checkouts by 50 to 650 ms.

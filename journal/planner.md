@@ -154,6 +154,9 @@ with memory durability. The checkout p99 was 84, 8.1 and 4.8 ms paused, and 9.2,
 - **Primaries moved twice when servers joined.** The guess was that evenness of copies and of roles fought each other. The trace showed another cause: new servers
   become usable a few hundred milliseconds apart, and the first took 189 copies, of which it passed a third on. The mean now counts servers that are still joining.
 
-**Open.** With `STAMPEDE_SEED_OFFSET=5`, `slow_commits_move_partitions_before_requests_queue` fails on one read of 10.7 ms, 1.6 s after the moves.
-Its partition had stayed on the server with the delayed links, whose next round left 6 ms after the read arrived. The send policy probably held that
-output, because it takes the delay for queueing.
+`slow_commits_move_partitions_before_requests_queue` failed on 3 of 40 seeds, on single reads long after the moves.
+Their partition had stayed on the server with the delayed links, whose next round left 6 ms after the read arrived. The send policy held that
+output, because it took a longer path for queueing. Since it tells the two apart, all 40 pass.
+
+With the faster servers, `sale-start` at `--rate 280000` saturates the first one again. It was back within the bound after 1.4 and 1.3 s with `backups`,
+and 0.9 and 1.3 s with `no-copy`.

@@ -109,4 +109,33 @@ Two of 100 runs still miss. In one, the server had been slow for only 200 ms, di
 did not recur with tracing on, which splits batches and so changes the timing. None of this was repeated on real machines.
 
 The same probes found no gap after a link heals: at most 296 ms in 100 runs, with one link, one direction or a whole server cut off
-for 0.15 to 3 s. So the gap of 1.8 s that was once seen on real processes remains unexplained.
+for 0.15 to 3 s. So the gap of 1.8 s that was once seen on real processes had [another cause](partial-partitions.md#the-backlogs-of-new-primaries).
+
+## The first moments of slowness
+
+The same probes, with the power cut up to 200 ms later than the column says. The worst case is a failure in the first 200 ms, which the table above barely sampled.
+Other changes to the commit path landed between the rows, so no row isolates one change.
+
+| Median; longest, ms; runs above 1 s | 0 s | 0.5 s | 1 s | 2 s | 3 s |
+|---|---|---|---|---|---|
+| Before, 40 runs each | 921; 1,266; 12 | 725; 993; 0 | 734; 982; 0 | 710; 887; 0 | 551; 907; 0 |
+| Slowness from the last pings, 80 runs each | 834; 1,213; 10 | 721; 987; 0 | 708; 1,010; 1 | 743; 973; 0 | 540; 1,126; 1 |
+| **All changes below**, and forwarded outputs, 80 runs each | 764; 1,192; 5 | 765; 1,055; 1 | 752; 1,129; 1 | 708; 943; 0 | 565; 961; 0 |
+
+| Traced cause | Change |
+|---|---|
+| The median of five pings took up to a second, and until then the slow server won elections | A worker also counts as slow if none of several peers has answered promptly for 75 ms |
+| A backup voted for the successor of a handover although it suspected it, and the old primary then waited for its own timer | It does not vote. A follower that refuses a shorter log campaigns at once |
+| A resent transaction met its own stalled intents, and the new home prepared the participants one after another | A resend isolates no participant in its first second |
+
+**7 of 400 runs still miss one second.** A transaction whose home fails needs the detection, and slow round trips for the election, the abort of its old intents, the
+votes and the decision: 800 ms. The gap also includes up to 200 ms before the failure. In two earlier traces, a handover of the demoted server aborted an attempt in
+the middle of that. A gap of 0.6 s is possible only once the slow server holds no copy. None of this ran on real processes here, for lack of `netem`.
+
+## Two races of elections
+
+`new_cluster_makes_no_move` failed on 2 of 40 seeds, and after `init` on real processes 342 of 4,097 new primaries were deposed within 20 ms.
+
+- A voter that had sent its vote unasked refused the repeated pre-vote, from the new epoch. A candidate whose own grant still waited for its disk adopted that epoch and
+  stepped down, which cost 180 ms. It now ignores that refusal.
+- Any change of a peer restarted the timer of a voter that had not yet heard from the winner. It now waits for its timer.

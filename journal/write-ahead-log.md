@@ -56,6 +56,7 @@ A checksum alone cannot tell the two apart, and stopping at the first bad write 
 - The manifest has the last number of each finished segment.
 - A write starts with a random marker that is drawn for each use of a file. It invalidates the old content of a reused file, and
   keeps a row that imitates a write from making all three copies look damaged.
+- Its checksum depends on its offset. Fuzzing showed that a block which was copied within its segment was otherwise replayed twice.
 - A start, and a retry after a failed sync, always begin a new segment, so nothing is ever written after a torn write.
 
 This entry used to claim that only damage to the last sync stayed undetected. In fact any damage that reached the end did, because it
