@@ -40,6 +40,7 @@ mod slots;
 mod snapshot;
 mod statistics;
 mod table_scan;
+mod voted;
 mod work_budget;
 
 use std::time::Duration;

@@ -6,6 +6,7 @@
 mod backlog;
 mod dispatch;
 mod response;
+pub(super) mod voted;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
