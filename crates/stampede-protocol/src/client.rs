@@ -127,8 +127,6 @@ pub enum ResponseBody<'a> {
     Declined(DeclineReason),
     /// The answer to [`RequestBody::QueryForwarding`].
     Forwarding,
-    /// Prototype of commit by votes.
-    Vote(crate::transaction::ClientVote),
 }
 
 #[cfg(test)]

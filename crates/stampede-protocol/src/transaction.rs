@@ -55,8 +55,6 @@ pub enum TransactionRequest<'a> {
     /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
     /// They are committed, and leave without a replication round if possible (R21).
     ReserveUnconfirmed(#[serde(borrow)] Reserve<'a>),
-    /// Prototype of commit by votes: commits the intent at this index, or aborts the attempt for 0.
-    Resolve(AttemptId, LogIndex),
 }
 
 /// A transaction to run.
@@ -209,17 +207,4 @@ impl<'a> StoredRow<'a> {
         self.version.inspect(|&version| write_varint(output, version));
         append_bytes(output, self.row);
     }
-}
-
-/// What a participant tells a client that coordinates its own transaction.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ClientVote {
-    /// The intent at this index is replicated.
-    Prepared(LogIndex),
-    /// The `Prepare` waits.
-    Queued,
-    /// An older transaction waits for the intent at this index.
-    Wound(LogIndex),
-    /// The participant has no intent.
-    Rejected(Error),
 }

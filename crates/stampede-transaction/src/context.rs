@@ -31,7 +31,6 @@ const MAX_EXPEDITED_COUNT: usize = 64;
 /// The estimates and budgets of one worker. Safety depends on none of them.
 #[derive(Default)]
 pub(crate) struct Policies {
-    pub voting_clients: FxHashMap<u64, stampede_transport::ClientHandle>,
     pub budget: WorkBudget,
     pub client_clock: ClientClock,
     pub period: PeriodEstimator,
@@ -78,17 +77,11 @@ impl Context<'_> {
 
     #[inline(always)]
     pub fn send_message(&mut self, address: Address, message: ImmediateMessage) {
-        if address.partition == PartitionId::SYSTEM {
-            return crate::voted::send_vote(self, address.attempt, message);
-        }
         self.messenger.send_message(self.service, address, message);
     }
 
     #[inline(always)]
     pub fn hold_message(&mut self, address: Address, message: GatedMessage) {
-        if address.partition == PartitionId::SYSTEM {
-            return crate::voted::hold_vote(self, address.attempt, message);
-        }
         self.messenger.hold_message(&mut self.primary, self.service, address, message);
     }
 
@@ -117,9 +110,6 @@ impl Context<'_> {
     fn expedite_commits(&mut self) {
         let payloads = self.primary.get_state().get_intents().iterate().take(MAX_EXPEDITED_COUNT);
         for Intent { header, .. } in payloads.filter_map(|(_, payload)| Intent::decode(payload)) {
-            if header.home == PartitionId::SYSTEM {
-                continue;
-            }
             let home = self.messenger.locate_primary(header.home, header.attempt);
             self.messenger.send_message(self.service, home, ImmediateMessage::Expedite);
         }

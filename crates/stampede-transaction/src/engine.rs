@@ -169,13 +169,6 @@ impl Engine {
                 TransactionRequest::Execute(ref execute) => {
                     coordinator.handle_execute(context, caller, execute)
                 }
-                TransactionRequest::Prepare(ref prepare) if prepare.home == PartitionId::SYSTEM => {
-                    crate::voted::handle_prepare(participant, context, caller, prepare)
-                }
-                TransactionRequest::Resolve(attempt, index) => {
-                    crate::voted::handle_resolve(participant, context, attempt, index);
-                    Ok(())
-                }
                 TransactionRequest::Prepare(ref prepare) => {
                     participant.handle_direct_prepare(context, caller, prepare)
                 }

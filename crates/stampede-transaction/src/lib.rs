@@ -40,7 +40,6 @@ mod slots;
 mod snapshot;
 mod statistics;
 mod table_scan;
-mod voted;
 mod work_budget;
 
 use std::time::Duration;

@@ -64,7 +64,6 @@ pub(crate) enum ImmediateResponse<'a> {
     Refused(Error),
     Redirect(Route),
     Declined(DeclineReason),
-    Vote(stampede_protocol::transaction::ClientVote),
     /// The result of a request to the scheduler.
     Scheduled(Result<(), Error>),
     /// Committed rows, which the client will validate (R21).
@@ -151,7 +150,6 @@ impl<'a> Messenger<'a> {
                 ResponseBody::Refused(error)
             }
             ImmediateResponse::Redirect(route) => ResponseBody::Redirect(route),
-            ImmediateResponse::Vote(vote) => ResponseBody::Vote(vote),
             ImmediateResponse::Declined(reason) => ResponseBody::Declined(reason),
             ImmediateResponse::Reserved(results) => {
                 ResponseBody::Transaction(TransactionResponse::Committed { results })

@@ -362,11 +362,6 @@ impl Links {
         now: Timestamp,
     ) {
         self.send_frame(index, partition, request, now);
-        self.count_request(index);
-    }
-
-    #[inline]
-    pub fn count_request(&mut self, index: LinkIndex) {
         self.links[index as usize].outstanding_count += 1;
         self.outstanding_count += 1;
     }

@@ -100,7 +100,6 @@ pub(super) struct PendingRequest<C> {
     pub id: Option<TransactionId>,
     /// The attempt for which the client has sent `Prepare`s.
     pub direct_attempt: Option<AttemptId>,
-    pub voters: Vec<super::executor::voted::Voter>,
     pub session: Session,
     pub attempt_count: u32,
     /// When the last copy was sent.
@@ -167,7 +166,6 @@ impl<C> RequestTable<C> {
             partition: None,
             id: None,
             direct_attempt: None,
-            voters: Vec::new(),
             session,
             attempt_count: 1,
             sent_at: Timestamp(0),

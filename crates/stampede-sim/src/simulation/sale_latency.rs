@@ -72,8 +72,6 @@ pub struct SaleLatency {
     pub p50: Duration,
     /// Their 99th percentile.
     pub p99: Duration,
-    /// The 99th percentile of reads and cart writes together.
-    pub other_p99: Duration,
     /// The number of transactions that failed, the warm-up included.
     pub failed_count: usize,
     /// The commits per second after the warm-up.
@@ -114,10 +112,6 @@ impl SaleExperiment {
     pub fn measure_latency(&self, simulation: &mut Simulation) -> SaleLatency {
         let tables = Tables::new("");
         simulation.io.network.coalescing_factor = self.coalescing_factor;
-        simulation
-            .call_planner(stampede_protocol::admin::PlannerRequest::SetBalancingPaused(true))
-            .expect("the planner answers");
-        let mut others = Vec::new();
         self.add_zone_latency(simulation);
         self.load_stock(simulation, &tables);
         let network = &mut simulation.io.network;
@@ -132,16 +126,13 @@ impl SaleExperiment {
             let reply_time = simulation.get_reply_time(ticket);
             failed_count += usize::from(!is_committed);
             commit_count += u32::from(is_committed && measured.contains(&reply_time));
-            others.extend((!is_checkout && measured.contains(&time)).then(|| reply_time - time));
             latencies.extend((is_checkout && measured.contains(&time)).then(|| reply_time - time));
         }
         latencies.sort_unstable();
-        others.sort_unstable();
         let network = &simulation.io.network;
         SaleLatency {
             p50: latencies[latencies.len() / 2],
             p99: latencies[latencies.len() * 99 / 100],
-            other_p99: others[others.len() * 99 / 100],
             failed_count,
             goodput: f64::from(commit_count) / duration.as_secs_f64(),
             packets_per_transaction: (network.packet_count - initial_packet_count) as f64

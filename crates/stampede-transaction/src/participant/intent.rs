@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
+use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader};
 use stampede_store::{GroupHash, Key};
@@ -148,9 +148,6 @@ impl InstalledIntent {
 
     /// Asks the home about an old intent (R10).
     pub fn check_timeout(&mut self, context: &mut Context, header: &IntentHeader) {
-        if header.home == PartitionId::SYSTEM {
-            return self.send_wound(context, header);
-        }
         if !self.is_commit_deferred
             && self.timer.poll_due(context.now, context.policies.timeouts.get_retry_interval())
         {

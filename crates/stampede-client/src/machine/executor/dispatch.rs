@@ -241,9 +241,6 @@ impl<C> Executor<C> {
         }
         let mut request_id = self.requests.set_state(slot, State::Sent(link));
         request_id.0 |= self.select_forwarding_flag(slot, link);
-        if self.start_voting(slot, link, request_id.0) {
-            return;
-        }
         let request = &mut self.requests[slot];
         let partition = request.partition.unwrap_or(PartitionId::NONE);
         let (session, operations) = (request.session, request.body.as_slice());
@@ -326,9 +323,6 @@ impl<C> Executor<C> {
 
     /// Sends a request again whose last copy may have been executed.
     fn resend_request(&mut self, slot: Slot) {
-        if !self.requests[slot].voters.is_empty() {
-            return;
-        }
         self.withdraw_request(slot);
         let request = &mut self.requests[slot];
         if request.history == History::NotExecuted && request.id.is_some() {

@@ -6,7 +6,6 @@
 mod backlog;
 mod dispatch;
 mod response;
-pub(super) mod voted;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};

@@ -95,7 +95,6 @@ impl<C> Executor<C> {
     #[inline]
     fn handle_response(&mut self, slot: Slot, link: LinkIndex, frame: Frame, body: ResponseBody) {
         match (self.requests[slot].kind, body) {
-            (_, ResponseBody::Vote(vote)) => self.handle_vote(slot, link, frame.partition, vote),
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
@@ -199,7 +198,7 @@ impl<C> Executor<C> {
     }
 
     /// Runs a request that cannot have committed again after a backoff, or fails it with `error`.
-    pub(super) fn retry_request(&mut self, slot: Slot, error: Error) {
+    fn retry_request(&mut self, slot: Slot, error: Error) {
         let request = &mut self.requests[slot];
         let delay = self.retry_policy.compute_delay(error.code, request.attempt_count, self.now);
         match delay.map(|delay| self.now + delay).filter(|time| *time < request.session.cutoff) {
