@@ -1,6 +1,7 @@
 """The command line of the audit. It exits with 1 if a promise was violated."""
 
 import argparse
+import dataclasses
 import random
 import sys
 import tempfile
@@ -20,6 +21,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="audit", description=__doc__)
     add = parser.add_argument
     add("--binary", type=Path, default=Path("target/release/stampede"), help="the stampede binary")
+    add("--old-binary", type=Path, help="start with this release, and upgrade after a crash")
     add("--output", type=Path, help="a new directory for the record (default: a temporary one)")
     add("--check", type=Path, metavar="DIRECTORY", help="only check the record of an earlier run")
     add("--duration", type=float, default=150, help="minimum seconds of load (default: 150)")
@@ -41,14 +43,16 @@ def parse_arguments() -> argparse.Namespace:
 
     if bool(arguments.cluster) != bool(arguments.http):
         parser.error("--cluster and --http must be given together")
-    if arguments.cluster and (arguments.network_faults or arguments.slow_network):
-        parser.error("--network-faults and --slow-network apply only without --cluster")
+    needs_local_cluster = arguments.network_faults or arguments.slow_network or arguments.old_binary
+    if arguments.cluster and needs_local_cluster:
+        parser.error("--cluster excludes --network-faults, --slow-network and --old-binary")
     possible_names = [
         name
         for name, kind in FAULT_KINDS.items()
         if not (kind.needs_processes and arguments.cluster)
         and not (kind.needs_disks and arguments.durability == "memory")
         and (arguments.network_faults or not kind.needs_network)
+        and arguments.servers >= kind.min_server_count
     ]
     if arguments.faults is None:
         arguments.faults = [name for name in possible_names if name != FORCED_RECOVERY]
@@ -71,6 +75,7 @@ def run_audit(arguments: argparse.Namespace) -> Path:
         arguments.processes,
         arguments.sessions,
         arguments.background_rate,
+        arguments.old_binary and arguments.old_binary.resolve(),
     )
     binary = arguments.binary.resolve()
     if arguments.cluster:
@@ -84,10 +89,11 @@ def run_audit(arguments: argparse.Namespace) -> Path:
         enter_network_namespace()
     if arguments.slow_network:
         congest_network()
-    with run_local_cluster(binary, directory / "cluster", flags) as (cluster, servers):
+    first_binary = options.old_binary or binary
+    with run_local_cluster(first_binary, directory / "cluster", flags) as (cluster, servers):
         if arguments.network_faults:
             mark_connections(cluster, servers)
-        record_run(options, cluster, servers)
+        record_run(options, dataclasses.replace(cluster, binary=binary), servers)
     return directory
 
 

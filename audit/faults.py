@@ -4,7 +4,6 @@ import contextlib
 import functools
 import itertools
 import multiprocessing
-import os
 import random
 import signal
 import time
@@ -15,6 +14,7 @@ from pathlib import Path
 
 import stampede
 
+from audit.damage import damage_directory
 from audit.interfaces import Cluster, call_native, send_http
 from audit.local_cluster import Server, wait_until, wait_until_healthy
 from audit.network import CLIENT_ID, Link, drop_packets
@@ -115,18 +115,18 @@ class Injector:
         server.start_process()
 
     def damage_disk(self) -> None:
-        """Restart a server with one of its files truncated, or partly overwritten."""
+        """Restart a server with a damaged data directory."""
         server = self.rng.choice(self.servers)
         server.stop_process()
-        paths = [server.data_directory / "manifest", *server.data_directory.glob("wal-*")]
-        with self.rng.choice(paths).open("r+b") as file:
-            # The rest of a segment may be unused.
-            file.seek(self.rng.randrange(min(file.seek(0, os.SEEK_END), 1 << 20) + 1))
-            if self.rng.random() < 0.5:
-                file.truncate()
-            else:
-                file.write(self.rng.randbytes(16))
+        damage_directory(server.data_directory, self.rng)
         server.start_process()
+
+    def kill_all_and_damage_disk(self) -> None:
+        """Kill all servers at once, and restart them, one with a damaged data directory."""
+        self._kill_processes()
+        damage_directory(self.rng.choice(self.servers).data_directory, self.rng)
+        for server in self.servers:
+            server.start_process()
 
     def exhaust_memory(self) -> None:
         """Run a server with a memory limit that it already exceeds."""
@@ -138,7 +138,7 @@ class Injector:
 
     def drain_server(self) -> None:
         """Drain a server for three seconds, if the others can take its copies."""
-        server_id = str(self.rng.randint(1, len(self.cluster.addresses)))
+        server_id = str(self.rng.choice(self.servers).server_id)
         if self.cluster.run_command("drain", server_id, "--no-wait").returncode == 0:
             time.sleep(3)
             wait_until(
@@ -234,17 +234,16 @@ class Injector:
 
     def migrate_partitions(self) -> None:
         """Move the partitions of the lists in use to random servers, for three seconds."""
-        deadline = time.monotonic() + 3
+        deadline, server_ids = time.monotonic() + 3, self.cluster.get_server_ids()
 
         def migrate_repeatedly(rng: random.Random) -> None:
             while time.monotonic() < deadline:
-                first_list = int((time.time() - self.start_time) * LISTS_PER_SECOND)
-                key = f"list-{first_list + rng.randrange(ACTIVE_LIST_COUNT)}"
+                key = self.draw_active_key(rng)
                 address = rng.choice(self.cluster.http_addresses)
                 status, location = send_http(address, f"/v1/locate?key={key}", None, 1)
                 if status == 200:
                     path = f"/v1/partitions/{location['partition']}/migrate"
-                    target = rng.randint(1, len(self.cluster.addresses))
+                    target = rng.choice(server_ids)
                     send_http(address, path, {"to": target}, 2)
                 time.sleep(0.01)
 
@@ -278,8 +277,15 @@ class Injector:
         if result.returncode != 0:
             print(f"the backup failed: {result.stderr.strip()}", flush=True)
 
+    def draw_active_key(self, rng: random.Random) -> str:
+        """Return the partition key of one of the lists in use."""
+        first_list = int((time.time() - self.start_time) * LISTS_PER_SECOND)
+        return f"list-{first_list + rng.randrange(ACTIVE_LIST_COUNT)}"
+
     def _shuffle_server_ids(self) -> list[int]:
-        return [server.server_id for server in self.rng.sample(self.servers, len(self.servers))]
+        """Return the ids by which a `Link` names the servers, in a random order."""
+        servers = self.rng.sample(self.servers, len(self.servers))
+        return [server.address_number for server in servers]
 
     def _cut_links(self, first_ids: list[int], second_ids: list[int]) -> None:
         """Drop all packets between the two groups, in one direction or in both."""
@@ -296,10 +302,11 @@ class Injector:
         with self._pause_balancing(), stampede.Client(self.cluster.addresses) as client:
             client.execute(stampede.Transaction().put("limits", key, "old", row={}))
             partition = self._get_partition(key)
-            backup_ids = sorted(set(partition["replicas"]) - {partition["primary"]})
+            backup_ids = set(partition["replicas"]) - {partition["primary"]}
+            backups = [server for server in self.servers if server.server_id in backup_ids]
             insert = stampede.Transaction().put("limits", key, "new", row={})
             delete = stampede.Transaction().delete("limits", key, "old")
-            with self._run_with_limit(self.servers[self.rng.choice(backup_ids) - 1], flag):
+            with self._run_with_limit(self.rng.choice(backups), flag):
                 codes = [
                     call_native(functools.partial(client.execute, transaction, timeout=2)).code
                     for transaction in (insert, delete)

@@ -11,9 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from audit.interfaces import Cluster
-from audit.record import Json, Observation, State
+from audit.record import Json, Observation, Record
+from audit.workload import INITIAL_STOCK
 
 FEED = "audit"
+TABLES = ["orders", "stock", "locks", "owners"]
 CONSUMER_LIFETIME = 3.0
 
 
@@ -21,7 +23,9 @@ CONSUMER_LIFETIME = 3.0
 def consume_feed(cluster: Cluster, directory: Path) -> Iterator[None]:
     """Create the feed and read it into `directory`. At the end, read it until it is empty."""
     feed, address = [str(cluster.binary), "feed"], f"--cluster={','.join(cluster.addresses)}"
-    subprocess.check_output([*feed, "create", FEED, "--table=orders", "--table=stock", address])
+    subprocess.check_output(
+        [*feed, "create", FEED, *(f"--table={table}" for table in TABLES), address]
+    )
     numbers, is_stopped = itertools.count(), threading.Event()
 
     def run_consumer(*flags: str, timeout: float) -> int:
@@ -46,31 +50,69 @@ def consume_feed(cluster: Cluster, directory: Path) -> Iterator[None]:
         raise RuntimeError(f"the last consumer failed with exit code {exit_code}")
 
 
-def observe_feed(directory: Path, final_state: State) -> Iterator[Observation]:
+def observe_feed(directory: Path, record: Record) -> Iterator[Observation]:
     """Compare the changes with the final rows, which other checks compare with the commits."""
-    order_counts: defaultdict[str, list[int]] = defaultdict(list)
-    stock_levels: defaultdict[str, list[int]] = defaultdict(list)
-    for change in _iterate_new_changes(directory):
-        if change["table"] == "orders":
-            order_counts[change["sort_key"]].append(change["row"]["count"])
+    changes: defaultdict[str, list[Json]] = defaultdict(list)
+    first_deliveries: dict[tuple[int, str], Json] = {}
+    last_positions: dict[int, str] = {}
+    for change in _iterate_changes(directory):
+        partition, position = change["partition"], change["position"]
+        if position > last_positions.get(partition, ""):
+            last_positions[partition], first_deliveries[partition, position] = position, change
+            changes[change["table"]].append(change)
         else:
-            stock_levels[change["key"].removeprefix("sku-")].append(change["row"]["available"])
-    wrong_orders = order_counts.keys() ^ final_state.orders.keys()
+            first_delivery = first_deliveries.get((partition, position))
+            violation = None if change == first_delivery else f"{change} was {first_delivery}"
+            yield Observation("a feed repeats a change unaltered", violation)
+    yield from _observe_orders(changes["orders"], record)
+    yield from _observe_stock(changes["stock"], record)
+    is_equal = _group_rows(changes["locks"]) == _group_rows(changes["owners"])
+    violation = None if is_equal else "the tables locks and owners have different changes"
+    yield Observation("a feed has the inserts and deletions of both rows of a lock", violation)
+
+
+def _observe_orders(changes: list[Json], record: Record) -> Iterator[Observation]:
+    order_counts: defaultdict[str, list[int]] = defaultdict(list)
+    for change in changes:
+        order_counts[change["sort_key"]].append(change["row"]["count"])
+    wrong_orders = order_counts.keys() ^ record.get_final_state().orders.keys()
     wrong_orders |= {order for order, counts in order_counts.items() if counts != [1]}
     promise = "a feed has each committed order at one position, and no other"
     yield Observation(promise, f"orders {sorted(wrong_orders)[:20]}" if wrong_orders else None)
-    for sku, final_level in final_state.stock.items():
-        levels = stock_levels[sku]
-        is_ordered = levels == sorted(set(levels), reverse=True) and levels[-1:] == [final_level]
-        violation = None if is_ordered else f"SKU {sku} had {levels}, and has {final_level}"
-        yield Observation("a feed has the changes of a row in order", violation)
+    transaction_ids = {int(change["sort_key"]): change["transaction_id"] for change in changes}
+    for request in record.requests:
+        commit = request.find_call({"committed"})
+        if request.get_steps("buy") and commit and commit.transaction_id:
+            feed_id = transaction_ids.get(request.request_id)
+            violation = None if feed_id == commit.transaction_id else f"{feed_id} for {request}"
+            yield Observation("a feed has the transaction id of each commit", violation)
 
 
-def _iterate_new_changes(directory: Path) -> Iterator[Json]:
-    last_positions: dict[int, str] = {}
+def _observe_stock(changes: list[Json], record: Record) -> Iterator[Observation]:
+    final_state, rows = record.get_final_state(), _group_rows(changes)
+    quantities: defaultdict[int, list[int]] = defaultdict(list)
+    for request in record.requests:
+        if str(request.request_id) in final_state.orders:
+            for number, quantity in request.get_steps("buy"):
+                quantities[number].append(quantity)
+    for sku in final_state.stock:
+        levels = [row["available"] for row in rows[sku]]
+        decrements = sorted(before - after for before, after in itertools.pairwise(levels))
+        expected = sorted(quantities[int(sku)])
+        is_complete = levels[:1] == [INITIAL_STOCK] and decrements == expected
+        violation = None if is_complete else f"SKU {sku} had {levels}, and sold {expected}"
+        yield Observation("a feed has every change of a row, in order", violation)
+
+
+def _group_rows(changes: list[Json]) -> defaultdict[str, list[Json]]:
+    """Return the successive rows of each key, by the number in that key."""
+    rows = defaultdict(list)
+    for change in changes:
+        rows[change["key"].partition("-")[2]].append(change["row"])
+    return rows
+
+
+def _iterate_changes(directory: Path) -> Iterator[Json]:
     for path in sorted(directory.glob("*.changes")):
         # A killed consumer may have left a part of a line.
-        for change in map(json.loads, path.read_text().split("\n")[:-1]):
-            if change["position"] > last_positions.get(change["partition"], ""):
-                last_positions[change["partition"]] = change["position"]
-                yield change
+        yield from map(json.loads, path.read_text().split("\n")[:-1])

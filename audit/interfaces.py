@@ -1,17 +1,25 @@
 """The public interfaces, behind one form of operations and responses."""
 
+import contextlib
 import http.client
 import json
 import subprocess
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import TypeVar
 
 import stampede
 
 from audit.record import UNKNOWN_CODE, Json, Response
 
 HTTP_TIMEOUT_MARGIN = 1.0
+RETRY_TIMEOUT = 300.0
+RETRY_DELAY = 0.05
+JSON_LINES_COMMANDS = {"export", "scan-table"}
+
+Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
@@ -25,8 +33,9 @@ class Cluster:
     def run_command(
         self, *arguments: str, timeout: float = 300
     ) -> subprocess.CompletedProcess[str]:
-        """Run `stampede` with `--json` against the cluster, or kill it at `timeout`."""
-        command = [str(self.binary), *arguments, "--json", "--cluster", ",".join(self.addresses)]
+        """Run `stampede` with JSON output against the cluster, or kill it at `timeout`."""
+        command = [str(self.binary), *arguments, "--cluster", ",".join(self.addresses)]
+        command += [] if arguments[0] in JSON_LINES_COMMANDS else ["--json"]
         return subprocess.run(command, capture_output=True, text=True, timeout=timeout, check=False)
 
     def get_json(self, path: str) -> Json:
@@ -37,10 +46,37 @@ class Cluster:
                 return body
         raise ConnectionError(f"no server of {self.http_addresses} answered GET {path}")
 
+    def get_server_ids(self) -> list[int]:
+        """Return the ids in the cluster's server list."""
+        servers = retry_request(lambda: self.get_json("/v1/cluster"))["servers"]
+        return [server["id"] for server in servers]
+
+
+def retry_request(send_request: Callable[[], Result]) -> Result:
+    """Call `send_request` again after each transient error, for up to `RETRY_TIMEOUT`."""
+    deadline = time.monotonic() + RETRY_TIMEOUT
+    while True:
+        try:
+            return send_request()
+        except (stampede.RetryableError, stampede.OutcomeUnknownError, ConnectionError):
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(RETRY_DELAY)
+
 
 def send_http(address: str, path: str, body: Json | None, timeout: float) -> tuple[int, Json]:
+    """Call `exchange_http` on a new connection to `address`."""
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        return exchange_http(connection, path, body, timeout)
+
+
+def exchange_http(
+    connection: http.client.HTTPConnection, path: str, body: Json | None, timeout: float
+) -> tuple[int, Json]:
     """POST `body`, or GET if it is None. The status is 0 if no response arrived."""
-    connection = http.client.HTTPConnection(address, timeout=timeout + HTTP_TIMEOUT_MARGIN)
+    connection.timeout = timeout + HTTP_TIMEOUT_MARGIN
+    if connection.sock is not None:
+        connection.sock.settimeout(connection.timeout)
     try:
         if body is None:
             connection.request("GET", path)
@@ -50,9 +86,8 @@ def send_http(address: str, path: str, body: Json | None, timeout: float) -> tup
         content = response.read()
         return response.status, json.loads(content) if content.startswith(b"{") else {}
     except (OSError, http.client.HTTPException):
-        return 0, {}
-    finally:
         connection.close()
+        return 0, {}
 
 
 def decode_response(body: Json) -> Response:

@@ -44,6 +44,8 @@ class Server:
 
     def __init__(self, entry: Json) -> None:
         self.server_id: int = entry["id"]
+        self.address_number: int = entry["id"]
+        """The position of its address in `Cluster.addresses`, from 1. A replacement keeps it."""
         self.data_directory = Path(entry["data_dir"])
         self.group_id: int | None = None
         self._log_path = self.data_directory.with_suffix(".log")
@@ -79,6 +81,17 @@ class Server:
         shutil.rmtree(self.data_directory, ignore_errors=True)
         if source is not None:
             source.rename(self.data_directory)
+
+    def replace_machine(self, server_id: int) -> None:
+        """Start a new server with `server_id` and an empty disk. This one must be stopped."""
+        self.server_id = server_id
+        self._command[self._command.index("--id") + 1] = str(server_id)
+        self.replace_disk(None)
+        self.start_process()
+
+    def install_binary(self, binary: Path) -> None:
+        """Use `binary` from the next start on."""
+        self._command[0] = str(binary)
 
     def copy_disk(self) -> Path:
         """Copy the data directory, which must not be changing, and return the copy."""

@@ -1,7 +1,7 @@
 """Drops or delays packets between the processes of a local cluster, in a network namespace.
 
 All processes use the loopback address, so each server runs under a group id of its own, and
-nftables marks every connection with the id of the server that opened it.
+nftables marks every connection with the address number of the server that opened it.
 """
 
 import contextlib
@@ -30,7 +30,7 @@ CLIENT_ID = 0
 """Stands for all clients in a `Link`. It is the mark of a connection that no server opened."""
 
 Link: TypeAlias = tuple[int, int]
-"""The ids of the sender and the receiver."""
+"""The address numbers of the sender and the receiver."""
 
 
 def enter_network_namespace() -> None:
@@ -76,8 +76,8 @@ def _fill_queue() -> None:
 def mark_connections(cluster: Cluster, servers: list[Server]) -> None:
     """Restart each of `servers` under its own group id. Needs `enter_network_namespace`."""
     for server in servers:
-        server.group_id = FIRST_GROUP_ID + server.server_id
-        _run_nft([f"{MARK_RULE} meta skgid {server.group_id} ct mark set {server.server_id}"])
+        server.group_id = FIRST_GROUP_ID + server.address_number
+        _run_nft([f"{MARK_RULE} meta skgid {server.group_id} ct mark set {server.address_number}"])
         server.stop_process()
         server.start_process()
         wait_until_healthy(cluster)
@@ -102,8 +102,8 @@ def drop_packets(cluster: Cluster, links: Iterable[Link], loss_percent: int) -> 
         _run_nft(["flush chain ip audit drops"])
 
 
-def _format_ports(cluster: Cluster, server_id: int) -> str:
-    addresses = cluster.addresses[server_id - 1], cluster.http_addresses[server_id - 1]
+def _format_ports(cluster: Cluster, number: int) -> str:
+    addresses = cluster.addresses[number - 1], cluster.http_addresses[number - 1]
     return "{" + ", ".join(address.rpartition(":")[2] for address in addresses) + "}"
 
 

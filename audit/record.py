@@ -19,6 +19,8 @@ FINAL_ABORT_CODES = {"condition_failed", "cancelled"}
 UNKNOWN_CODE = "outcome_unknown"
 FORCED_RECOVERY = "trust-disks"
 """The name of the fault after which the status of an id may be "expired"."""
+UPGRADE = "upgrade"
+"""The name of the fault before which the servers are those of an earlier release."""
 
 
 @dataclass
@@ -77,6 +79,36 @@ class Request:
 
 
 @dataclass
+class Basket:
+    """A transaction on one group of hot rows, as `audit.baskets` defines them, and its outcome.
+
+    Attributes:
+        deltas: The amount to add to each row, on the condition that none becomes negative.
+        values: Those of `read_rows` before the additions. Empty if no response had them.
+    """
+
+    group: int
+    deltas: dict[str, int]
+    read_rows: list[str]
+    has_false_check: bool = False
+    code: str = UNKNOWN_CODE
+    values: list[int] = field(default_factory=list)
+    start_time: float = field(default_factory=time.time)
+    end_time: float = 0
+
+    def get_applied_deltas(self) -> dict[str, int]:
+        """Return `deltas` if the transaction committed, and else none."""
+        return self.deltas if self.code == "committed" else {}
+
+
+@dataclass
+class Coverage:
+    """How often the servers reported each rare event."""
+
+    event_counts: dict[str, int]
+
+
+@dataclass
 class StatusAnswer:
     """The answer to a status query, from another process than the request's."""
 
@@ -120,26 +152,26 @@ class State:
     """All rows of the workload, with numbers as decimal strings.
 
     Attributes:
-        source: Whether the rows are the cluster's after the run, or those of a restored backup.
+        source: Whether the rows are the cluster's after the run, a backup's or an export's.
         start_time: When the read, or the backup, began.
         orders: How many times each checkout was applied, by request id.
     """
 
-    source: Literal["final", "backup"]
+    source: Literal["final", "backup", "export"]
     start_time: float
     lists: dict[str, list[int]]
     stock: dict[str, int]
     orders: dict[str, int]
 
 
-Event: TypeAlias = Request | StatusAnswer | Gap | Fault | Observation | State
+Event: TypeAlias = Request | Basket | Coverage | StatusAnswer | Gap | Fault | Observation | State
 
 
 class Recorder:
-    """Appends events to this process's file in `directory`. Threads may share it."""
+    """Appends events to a file in `directory`, by default this process's. Threads may share it."""
 
-    def __init__(self, directory: Path) -> None:
-        self._path = directory / f"events-{os.getpid()}.jsonl"
+    def __init__(self, directory: Path, name: str | None = None) -> None:
+        self._path = directory / f"events-{name or os.getpid()}.jsonl"
         self._file = self._path.open("a", buffering=1)
         self._lock = threading.Lock()
 
@@ -155,6 +187,8 @@ class Record:
     """All events of a run."""
 
     requests: list[Request] = field(default_factory=list)
+    baskets: list[Basket] = field(default_factory=list)
+    coverages: list[Coverage] = field(default_factory=list)
     answers: list[StatusAnswer] = field(default_factory=list)
     gaps: list[Gap] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
@@ -167,10 +201,12 @@ class Record:
 
 
 def load_record(directory: Path) -> Record:
-    """Read every `*.jsonl` file in `directory`."""
+    """Read every `*.jsonl` file in `directory`. The last event of a request replaces the others."""
     record = Record()
     destinations: dict[str, tuple[type, list[Any]]] = {
         "Request": (Request, record.requests),
+        "Basket": (Basket, record.baskets),
+        "Coverage": (Coverage, record.coverages),
         "StatusAnswer": (StatusAnswer, record.answers),
         "Gap": (Gap, record.gaps),
         "Fault": (Fault, record.faults),
@@ -184,4 +220,5 @@ def load_record(directory: Path) -> Record:
                 if event_class is Request:
                     fields["calls"] = [Call(**call) for call in fields["calls"]]
                 events.append(event_class(**fields))
+    record.requests = list({request.request_id: request for request in record.requests}.values())
     return record

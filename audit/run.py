@@ -1,26 +1,30 @@
 """One run: the workload under faults, then the final status queries, reads and restores."""
 
+import contextlib
 import ctypes
 import multiprocessing
 import random
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import stampede
 
 from audit import state, workload
 from audit.background import run_background_sale
+from audit.baskets import run_basket_sessions
+from audit.commands import run_with_interruptions
+from audit.failing_clients import run_failing_clients
 from audit.faults import Injector
 from audit.feeds import consume_feed, observe_feed
 from audit.interfaces import Cluster
-from audit.local_cluster import Server, run_local_cluster, wait_until_healthy
+from audit.local_cluster import Server, run_local_cluster, wait_until, wait_until_healthy
 from audit.locks import run_lock_sessions
+from audit.metrics import EQUAL_COPIES_PROMISE, has_no_intents, sample_metrics
 from audit.probes import run_probes
 from audit.record import Observation, Recorder, State, load_record
-from audit.schedule import inject_faults
+from audit.schedule import inject_faults, inject_upgrade
 from audit.sessions import (
     STATUS_THREAD_COUNT,
     Context,
@@ -30,8 +34,7 @@ from audit.sessions import (
 )
 
 MAX_PENDING_QUERIES = 1000
-FIRST_RESTORE_TIMEOUT = 0.02
-MAX_RESTORE_TIMEOUT = 300
+MAX_RESTORE_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -45,18 +48,25 @@ class RunOptions:
     process_count: int
     session_count: int
     background_rate: int
+    old_binary: Path | None
 
 
 def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> None:
     """Write the record of a run against the empty `cluster` to `options.directory`."""
     recorder = Recorder(options.directory)
     wait_until_healthy(cluster)
-    with consume_feed(cluster, options.directory):
+    # Version 0.1.0 has no feeds.
+    feed = (
+        contextlib.nullcontext() if options.old_binary else consume_feed(cluster, options.directory)
+    )
+    with sample_metrics(cluster, recorder), feed:
         final_state = _run_workload(options, cluster, servers, recorder)
     list_count, sku_count = len(final_state.lists), len(final_state.stock)
     recorder.write_event(final_state)
-    for observation in observe_feed(options.directory, final_state):
-        recorder.write_event(observation)
+    if not options.old_binary:
+        for observation in observe_feed(options.directory, load_record(options.directory)):
+            recorder.write_event(observation)
+    recorder.write_event(_observe_copies(cluster))
     recorder.write_event(_observe_intents(cluster))
     for server in servers:
         recorder.write_event(
@@ -64,7 +74,8 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
         )
 
     partition_count = len(cluster.get_json("/v1/cluster")["partitions"])
-    for path in sorted(options.directory.glob("*.backup")):
+    paths = sorted(options.directory.glob("*.backup"))
+    for path in random.Random(options.seed).sample(paths, min(len(paths), MAX_RESTORE_COUNT)):
         directory = path.with_suffix(".restore")
         arguments = [f"--partitions={partition_count}"]
         with run_local_cluster(cluster.binary, directory, arguments) as (target, _):
@@ -72,6 +83,7 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
             with stampede.Client(target.addresses) as client:
                 rows = state.read_state(client, "backup", float(path.stem), list_count, sku_count)
         recorder.write_event(rows)
+    for path in paths:
         path.unlink()
 
 
@@ -83,8 +95,10 @@ def _run_workload(
     with stampede.Client(cluster.addresses) as client:
         state.create_rows(client, sku_count)
 
+    # The sale of an upgrade stays a client of the old release throughout.
+    sale_cluster = replace(cluster, binary=options.old_binary or cluster.binary)
     with run_background_sale(
-        cluster, options.background_rate, options.duration, options.directory, recorder
+        sale_cluster, options.background_rate, options.duration, options.directory, recorder
     ):
         start_time = time.time()
         rng = random.Random(options.seed)
@@ -101,20 +115,11 @@ def _run_workload(
 
 
 def _restore_with_interruptions(cluster: Cluster, path: Path, recorder: Recorder) -> None:
-    """Kill `restore` after increasing timeouts, and repeat it until it exits by itself."""
-    timeout = FIRST_RESTORE_TIMEOUT
-    while timeout < MAX_RESTORE_TIMEOUT:
-        try:
-            result = cluster.run_command("restore", "--input", str(path), timeout=timeout)
-        except subprocess.TimeoutExpired:
-            timeout *= 1.5
-            continue
-        # The previous attempt may have been killed after its last write.
-        was_complete = timeout > FIRST_RESTORE_TIMEOUT and "already been restored" in result.stderr
-        violation = result.stderr if result.returncode and not was_complete else None
-        recorder.write_event(Observation("an interrupted restore continues", violation))
-        return
-    raise TimeoutError(f"the restore of {path} took over {MAX_RESTORE_TIMEOUT} s")
+    result = run_with_interruptions(cluster, "restore", "--input", str(path))
+    # The previous attempt may have been killed after its last write.
+    was_complete = "already been restored" in result.stderr
+    violation = result.stderr if result.returncode and not was_complete else None
+    recorder.write_event(Observation("an interrupted restore continues", violation))
 
 
 def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> None:
@@ -127,12 +132,14 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
         sku_count,
         options.session_count,
         spawner.RawValue(ctypes.c_bool),
+        spawner.RawValue(ctypes.c_int),
         spawner.Queue(MAX_PENDING_QUERIES),
     )
     processes = [
         spawner.Process(target=run_probes, args=(context,)),
         spawner.Process(target=run_lock_sessions, args=(context,)),
-        spawner.Process(target=run_status_queries, args=(context,)),
+        spawner.Process(target=run_basket_sessions, args=(context,)),
+        spawner.Process(target=run_failing_clients, args=(context,)),
         *(
             spawner.Process(target=run_sessions, args=(context, index))
             for index in range(options.process_count)
@@ -142,6 +149,11 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
         process.start()
     try:
         deadline = injector.start_time + options.duration
+        if options.old_binary:
+            inject_upgrade(injector)
+        # Servers of 0.1.0 reject a status query with an age.
+        processes.append(spawner.Process(target=run_status_queries, args=(context,)))
+        processes[-1].start()
         if options.fault_names:
             inject_faults(injector, options.fault_names, deadline)
         else:
@@ -165,6 +177,17 @@ def _settle_requests(client: stampede.Client, directory: Path, recorder: Recorde
             recorder.write_event(answer)
 
 
+def _observe_copies(cluster: Cluster) -> Observation:
+    result = cluster.run_command("verify")
+    violation = result.stdout + result.stderr if result.returncode else None
+    return Observation(EQUAL_COPIES_PROMISE, violation)
+
+
 def _observe_intents(cluster: Cluster) -> Observation:
+    promise = "P3 no row stays in doubt"
+    try:
+        wait_until(lambda: has_no_intents(cluster), "no server holds an intent")
+    except TimeoutError as error:
+        return Observation(promise, str(error))
     rows = cluster.get_json("/v1/cluster")["in_doubt_rows"]
-    return Observation("P3 no row stays in doubt", f"in doubt: {rows}" if rows else None)
+    return Observation(promise, f"in doubt: {rows}" if rows else None)

@@ -6,9 +6,10 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+from audit import commands, replacement
 from audit.faults import Injector
 from audit.local_cluster import wait_until_healthy
-from audit.record import FORCED_RECOVERY, Fault
+from audit.record import FORCED_RECOVERY, UPGRADE, Fault
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,7 @@ class FaultKind:
     needs_processes: bool = True
     needs_disks: bool = False
     needs_network: bool = False
+    min_server_count: int = 3
 
 
 def combine_faults(
@@ -35,6 +37,17 @@ def combine_faults(
             future.result()
 
     return inject_both
+
+
+def _run_commands(injector: Injector) -> None:
+    functions = [
+        commands.repeat_migrations,
+        commands.repeat_backup,
+        commands.repeat_export,
+        commands.repeat_import_and_archive,
+    ]
+    with ThreadPoolExecutor(len(functions)) as executor:
+        list(executor.map(lambda run_command: run_command(injector), functions))
 
 
 _migrate, _overload = Injector.migrate_partitions, Injector.overload_cluster
@@ -57,6 +70,17 @@ FAULT_KINDS = {
     "migrate+pause": FaultKind(combine_faults(_migrate, Injector.pause_server, 1.5), True),
     "migrate+empty-disk": FaultKind(combine_faults(_migrate, Injector.erase_disk, 1.5), True),
     "backup+kill": FaultKind(combine_faults(Injector.take_backup, Injector.kill_server, 0.2), True),
+    "replace": FaultKind(replacement.replace_dead_machine, True),
+    "migrate+replace": FaultKind(
+        combine_faults(_migrate, replacement.replace_dead_machine, 1.5), True
+    ),
+    "replace-drained": FaultKind(replacement.replace_drained_machine, True, min_server_count=4),
+    "commands": FaultKind(_run_commands, True, needs_processes=False),
+    "commands+kill": FaultKind(combine_faults(_run_commands, Injector.kill_server, 3), True),
+    "commands+kill-all": FaultKind(
+        combine_faults(_run_commands, Injector.kill_all_servers, 3), False, needs_disks=True
+    ),
+    "kill-all+damaged-disk": FaultKind(Injector.kill_all_and_damage_disk, False, needs_disks=True),
     "overload": FaultKind(_overload, False, needs_processes=False),
     "overload+kill": FaultKind(combine_faults(_overload, Injector.kill_server, 3), False),
     "pauses": FaultKind(Injector.alternate_pauses, False),
@@ -104,6 +128,13 @@ FAULT_KINDS = {
 }
 
 
+def inject_upgrade(injector: Injector) -> None:
+    """Upgrade the servers after a crash that interrupts checkpoints and migrations."""
+    time.sleep(injector.rng.uniform(3, 8))
+    upgrade = combine_faults(_migrate, replacement.upgrade_after_crash, 1.5)
+    _inject_fault(injector, UPGRADE, FaultKind(combine_faults(_checkpoint, upgrade, 1.5), False))
+
+
 def inject_faults(injector: Injector, names: list[str], deadline: float) -> None:
     """Inject each of `names` in a random order, repeatedly, until the time `deadline`.
 
@@ -112,12 +143,15 @@ def inject_faults(injector: Injector, names: list[str], deadline: float) -> None
     rounds = (injector.rng.sample(names, len(names)) for _ in itertools.count())
     for fault_index, name in enumerate(itertools.chain.from_iterable(rounds)):
         time.sleep(injector.rng.uniform(0.5, 1.5))
-        start_time = time.time()
-        if start_time > deadline and fault_index >= len(names):
+        if time.time() > deadline and fault_index >= len(names):
             return
-        print(f"{start_time - injector.start_time:6.1f} s  {name}", flush=True)
-        kind = FAULT_KINDS[name]
-        kind.inject(injector)
-        if injector.servers:
-            wait_until_healthy(injector.cluster)
-        injector.recorder.write_event(Fault(name, start_time, time.time(), kind.is_single_failure))
+        _inject_fault(injector, name, FAULT_KINDS[name])
+
+
+def _inject_fault(injector: Injector, name: str, kind: FaultKind) -> None:
+    start_time = time.time()
+    print(f"{start_time - injector.start_time:6.1f} s  {name}", flush=True)
+    kind.inject(injector)
+    if injector.servers:
+        wait_until_healthy(injector.cluster)
+    injector.recorder.write_event(Fault(name, start_time, time.time(), kind.is_single_failure))

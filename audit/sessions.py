@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import http.client
 import itertools
 import json
 import queue
@@ -16,7 +17,13 @@ from typing import TypeAlias
 import stampede
 
 from audit import workload
-from audit.interfaces import Cluster, call_native, create_transaction, decode_response, send_http
+from audit.interfaces import (
+    Cluster,
+    call_native,
+    create_transaction,
+    decode_response,
+    exchange_http,
+)
 from audit.record import (
     RETRYABLE_CODES,
     UNKNOWN_CODE,
@@ -50,7 +57,12 @@ class Context:
     session_count: int
     # `multiprocessing.Event` would take a lock in each poll, which stalls the probes.
     is_stopped: ctypes.c_bool
+    first_sku: ctypes.c_int
     queries: QueryQueue
+
+    def create_generator(self) -> workload.RequestGenerator:
+        """Return a generator that uses the same lists and SKUs as those of other processes."""
+        return workload.RequestGenerator(self.start_time, self.sku_count, self.first_sku)
 
 
 class Session:
@@ -61,6 +73,7 @@ class Session:
         self._client = client
         self._rng = random.Random(f"{context.seed}/{session_index}")
         self._request_ids = itertools.count(session_index * REQUEST_IDS_PER_SESSION)
+        self._connections = list(map(http.client.HTTPConnection, context.cluster.http_addresses))
 
     def run_requests(self, generator: workload.RequestGenerator, recorder: Recorder) -> None:
         """Send and record requests until the run stops."""
@@ -128,9 +141,11 @@ class Session:
         )
 
     def _call_http(self, request: Request, operations: list[Json], timeout: float) -> Response:
-        address = self._rng.choice(self._context.cluster.http_addresses)
+        connection = self._rng.choice(self._connections)
+        if self._rng.random() < 0.2:
+            connection.close()
         body = create_body(request, operations, timeout)
-        return decode_response(send_http(address, "/v1/transactions", body, timeout)[1])
+        return decode_response(exchange_http(connection, "/v1/transactions", body, timeout)[1])
 
     def _call_interactive(self, request: Request, timeout: float) -> Response:
         try:
@@ -172,7 +187,7 @@ def run_sessions(context: Context, process_index: int) -> None:
     """Run `context.session_count` sessions that share one client."""
     context.queries.cancel_join_thread()
     recorder = Recorder(context.directory)
-    generator = workload.RequestGenerator(context.start_time, context.sku_count)
+    generator = context.create_generator()
     first_index = process_index * context.session_count
     with (
         stampede.Client(context.cluster.addresses) as client,

@@ -9,6 +9,7 @@ from audit import workload
 from audit.interfaces import create_transaction, encode_result
 from audit.record import Json, Observation, State
 
+TABLES = ["lists", "stock", "orders"]
 BATCH_SIZE = 64
 LONG_LIFETIME = 3 * 3600.0
 SHORT_LIFETIME = 0.2
@@ -45,6 +46,21 @@ def read_state(
         key: workload.decode_stock(row) for key, row in _read_rows(client, "inspect", sku_count)
     }
     return State(source, start_time, lists, stock, dict(_read_orders(client)))
+
+
+def decode_export(lines: list[Json], start_time: float) -> State:
+    """Convert an export of `TABLES`, in which the rows of one key are sorted."""
+    state = State("export", start_time, {}, {}, {})
+    for line in lines:
+        number, row = line["key"].partition("-")[2], line["row"]
+        if line["table"] == "stock":
+            state.stock[number] = row["available"]
+        elif line["table"] == "orders":
+            state.orders[line["sort_key"]] = row["count"]
+        else:
+            elements = [row["element"]] if workload.is_range(int(number)) else row["elements"]
+            state.lists.setdefault(number, []).extend(elements)
+    return state
 
 
 def _read_rows(client: stampede.Client, action: str, row_count: int) -> Iterator[tuple[str, Json]]:

@@ -10,8 +10,9 @@ import pytest
 
 from audit.checks import check_record
 from audit.checks.availability import GAP_PROMISE, PAUSE_PROMISE
+from audit.checks.baskets import ORDER_PROMISE, find_order_violation
 from audit.locks import DELETION_PROMISE
-from audit.record import Call, Fault, Gap, Record, Request, load_record
+from audit.record import Basket, Call, Fault, Gap, Record, Request, load_record
 
 REPOSITORY = Path(__file__).parents[1]
 BINARY = os.environ.get("STAMPEDE_BINARY", str(REPOSITORY / "target" / "debug" / "stampede"))
@@ -24,6 +25,7 @@ def record_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
     command = [sys.executable, "-m", "audit", "--binary", BINARY, "--output", str(directory)]
     command += ["--servers=4", "--workers=1", "--partitions=16", "--processes=1", "--sessions=8"]
     command += ["--seed=1", "--duration=3", "--skip-adya", "--faults", "migrate+kill", "backup"]
+    command += ["commands", "replace"]
     subprocess.run(command, cwd=REPOSITORY, check=False, timeout=300)
     return directory
 
@@ -75,6 +77,10 @@ def postdate_backup(record: Record) -> None:
     backup.start_time = record.get_final_state().start_time
 
 
+def lose_basket(record: Record) -> None:
+    next(basket for basket in record.baskets if basket.get_applied_deltas()).code = "conflict"
+
+
 def add_long_gap(record: Record) -> None:
     record.gaps, record.faults = [Gap(1, 2.1)], [Fault("kill", 1, 2, is_single_failure=True)]
 
@@ -97,7 +103,8 @@ def test_short_run_keeps_the_safety_promises(record_directory: Path) -> None:
         (report_false_sell_out, '"sold out" is never false'),
         (flip_status, "P3 a status answer is true and final"),
         (add_stale_read, "P2 a list read respects real time"),
-        (postdate_backup, "a backup holds every earlier commit"),
+        (postdate_backup, "each backup holds every earlier commit"),
+        (lose_basket, ORDER_PROMISE),
         (add_long_gap, GAP_PROMISE),
     ],
 )
@@ -107,3 +114,25 @@ def test_violation_is_detected(
     record = load_record(record_directory)
     add_violation(record)
     assert promise in check_record(record, None).violations
+
+
+def create_read(row: str, value: int, time: float) -> Basket:
+    return Basket(0, {}, [row], code="committed", values=[value], start_time=time, end_time=time)
+
+
+@pytest.mark.parametrize(
+    ("reads", "is_serializable"),
+    [
+        ([("stock-0", 99), ("stock-1", 100), ("stock-2", 99), ("stock-0", 98)], True),
+        ([("stock-0", 99), ("stock-0", 100)], False),
+        ([("stock-1", 99), ("stock-0", 100)], False),
+        ([("stock-0", 99), ("stock-1", 100), ("stock-2", 100)], False),
+    ],
+)
+def test_reads_during_two_baskets(reads: list[tuple[str, int]], is_serializable: bool) -> None:
+    baskets = [
+        Basket(0, {"stock-0": -1, row: -1}, [], code="committed", start_time=0, end_time=10)
+        for row in ("stock-1", "stock-2")
+    ]
+    baskets += [create_read(row, value, time) for time, (row, value) in enumerate(reads, 1)]
+    assert (find_order_violation(baskets) is None) == is_serializable

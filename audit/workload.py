@@ -13,6 +13,7 @@ is read by a scan. Concurrent appends to it write different sort keys, so only t
 range orders them. Stock is never replenished, which makes "sold out" checkable.
 """
 
+import ctypes
 import random
 import time
 
@@ -37,16 +38,16 @@ class SoldOutError(Exception):
 class RequestGenerator:
     """Draws requests. The lists in use change with time, and the SKUs as they sell out."""
 
-    def __init__(self, start_time: float, sku_count: int) -> None:
+    def __init__(self, start_time: float, sku_count: int, first_sku: ctypes.c_int) -> None:
         self._start_time = start_time
         self._sku_count = sku_count
-        self._first_sku = 0
+        self._first_sku = first_sku
 
     def draw_request(self, request_id: int, rng: random.Random) -> Request:
         """Return a list transaction, a checkout or a read of the stock."""
         if rng.random() < 0.6:
             return Request(request_id, self._draw_list_steps(request_id, rng))
-        first_sku = min(self._first_sku, self._sku_count - ACTIVE_SKU_COUNT)
+        first_sku = min(self._first_sku.value, self._sku_count - ACTIVE_SKU_COUNT)
         skus = rng.sample(range(first_sku, first_sku + ACTIVE_SKU_COUNT), rng.randint(1, 2))
         choice = rng.random()
         if choice < 0.15:
@@ -56,10 +57,17 @@ class RequestGenerator:
             return Request(request_id, [*steps, ("fail", rng.randrange(SHOPPER_COUNT), 0)])
         return Request(request_id, [("buy", sku, rng.randint(1, 3)) for sku in skus])
 
+    def draw_write(self, request_id: int, rng: random.Random) -> Request:
+        """Return a request that writes, and can be sent as a one-shot transaction."""
+        while True:
+            request = self.draw_request(request_id, rng)
+            if request.is_write() and not needs_interactive(request):
+                return request
+
     def observe_request(self, request: Request) -> None:
         """Move on to later SKUs if `request` found one sold out."""
         if len(request.steps) == 1 and request.find_call({"condition_failed"}):
-            self._first_sku = max(self._first_sku, request.steps[0][1] + 1)
+            self._first_sku.value = max(self._first_sku.value, request.steps[0][1] + 1)
 
     def _draw_list_steps(self, request_id: int, rng: random.Random) -> list[tuple[str, int, int]]:
         first_list = int((time.time() - self._start_time) * LISTS_PER_SECOND)

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from audit.checks import availability, backups, outcomes, serializability, stock
+from audit.checks import availability, backups, baskets, outcomes, serializability, stock
 from audit.checks.report import Report
 from audit.record import Record
 
@@ -18,8 +18,10 @@ def check_record(record: Record, history_path: Path | None) -> Report:
     serializability.check_list_reads(record, report)
     if history_path is not None:
         serializability.check_with_adya(record, applied_ids, history_path, report)
+    baskets.check_baskets(record, report)
     backups.check_backups(record, applied_ids, report)
     availability.check_gaps(record, report)
     for observation in record.observations:
         report.add_case(observation.promise, observation.violation is None, observation.violation)
+    report.notes.extend(f"server events: {coverage.event_counts}" for coverage in record.coverages)
     return report
