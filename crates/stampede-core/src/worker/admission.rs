@@ -26,7 +26,7 @@ use crate::{ClientHandle, Destination, Environment};
 
 /// The time in a socket from which the worker reads instead of admitting.
 const MAX_READ_DELAY: Duration = Duration::from_millis(20);
-/// During an overload, a request is shed after this time in the queue.
+/// During an overload, a request is shed after this time in the queue, or a quarter of its timeout.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
 /// A queue up to this length may stem from a disturbance that will pass, so its requests wait as long
 /// as their timeouts permit. A longer one, or the first request that is shed, shows an overload.
@@ -38,6 +38,8 @@ const SHEDDING_PERIOD: Duration = Duration::from_millis(750);
 const SHEDDING_QUEUE_FACTOR: usize = 2;
 const MIN_FLOW_SHARE: usize = 4 * QUANTUM;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// The requests that leave the queue at once. A whole backlog would make turns of tens of milliseconds.
+const MAX_DEQUEUED_COUNT: usize = 128;
 /// The requests that one flow has admitted before the next flow takes its turn.
 const QUANTUM: usize = 8;
 /// A partition is hot if it has more than an eighth of the last thousand or so queued requests.
@@ -73,9 +75,12 @@ struct QueuedRequest {
 impl QueuedRequest {
     fn is_overdue(&self, is_overloaded: bool, now: Timestamp) -> bool {
         let delay = now - self.arrival_time;
-        delay >= MAX_QUEUE_DELAY
-            && (is_overloaded
-                || delay + MAX_QUEUE_DELAY >= Duration::from_millis(self.timeout_ms.into()) * 7 / 8)
+        let timeout = Duration::from_millis(self.timeout_ms.into());
+        if is_overloaded {
+            delay >= MAX_QUEUE_DELAY.min(timeout / 4)
+        } else {
+            delay >= MAX_QUEUE_DELAY && delay + MAX_QUEUE_DELAY >= timeout * 7 / 8
+        }
     }
 }
 
@@ -247,7 +252,8 @@ impl AdmissionQueue {
             }
             !queue.is_empty()
         });
-        while self.free_count > 0 {
+        let kept_count = self.free_count.saturating_sub(MAX_DEQUEUED_COUNT);
+        while self.free_count > kept_count {
             let start = self.last_served_flow.take().map_or(Bound::Unbounded, Bound::Excluded);
             let Some((&flow, queue)) = self.flows.range_mut((start, Bound::Unbounded)).next()
             else {
