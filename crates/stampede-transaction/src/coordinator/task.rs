@@ -169,7 +169,13 @@ impl Task {
             }
             (Evaluation::Ready, Phase::Reserving(freshness)) => {
                 grant_reservation(context, &execution, &requester, self.identity.reservation);
-                send_reserved_rows(context, execution.results, freshness, &self.callers);
+                send_reserved_rows(
+                    context,
+                    execution.results,
+                    freshness,
+                    &self.callers,
+                    &mut self.trace,
+                );
                 return Progress::Ended;
             }
             (Evaluation::Ready, Phase::Testing) => {

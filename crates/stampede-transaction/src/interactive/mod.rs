@@ -2,6 +2,8 @@
 
 mod scheduling;
 
+use stampede_base::Trace;
+use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::result::read_get_result;
@@ -51,19 +53,29 @@ pub(crate) fn grant_reservation(
     }
 }
 
-/// Responds to `callers` with the `results` of a reservation.
+/// Responds to `callers` with the `results` of a reservation. Ends `trace` if they leave at once.
 pub(crate) fn send_reserved_rows(
     context: &mut Context,
     results: &[u8],
     freshness: Freshness,
     callers: &[Caller],
+    trace: &mut Trace,
 ) {
     let can_send = freshness == Freshness::Committed
         && has_only_committed_rows(results, context.primary.get_commit_index());
-    for &caller in callers {
-        if can_send {
+    if can_send {
+        for &caller in callers {
             context.send_response(caller, ImmediateResponse::Reserved(results));
-        } else {
+        }
+        let (kind, partition) = (TransactionKind::Reservation, context.service.partition);
+        context.messenger.turn.metrics.finish_trace(
+            std::mem::take(trace),
+            kind,
+            partition,
+            context.now,
+        );
+    } else {
+        for caller in callers {
             caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
         }
     }
