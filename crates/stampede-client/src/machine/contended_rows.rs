@@ -10,6 +10,9 @@ use stampede_protocol::{Operation, Transaction};
 use xxhash_rust::xxh3::xxh3_64;
 
 const ENTRY_COUNT: usize = 4096;
+/// A reservation passes the backlog of a contended cluster, and a large one stops most other work. So
+/// a larger read stays optimistic, and waits for its turn.
+const MAX_READ_COUNT: usize = 8;
 /// A row that was reserved and written counts as contended for this multiple of the time that its
 /// reservation took. So a row that is in use about 1% of the time remains so.
 const CONTENTION_PERIOD_FACTOR: u32 = 256;
@@ -56,6 +59,32 @@ impl ContendedRows {
         for read in reads.iterate().filter(|read| read.table == contended.table) {
             selected.push(&read);
         }
-        Some(selected)
+        (selected.get_operation_count() <= MAX_READ_COUNT).then_some(selected)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a read of one price and of `row_count` stock rows.
+    fn create_reads(row_count: usize) -> Transaction {
+        let mut reads = Transaction::new();
+        reads.get(("prices", "0"));
+        (0..row_count).for_each(|index| reads.get(("stock", &index.to_string())));
+        reads
+    }
+
+    #[test]
+    fn only_a_small_and_timely_read_reserves_the_table_of_a_contended_row() {
+        let mut rows = ContendedRows::default();
+        rows.record_reserve_latency(Duration::from_millis(8));
+        rows.record_read(&create_reads(1).iterate().last().unwrap(), true, Timestamp(0));
+        let counts =
+            [(0, 0), (2, 0), (MAX_READ_COUNT + 1, 0), (2, 300_000)].map(|(row_count, time_us)| {
+                let selected = rows.select_reads(&create_reads(row_count), Timestamp(time_us));
+                selected.map(|reads| reads.get_operation_count())
+            });
+        assert_eq!(counts, [None, Some(2), None, None]);
     }
 }

@@ -297,6 +297,11 @@ impl Coordinator {
         {
             pending.resend_commits(context, true);
         }
+        if let Attempt::Running(task) = &attempts.slots[job.slot]
+            && task.has_outlasted_deferral(context.now)
+        {
+            attempts.window.record_refusal(context.now);
+        }
         attempts.advance_task(context, job.slot, |task, context| match job.kind {
             JobKind::CheckAttempt => task.check_timeouts(context, results),
             JobKind::StartAttempt if task.phase == Phase::Deferred => {

@@ -119,9 +119,15 @@ impl Task {
         self.send_prepares(context)
     }
 
-    /// Starts a deferred task, unless so little of its timeout is left that its work may be wasted.
+    /// Returns whether the task is deferred with so little of its timeout left that its work may be wasted.
+    pub fn has_outlasted_deferral(&self, now: Timestamp) -> bool {
+        self.phase == Phase::Deferred
+            && self.deadline - now <= (self.deadline - self.start_time) / 8
+    }
+
+    /// Starts a deferred task, or refuses it.
     pub fn end_deferral(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
-        if self.deadline - context.now <= (self.deadline - self.start_time) / 8 {
+        if self.has_outlasted_deferral(context.now) {
             let error = create_overload_error(context, CONTENTION_MESSAGE);
             return self.abort_transaction(context, error);
         }

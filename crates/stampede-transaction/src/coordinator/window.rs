@@ -92,12 +92,17 @@ impl PrepareWindow {
                 .any(|voter| self.contention_deadlines.get(&voter.share.partition) > Some(&now))
     }
 
+    /// Records that the backlog is an overload.
+    pub fn record_refusal(&mut self, now: Timestamp) {
+        self.shedding_deadline = now + CONTENTION_PERIOD;
+    }
+
     /// Queues `job`, which starts a task. Returns false if too many wait already.
     pub fn try_defer(&mut self, job: Job, now: Timestamp) -> bool {
         let is_shedding = now < self.shedding_deadline;
         let max_count = if is_shedding { SHEDDING_DEFERRED_COUNT } else { MAX_DEFERRED_COUNT };
         if self.deferred_jobs.len() >= max_count {
-            self.shedding_deadline = now + CONTENTION_PERIOD;
+            self.record_refusal(now);
             return false;
         }
         self.deferred_jobs.push_back(job);
