@@ -154,10 +154,8 @@ impl InFlightLimit {
         let target = MIN_ROUND_TARGET.max(self.timeout / TIMEOUT_DIVISOR);
         self.round_latency = (self.round_latency * 7 + latency.min(target)) / 8;
         let peak_count = std::mem::take(&mut self.peak_count);
-        // The next sample may come too late, so the limit applies before the target is reached.
-        if latency > target / 3 {
-            let headroom = target.div_duration_f32(latency).max(1.0);
-            self.round_limit = self.round_limit.min(peak_count as f32 * headroom);
+        if latency > target {
+            self.round_limit = self.round_limit.min(peak_count as f32);
         }
         // A change shows only one `latency` later, so half of the correction takes that long.
         let latency = latency.max(target / 4);
