@@ -149,4 +149,4 @@ During a migration, at 100,000 tx/s, the gaps were 41 and 240 ms, and `settle_ms
 which an idle client of the benchmark detected the failure. That client now does so during the burst.
 
 A silent failure cannot take less than the timeout of 200 ms. A shorter one was not tried: page faults alone stall a worker for that long on these machines.
-Where memory had not been touched, a killed process also took 133 ms to close its sockets, against 6 to 12 ms.
+On a busy machine with another kernel, a killed process took 106 to 134 ms to exit, against 6 to 12 ms, and the gap after a kill was 250 ms or more.
