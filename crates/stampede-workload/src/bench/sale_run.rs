@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use rustix::process::{Resource, getrlimit};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 
@@ -27,6 +28,8 @@ use crate::session::{ClientSession, Workload};
 const HISTORY_RATE: u64 = 1000;
 /// How many native requests cost a generator thread as much as one HTTP request.
 const HTTP_COST_FACTOR: u64 = 10;
+/// The descriptors of a client besides its connections.
+const CLIENT_DESCRIPTOR_COUNT: usize = 3;
 /// Covers the time that the generator threads need to start.
 const START_DELAY: Duration = Duration::from_millis(20);
 
@@ -201,7 +204,14 @@ impl Bench<'_> {
                 .map(|_| HttpSession::new(http_addresses, client_options, create_workload()));
             return Ok(Load::start(options, sessions.collect::<Result<_, _>>()?));
         }
-        let client_count = self.options.generator.clients_per_thread.into();
+        let client_count = usize::from(self.options.generator.clients_per_thread);
+        if client_count > 1 {
+            check_descriptor_limit(
+                client_count * list_threads(options.rate).len(),
+                client_options.addresses.len() + http_addresses.len(),
+                getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
+            )?;
+        }
         let sessions = list_threads(options.rate).map(|_| {
             ClientSession::with_client_count(client_options, client_count, create_workload())
         });
@@ -280,5 +290,34 @@ impl Bench<'_> {
         } else {
             Usage::default()
         }
+    }
+}
+
+/// Rejects `client_count` clients if their `connection_count` connections each may exceed the limit on
+/// open files. Their failed requests would be attributed to the cluster.
+fn check_descriptor_limit(
+    client_count: usize,
+    connection_count: usize,
+    limit: u64,
+) -> Result<(), BenchError> {
+    let descriptor_count = client_count * (CLIENT_DESCRIPTOR_COUNT + connection_count);
+    if descriptor_count as u64 <= limit {
+        return Ok(());
+    }
+    Err(BenchError::InvalidOptions(format!(
+        "{client_count} clients need up to {descriptor_count} file descriptors, and the limit is {limit}: \
+         lower --clients-per-thread or raise `ulimit -n`"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clients_must_fit_the_descriptor_limit() {
+        assert!(check_descriptor_limit(1920, 6, 20_000).is_ok());
+        let message = check_descriptor_limit(2400, 6, 20_000).unwrap_err().to_string();
+        assert!(message.contains("up to 21600 file descriptors"), "{message}");
     }
 }
