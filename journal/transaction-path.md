@@ -116,4 +116,5 @@ Fat LTO with one codegen unit raised the instruction counts: a checkout from 45,
 
 ## Not done
 
-A log per group of partitions, commit by votes, and `Prepare`s from the client were not built.
+A log per group of partitions, commit by votes, and `Prepare`s from the client were not built then. See
+[direct attempts](direct-attempts.md) and [commit by votes](commit-by-votes.md).
