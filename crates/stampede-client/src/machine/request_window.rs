@@ -34,6 +34,8 @@ struct Round {
     /// The pongs whose pings were sent after the last reduction.
     sample_count: u64,
     total_sample_us: u64,
+    /// The shortest of their round trips, without the bound on a sample.
+    min_round_trip_us: u64,
 }
 
 /// The limit on the requests in flight to one server, or to all. It starts without a limit.
@@ -77,10 +79,12 @@ impl RequestWindow {
         if sent_at < self.reduced_at {
             return;
         } else if self.round.sample_count == 0 {
-            self.round = Round { start: now, ..Round::default() };
+            self.round = Round { start: now, min_round_trip_us: u64::MAX, ..Round::default() };
         }
+        let round_trip_us = now.count_us_since(sent_at);
+        self.round.min_round_trip_us = self.round.min_round_trip_us.min(round_trip_us);
         // With this bound, a few slow servers cannot start the limit on all.
-        let sample_us = now.count_us_since(sent_at).min(4 * self.target_us);
+        let sample_us = round_trip_us.min(4 * self.target_us);
         self.round.sample_count += 1;
         self.round.total_sample_us += sample_us;
         if self.round.sample_count >= MIN_SAMPLE_COUNT
@@ -92,7 +96,7 @@ impl RequestWindow {
 
     fn finish_round(&mut self, last_sample_us: u64, now: Timestamp) {
         let (round, target_us) = (std::mem::take(&mut self.round), self.target_us);
-        let mean_us = round.total_sample_us / round.sample_count;
+        let mean_us = (round.total_sample_us / round.sample_count).max(round.min_round_trip_us);
         let duration_us = now.count_us_since(round.start);
         if !self.is_limited() {
             // After a stall that has ended, only the first pongs are late.
@@ -173,7 +177,7 @@ mod tests {
 
     #[test]
     fn long_path_is_not_limited() {
-        for path_us in [2000, 100_000, 200_000] {
+        for path_us in [2000, 100_000, 200_000, 400_000] {
             assert_eq!(run_queue(1000, path_us).response_count, 5000, "path of {path_us} us");
         }
     }
