@@ -9,6 +9,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 |---|---|
 | [commit-protocol](commit-protocol.md) | Two-phase commit in which the partition of the hottest row decides last, and so never locks it across a round trip |
 | [transaction-path](transaction-path.md) | One execution, typed records and one lock manager per worker: a checkout went from 72,700 to 50,800 instructions |
+| [direct-attempts](direct-attempts.md) | The client sends the `Prepare`s: the median on 64 machines fell from 41 to between 35 and 38 ms |
+| [commit-by-votes](commit-by-votes.md) | Three hops. The prototype has a 30 to 55% lower median, but no failure handling |
 | [data-model](data-model.md) | Operations and rows are encoded once and read in place |
 | [hot-rows](hot-rows.md) | Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms |
 | [interactive-scheduling](interactive-scheduling.md) | One scheduler grants a retry all of its rows or none. Queues per row had saturated at 2,700 checkouts a second |
@@ -23,6 +25,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 |---|---|
 | [replication](replication.md) | Where the implementation departs from textbook Raft |
 | [shared-rounds](shared-rounds.md) | One batch per server and turn, and one acknowledgement that selects its parts |
+| [forwarded-outputs](forwarded-outputs.md) | Backups send votes and replies on a slow network: from between 35 and 38 to 31 ms on 64 machines |
+| [group-log](group-log.md) | One log per group of partitions would gain at most a tenth, and was not built |
 | [forced-recovery](forced-recovery.md) | `recover` and `restore` are elections, so no epoch is taken twice |
 | [copy-comparison](copy-comparison.md) | Copies compare a digest of their records at one log index, without a pause |
 | [migration](migration.md) | One stream from a backup instead of dirty rounds, so a copy ends at any write rate |
@@ -48,6 +52,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 |---|---|
 | [roofline](roofline.md) | The baseline, and the cost of each type of transaction |
 | [prefetching](prefetching.md) | Cache misses of a batch overlap: about 230 ns each become 7 |
+| [cache-misses](cache-misses.md) | The engine's own tables are prefetched too, for 4%. The roofline from what a transaction must do |
 | [workers-and-connections](workers-and-connections.md), [socket-ownership](socket-ownership.md) | One client connection per server, with forwarding between workers |
 | [flush-policy](flush-policy.md) | When a worker writes. A minimum turn of 250 us took a transaction from 41 to 26 us of CPU |
 | [send-policy](send-policy.md) | One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms |
@@ -89,3 +94,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Reads confirmed by one backup | 0d5860c | the next commit | See [prefetching](prefetching.md) |
 | The standby backup | the parent of its removal | 053cd4a | Beside the send policy it saved 2% of the writes and no latency |
 | Variants of the disk policy | 53cf1e0 | 0f63d86 | They existed to be measured in one build |
+| Variants of the sync's timing; of compression and admission | fb6c2c5; 8e2e22c | ce55c70; e3ae0a6 | The same |
+| Five other schedules of the HTTP gateway | cea524b | 4dd79b0 | See [http-gateway](http-gateway.md) |
+| A stand-in for one log per group | fb6ecd6 | 3dc7fda | It bounds the gain at 8 to 10% |
+| Commit by votes | 0b2dc98 | 4bc7690 | Faster, but a safe version replaces R8 to R11 |
+| Smaller tree nodes | 78de51c | babe41b | Slower |
+| Leveling from 1.1 times the median load | 1e93e20 | 4f29213 | No gain at saturation |

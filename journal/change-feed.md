@@ -62,7 +62,7 @@ shown. Three runs each gave medians that differ by 8% under overload and by 25% 
 
 A profile of saturated workers attributes about 12% of their time to the feed, and no function has more than 1.7%: inserting and deleting one record
 per change on each copy, the cache misses from `Feeds` to a cursor's table names, and reading the rows of a page without a prefetch. Blocks of
-changes with an append record would remove most of the first. None of the three is tried.
+changes with an append record would remove most of the first, and were not tried. Removing [the other two](cache-misses.md) took the feed's share of `core_cost` from 20 to 12%.
 
 ## Consumers
 
