@@ -166,6 +166,8 @@ pub(super) struct Links {
     pub pacer: Pacer,
     /// The outstanding requests of all links.
     outstanding_count: u32,
+    /// Those that were on suspected links at the last check. They do not count in the total window.
+    stalled_count: u32,
     /// Includes every link that is connecting and not suspected.
     connecting_links: Vec<LinkIndex>,
     next_check_at: Timestamp,
@@ -184,6 +186,7 @@ impl Links {
             flush_queue: Vec::new(),
             pacer: Pacer::default(),
             outstanding_count: 0,
+            stalled_count: 0,
             connecting_links: Vec::new(),
             next_check_at: Timestamp::NEVER,
             first_serial: 0,
@@ -314,7 +317,10 @@ impl Links {
     pub fn has_capacity(&self, key: WindowKey) -> bool {
         match key {
             WindowKey::Link(index) => self.find_full_window(index).is_none(),
-            WindowKey::Total => self.pacer.get_total_window().has_capacity(self.outstanding_count),
+            WindowKey::Total => self
+                .pacer
+                .get_total_window()
+                .has_capacity(self.outstanding_count.saturating_sub(self.stalled_count)),
         }
     }
 
@@ -516,7 +522,7 @@ impl Links {
             return None;
         }
         self.next_check_at = Timestamp::NEVER;
-        let mut has_stalled_requests = false;
+        self.stalled_count = 0;
         for index in 0..self.get_link_count() {
             let link = &self.links[index as usize];
             let is_replaced = link.direct.is_some_and(|direct| !self.is_suspected(direct));
@@ -535,9 +541,10 @@ impl Links {
                 self.handle_silence(index, now);
             }
             let link = &self.links[index as usize];
-            has_stalled_requests |= link.is_suspected && link.outstanding_count > 0;
+            self.stalled_count += if link.is_suspected { link.outstanding_count } else { 0 };
             self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
         }
+        let has_stalled_requests = self.stalled_count > 0;
         if has_stalled_requests {
             self.next_check_at = self.next_check_at.min(now + STALLED_CHECK_INTERVAL);
         }
@@ -593,5 +600,45 @@ impl Links {
             link.is_queued = !link.output.is_empty();
             link.is_queued
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_links(count: u32) -> Links {
+        let mut links = Links::new(Settings::default());
+        for id in 0..count {
+            let index = links.add_link(Some(ServerId(id)), format!("db{id}:7400"));
+            links.acquire_link(index, Timestamp(0));
+        }
+        links
+    }
+
+    #[test]
+    fn links_connect_in_groups() {
+        let mut links = create_links(200);
+        assert!(!links.is_closed(63) && links.is_closed(64));
+        links.handle_connected(0, Timestamp(1000));
+        (64..200).for_each(|index| _ = links.acquire_link(index, Timestamp(1000)));
+        assert!(!links.is_closed(64) && links.is_closed(65));
+    }
+
+    #[test]
+    fn requests_to_a_silent_server_do_not_fill_the_total_window() {
+        let (mut links, mut now) = (create_links(2), Timestamp(0));
+        (0..2).for_each(|index| links.handle_connected(index, now));
+        while !links.pacer.get_total_window().is_limited() {
+            links.send_control(0, PartitionId::NONE, RequestBody::Ping, now);
+            now = now + Duration::from_millis(110);
+            links.handle_pong(0, now);
+        }
+        (0..100).for_each(|_| links.send_request(0, PartitionId(0), &(), now));
+        assert_eq!(links.find_full_window(1), Some(WindowKey::Total));
+        while links.check_silence(now) != Some(true) {
+            now = now + STALLED_CHECK_INTERVAL;
+        }
+        assert_eq!(links.find_full_window(1), None);
     }
 }

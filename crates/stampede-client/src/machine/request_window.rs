@@ -109,7 +109,8 @@ impl RequestWindow {
             }
         } else if mean_us <= target_us {
             self.first_reduced_limit = None;
-            self.limit += 1 + self.limit * (target_us - mean_us) / (2 * target_us);
+            let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
+            self.limit += if 4 * mean_us <= target_us { self.limit } else { growth };
             if self.limit > SLACK_FACTOR * (round.total_response_us / duration_us).max(MIN_LIMIT) {
                 self.limit = NO_LIMIT;
             }
@@ -173,6 +174,16 @@ mod tests {
         let outcome = run_queue(SERVICE_TIME_US / 3, 2000);
         assert!(outcome.response_count >= 4_950_000 / SERVICE_TIME_US, "{outcome:?}");
         assert!(outcome.max_response_time_us < 100_000, "{outcome:?}");
+    }
+
+    #[test]
+    fn lowest_limit_ends_within_half_a_second_of_timely_pongs() {
+        let mut window = RequestWindow::default();
+        window.reduce_limit(0, Timestamp(0));
+        for sent_at in (0..500_000).step_by(10_000) {
+            window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 8000));
+        }
+        assert!(!window.is_limited());
     }
 
     #[test]
