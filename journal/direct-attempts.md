@@ -63,17 +63,18 @@ seconds. An acknowledgement that skips its partition's flush was estimated at 70
 - **Fixed-width ids in every record** took the goodput of overloaded simulated disks below 85% of their capacity. Only direct ids have that form now.
   A fixed width in the id's derived codec, from `42665ff`, made the decisions of format 3 unreadable, until `1c0d889`.
 
-## A `Commit` that nobody waits for (`440cb0e`)
+## Tried and removed: a `Commit` that waits for a packet (`440cb0e`)
 
-A vote says whether work has waited in its partition during the last 250 ms. If not, the `Commit` may wait for a packet to share,
-and the first waiter makes the participant ask for it. The flag is per partition, so the lock table knows nothing of it. On a fast network nothing is held.
+A vote said whether work had waited in its partition during the last 250 ms. If not, the `Commit` could wait up to 25 ms for a packet to share,
+and the first waiter made the participant ask for it.
 
-| Simulator, before forwarded outputs | Never deferred | Deferred | Deferred, never asked for |
+| Simulator | Never deferred | Deferred | Deferred, never asked for |
 |---|---|---|---|
-| 16 servers, 100,000 tx/s, two seeds: p50 | 25.7, 25.8 | 25.6, 25.9 | 25.7, 26.1 |
-| The same: p99 | 38.7, 40.3 | 39.6, 40.2 | 39.2, 41.8 |
-| 64 servers of one worker, 150,000 tx/s, one seed: p50 | 31.2 | 30.0 | 29.1 |
-| The same: packets per transaction | 5.4 | 5.0 | 4.8 |
+| 16 servers, 100,000 tx/s, two seeds, before forwarded outputs: p50 | 25.7, 25.8 | 25.6, 25.9 | 25.7, 26.1 |
+| 64 servers, 400,000 tx/s, three seeds: p50 | **35.1 to 39.0** | 41.2 to 41.9 | 39.6 to 42.0 |
+| The same: p99 | **58 to 64** | 65 to 67 | 64 to 68 |
+| The same: packets per transaction | 2.0 | 2.0 | 2.0 |
 
-Sixteen servers gain nothing, because every connection is busy anyway. **The evidence for 64 is weak:** about 8,000 requests failed in each
-of those runs, and the deferral was not switched off on real machines.
+It landed on one run of 64 simulated servers with 7% fewer packets, in which the network model of that day failed 8,000 requests. On the
+recalibrated model it saves no packet and costs a tenth of the latency. The send policy already fixes the number of packets; why
+the latency rises was not traced. It was not measured by itself on real machines.

@@ -9,7 +9,6 @@ use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
-use stampede_state::Intent;
 use stampede_store::Key;
 
 use crate::caller::Caller;
@@ -24,9 +23,6 @@ use crate::{Messenger, PartitionService, Statistics};
 
 /// The queue delay of requests from which a worker has a backlog.
 const BACKLOG_DELAY: Duration = Duration::from_millis(20);
-
-/// Bounds the work of one wait. The other `Commit`s arrive after their deferral.
-const MAX_EXPEDITED_COUNT: usize = 64;
 
 /// The estimates and budgets of one worker. Safety depends on none of them.
 #[derive(Default)]
@@ -95,24 +91,6 @@ impl Context<'_> {
         self.record_mark(Mark::DirectAttemptsDeclined);
         let caller = Caller { request_id: NOTIFICATION_ID, ..caller };
         self.send_response(caller, ImmediateResponse::Declined(reason));
-    }
-
-    /// Records that work waits for a lock. If the votes have let the homes defer their `Commit`s, it asks
-    /// for those now.
-    #[inline]
-    pub fn record_wait(&mut self) {
-        if self.service.waits.record_wait(self.now) {
-            self.expedite_commits();
-        }
-    }
-
-    #[cold]
-    fn expedite_commits(&mut self) {
-        let payloads = self.primary.get_state().get_intents().iterate().take(MAX_EXPEDITED_COUNT);
-        for Intent { header, .. } in payloads.filter_map(|(_, payload)| Intent::decode(payload)) {
-            let home = self.messenger.locate_primary(header.home, header.attempt);
-            self.messenger.send_message(self.service, home, ImmediateMessage::Expedite);
-        }
     }
 
     /// Returns whether requests wait long before this worker admits them.

@@ -66,7 +66,6 @@ pub(crate) fn evaluate_operations<'a>(
         let verdict = context.locks.test_execution(execution, requester);
         context.charge_execution(execution);
         if verdict != Verdict::Free {
-            context.record_wait();
             context.statistics.counters.wait_count += u64::from(requester.rank != Rank::default());
             let blocked = Evaluation::Blocked { is_stalled: verdict == Verdict::Stalled };
             let error = find_contended_check(context, execution, operations, requester);

@@ -20,7 +20,6 @@ pub(crate) enum GatedMessage<'a> {
     Prepared {
         intent_index: LogIndex,
         digest: u32,
-        is_urgent: bool,
         results: &'a [u8],
     },
     Rejected(Error),
@@ -29,8 +28,6 @@ pub(crate) enum GatedMessage<'a> {
     },
     Commit(LogIndex),
     RepeatedCommit(LogIndex),
-    /// Nobody waits for it, so on a slow network it shares a packet.
-    DeferredCommit(LogIndex),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.
@@ -55,7 +52,6 @@ pub(crate) enum ImmediateMessage<'a> {
     Dropped,
     Wound(LogIndex),
     Replicating,
-    Expedite,
 }
 
 /// A response that says nothing about the partition's current state.
@@ -179,7 +175,6 @@ impl<'a> Messenger<'a> {
             ImmediateMessage::Refused(error) => CommitBody::Rejected(error),
             ImmediateMessage::Queued { is_stalled } => CommitBody::Queued { is_stalled },
             ImmediateMessage::Replicating => CommitBody::Replicating,
-            ImmediateMessage::Expedite => CommitBody::Expedite,
             ImmediateMessage::Dropped => CommitBody::Dropped,
             ImmediateMessage::Wound(intent_index) => CommitBody::Wound(intent_index),
         };
@@ -201,19 +196,19 @@ impl<'a> Messenger<'a> {
             // The home repeats a transaction under an attempt of its own.
             GatedMessage::Prepared { .. } if address.attempt.is_direct() => Delivery::Forwardable,
             GatedMessage::Commit(_) => Delivery::Forwardable,
-            GatedMessage::DeferredCommit(_) | GatedMessage::Acknowledge => Delivery::Deferred,
+            GatedMessage::Acknowledge => Delivery::Deferred,
             // Resent transactions wait for the intents that their first attempts have left.
             GatedMessage::Aborted if primary.is_awaiting_barrier() => Delivery::Forwardable,
             _ => Delivery::Direct,
         };
         let body = match message {
-            GatedMessage::Prepared { intent_index, digest, is_urgent, results } => {
-                CommitBody::Prepared { intent_index, digest, is_urgent, results }
+            GatedMessage::Prepared { intent_index, digest, results } => {
+                CommitBody::Prepared { intent_index, digest, results }
             }
             GatedMessage::Rejected(error) => CommitBody::Rejected(error),
-            GatedMessage::Commit(intent_index)
-            | GatedMessage::RepeatedCommit(intent_index)
-            | GatedMessage::DeferredCommit(intent_index) => CommitBody::Commit(intent_index),
+            GatedMessage::Commit(intent_index) | GatedMessage::RepeatedCommit(intent_index) => {
+                CommitBody::Commit(intent_index)
+            }
             GatedMessage::Oversized { result_bytes } => CommitBody::Oversized { result_bytes },
             GatedMessage::Aborted => CommitBody::Abort,
             GatedMessage::Inquire(intent_index) => CommitBody::Inquire(intent_index),

@@ -26,8 +26,6 @@ const WOUND: u8 = 10;
 const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
-const URGENT_PREPARED: u8 = 14;
-const EXPEDITE: u8 = 15;
 
 /// The start of every message. Results and errors follow it, up to the end of the frame.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
@@ -68,9 +66,6 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
-            CommitBody::Prepared { intent_index, is_urgent: true, .. } => {
-                (URGENT_PREPARED, intent_index)
-            }
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
             CommitBody::Rejected(_) => (REJECTED, 0),
             CommitBody::Oversized { result_bytes } => (OVERSIZED, result_bytes.into()),
@@ -80,7 +75,6 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Inquire(intent_index) => (INQUIRE, intent_index),
             CommitBody::Acknowledge => (ACKNOWLEDGE, 0),
             CommitBody::Replicating => (REPLICATING, 0),
-            CommitBody::Expedite => (EXPEDITE, 0),
         };
         let header = Header {
             tag: COMMIT_MESSAGE_TAG,
@@ -143,15 +137,9 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
-        PREPARED | URGENT_PREPARED => {
-            let is_urgent = header.kind == URGENT_PREPARED;
+        PREPARED => {
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
-            CommitBody::Prepared {
-                intent_index: argument,
-                digest: digest.get(),
-                is_urgent,
-                results,
-            }
+            CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
         }
         REJECTED => CommitBody::Rejected(decode(remainder).ok()?),
         OVERSIZED => CommitBody::Oversized { result_bytes: argument.try_into().ok()? },
@@ -161,7 +149,6 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         INQUIRE => CommitBody::Inquire(argument),
         ACKNOWLEDGE => CommitBody::Acknowledge,
         REPLICATING => CommitBody::Replicating,
-        EXPEDITE => CommitBody::Expedite,
         _ => return None,
     };
     let relay = Relay {
@@ -201,9 +188,7 @@ mod tests {
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,
-            CommitBody::Prepared { intent_index: 5, digest: 16, is_urgent: false, results: b"row" },
-            CommitBody::Prepared { intent_index: 5, digest: 0, is_urgent: true, results: b"" },
-            CommitBody::Expedite,
+            CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
             CommitBody::Rejected(Error::new(ErrorCode::Conflict, "cause").with_operation_index(6)),
             CommitBody::Oversized { result_bytes: 7 },
             CommitBody::Queued { is_stalled: true },

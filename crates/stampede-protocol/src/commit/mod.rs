@@ -43,8 +43,6 @@ pub enum CommitBody<'a> {
         intent_index: LogIndex,
         /// See [`AttemptId::compute_digest`].
         digest: u32,
-        /// Whether work is likely to wait for the intent, so that its `Commit` should not be deferred.
-        is_urgent: bool,
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },
@@ -70,8 +68,6 @@ pub enum CommitBody<'a> {
     Acknowledge,
     /// To the home: the vote is late because it waits for a slow backup. It promises nothing.
     Replicating,
-    /// To the home: work may wait for the intent, although its vote was not urgent.
-    Expedite,
 }
 
 /// A participant's share of a transaction.

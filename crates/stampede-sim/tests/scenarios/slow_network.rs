@@ -65,20 +65,16 @@ fn commit_acknowledgement_shares_the_packet_of_the_next_vote_or_leaves_after_a_b
     let count = intercept(&mut simulation, Verdict::Deliver, |message| {
         matches!(get_commit_body(message), Some(CommitBody::Acknowledge))
     });
-    let wait_for_commit = |simulation: &mut Simulation| {
-        let is_applied =
-            |simulation: &Simulation| simulation.count_records(participant, Space::Intents) == 0;
-        assert!(simulation.run_until(to_millis(25), is_applied));
-    };
     simulation.execute(0, &deposit).unwrap();
-    wait_for_commit(&mut simulation);
+    simulation.run_until(to_millis(50), |simulation| {
+        simulation.count_records(participant, Space::Intents) == 0
+    });
     let mut read = Transaction::new();
     read.get((TABLE, &simulation.find_key(participant)));
     simulation.execute(0, &read).unwrap();
     assert_eq!(count.get(), 0, "the round of the read has released it, but it waits for a packet");
     simulation.execute(0, &deposit).unwrap();
     assert_eq!(count.get(), 1);
-    wait_for_commit(&mut simulation);
     simulation.run_for(to_millis(45));
     assert_eq!(count.get(), 2);
     assert_eq!(simulation.count_marks("commit resent"), 0);

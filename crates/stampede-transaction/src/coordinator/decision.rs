@@ -6,7 +6,7 @@ use stampede_state::Decision;
 
 use crate::context::Context;
 use crate::marks::Mark;
-use crate::messenger::{Address, GatedMessage, ImmediateMessage};
+use crate::messenger::GatedMessage;
 use crate::retry::RetryTimer;
 
 pub(super) struct PendingDecision {
@@ -38,17 +38,6 @@ impl PendingDecision {
             intents.swap_remove(position);
         }
         intents.is_empty()
-    }
-
-    /// Ends the deferral of the `Commit` for `participant`.
-    pub fn expedite_commit(&self, context: &mut Context, participant: Address) {
-        let Some(intent_index) = self.find_intent(participant.partition) else { return };
-        if self.index > context.primary.get_commit_index() {
-            context.hold_message(participant, GatedMessage::Commit(intent_index));
-        } else {
-            // Another `Commit` would need a round. The first one shares the packet of any message.
-            context.send_message(participant, ImmediateMessage::Running);
-        }
     }
 
     /// Sends the unacknowledged `Commit`s. With `is_late`, it first reports their last receivers.

@@ -246,9 +246,6 @@ impl Coordinator {
                 }
                 return;
             }
-            Some((_, Attempt::Decided(pending))) if matches!(body, CommitBody::Expedite) => {
-                return pending.expedite_commit(context, sender);
-            }
             // The `Commit` leaves with the decision, and a slow round is no outage.
             Some((_, Attempt::Decided(pending)))
                 if matches!(body, CommitBody::Inquire(_))

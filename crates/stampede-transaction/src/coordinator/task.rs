@@ -244,13 +244,12 @@ impl Task {
     ) -> Progress {
         let voter = &self.votes.get_voters()[index];
         match *body {
-            CommitBody::Prepared { intent_index, digest, is_urgent, results: vote_results }
+            CommitBody::Prepared { intent_index, digest, results: vote_results }
                 if voter.is_awaited() && intent_index > voter.revoked_index =>
             {
                 if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
                     return self.abort_transaction(context, create_mismatch_error(sender));
                 }
-                self.votes.record_urgency(index, is_urgent);
                 self.record_vote(context, sender, index, intent_index, vote_results);
                 self.count_votes(context, results)
             }
@@ -278,10 +277,6 @@ impl Task {
                     return self.abort_transaction(context, error);
                 }
                 self.votes.send_prepare(context, &self.plan, index);
-                Progress::Running
-            }
-            CommitBody::Expedite => {
-                self.votes.record_urgency(index, true);
                 Progress::Running
             }
             CommitBody::Replicating => {
@@ -430,10 +425,7 @@ impl Task {
         if self.identity.id.is_some() {
             context.finish_entry();
         }
-        self.votes
-            .get_voters()
-            .iter()
-            .for_each(|voter| voter.send_commit(context, self.votes.attempt));
+        self.votes.send_commits(context);
         Ok(progress)
     }
 

@@ -8,7 +8,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::plan::Share;
 use crate::context::Context;
-use crate::messenger::{Address, GatedMessage, ImmediateMessage};
+use crate::messenger::Address;
 use crate::retry::MIN_VOTE_TIMEOUT;
 
 /// The extra time that a participant gets for each byte of its `Prepare`.
@@ -34,8 +34,6 @@ pub(super) struct Voter {
     pub is_suspect: bool,
     /// The participant has answered this `Prepare` with `Replicating`.
     pub is_replicating: bool,
-    /// Work is likely to wait for the intent.
-    pub is_urgent: bool,
     /// How long the participant had left earlier `Prepare`s unanswered when they were repeated.
     pub silence_ms: u16,
     /// The size of the results that the participant has announced as oversized, or 0.
@@ -62,7 +60,6 @@ impl Voter {
             vote: Vote::Unsent,
             is_suspect: false,
             is_replicating: false,
-            is_urgent: false,
             silence_ms: 0,
             announced_bytes: 0,
             server: None,
@@ -82,19 +79,6 @@ impl Voter {
     #[inline]
     pub fn is_awaited(&self) -> bool {
         matches!(self.vote, Vote::Awaited | Vote::Queued)
-    }
-
-    /// Sends the decision to commit `attempt`, which is logged.
-    #[inline]
-    pub fn send_commit(&self, context: &mut Context, attempt: AttemptId) {
-        let address = self.get_address(attempt);
-        if !self.share.has_writes {
-            // Locks that only read have done their work at the serialization point.
-            return context.send_message(address, ImmediateMessage::Abort);
-        }
-        let to_message =
-            if self.is_urgent { GatedMessage::Commit } else { GatedMessage::DeferredCommit };
-        context.hold_message(address, to_message(self.intent_index));
     }
 
     /// Returns whether an older transaction waits for the intent that the vote names or will name.

@@ -13,7 +13,7 @@ use super::plan::{Plan, Share};
 use super::voter::{Vote, Voter};
 use crate::context::Context;
 use crate::marks::Mark;
-use crate::messenger::ImmediateMessage;
+use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::{Messenger, PartitionService};
 
 /// The participants share this much room for results. One that needs more announces its size first, so
@@ -195,11 +195,6 @@ impl Votes {
         silence
     }
 
-    #[inline]
-    pub fn record_urgency(&mut self, index: usize, is_urgent: bool) {
-        self.voters[index].is_urgent |= is_urgent;
-    }
-
     pub fn record_replicating(&mut self, index: usize) {
         self.voters[index].is_replicating = true;
     }
@@ -247,6 +242,20 @@ impl Votes {
             intents.push((voter.share.partition, voter.intent_index));
         }
         intents
+    }
+
+    /// Sends the decision to commit, which is logged.
+    #[inline]
+    pub fn send_commits(&self, context: &mut Context) {
+        for voter in &self.voters {
+            let address = voter.get_address(self.attempt);
+            if voter.share.has_writes {
+                context.hold_message(address, GatedMessage::Commit(voter.intent_index));
+            } else {
+                // Locks that only read have done their work at the serialization point.
+                context.send_message(address, ImmediateMessage::Abort);
+            }
+        }
     }
 
     /// Tells the participants that the current attempt has ended without a decision.

@@ -394,16 +394,10 @@ fn evaluate_prepare(
                     execution.fix_versions();
                 }
                 let intent_index = log_intent(context, header, &execution, prepare);
-                let is_urgent = context.service.waits.is_wait_expected(context.now);
                 let digest = home.attempt.compute_digest(prepare.operations);
                 context.hold_message(
                     home,
-                    GatedMessage::Prepared {
-                        intent_index,
-                        digest,
-                        is_urgent,
-                        results: execution.results,
-                    },
+                    GatedMessage::Prepared { intent_index, digest, results: execution.results },
                 );
                 let mut intent =
                     InstalledIntent::new(context, &execution, &requester, slot, intent_index);

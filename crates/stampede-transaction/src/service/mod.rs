@@ -5,7 +5,6 @@ pub(crate) mod load;
 pub(crate) mod outcomes;
 pub(crate) mod reservations;
 pub(crate) mod scheduler;
-mod waits;
 
 use std::time::Duration;
 
@@ -22,7 +21,6 @@ use self::load::PartitionLoad;
 use self::outcomes::Outcomes;
 use self::reservations::Reservations;
 use self::scheduler::Scheduler;
-use self::waits::RecentWaits;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::{FeedSlot, Feeds};
@@ -78,7 +76,6 @@ pub struct PartitionService {
     pub(crate) attempt_count: u64,
     /// Until then, the home tests its operations before it sends `Prepare`s.
     pub(crate) early_test_deadline: Timestamp,
-    pub(crate) waits: RecentWaits,
     pub(crate) load: PartitionLoad,
     /// The earliest of `deadlines`.
     earliest_deadline: Timestamp,
@@ -110,7 +107,6 @@ impl PartitionService {
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
             early_test_deadline: Timestamp::default(),
-            waits: RecentWaits::default(),
             load: PartitionLoad::default(),
             earliest_deadline: now,
             completed_decisions: SmallVec::new(),
