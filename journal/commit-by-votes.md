@@ -35,7 +35,7 @@ One busy machine, three servers of two workers with disk durability, 200,000 tx/
 | | Read p50, ms | 1.9 to 2.3 | 2.2 to 2.4 |
 | | CPU, us per tx | 18.5 to 18.8 | 16.5 to 17.3 |
 
-It was not run on separate machines.
+It was not run on separate machines. The column of the home had a [deferred `Commit`](direct-attempts.md), which cost it about 4 ms on 64 servers.
 
 ## Wrong guesses
 

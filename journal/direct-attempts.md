@@ -77,4 +77,4 @@ and the first waiter made the participant ask for it.
 
 It landed on one run of 64 simulated servers with 7% fewer packets, in which the network model of that day failed 8,000 requests. On the
 recalibrated model it saves no packet and costs a tenth of the latency. The send policy already fixes the number of packets; why
-the latency rises was not traced. It was not measured by itself on real machines.
+the latency rises was not traced. It was not measured by itself on real machines. `f16e03f` removes it.
