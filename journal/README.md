@@ -68,7 +68,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [limits](limits.md) | Bounds on growth, and on the work of one transaction |
 | [readiness-and-signals](readiness-and-signals.md) | Ready means that the next server may be stopped |
 | [client](client.md) | One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU |
-| [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker |
+| [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
+| [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [change-feed](change-feed.md), [table-scans](table-scans.md) | A queue of changes in the replicated state; scans whose cursor survives a failover |
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
 | [width](width.md) | Every operation, timed through every interface |

@@ -89,9 +89,10 @@ report every row as absent, and its first write would make the restore fail. So 
 reports a recovery. It also refuses servers without a cluster: such a connection used to stay open across `init`, and reach the new cluster unnoticed.
 
 Random simulations found that a busy client outlived no rolling replacement: it asked for addresses only when it needed a server, and
-by then knew only dead ones. It now asks one primary for its route every 5 s. Seed 8035250 at `b5f7fa4` replaced two servers
-and stopped the third within 3 s, so it asks every 200 ms for a minute after a connection has failed. Doing so always failed four tests, one
-of them of the suspicion of a slow server.
+by then knew only dead ones. It first asked one primary for its route every 5 s. Seed 8035250 at `b5f7fa4` replaced two servers
+and stopped the third within 3 s, so it then asked every 200 ms for a minute after a connection had failed. Doing so always failed four tests, one
+of them of the suspicion of a slow server, since an answer shows that a server is alive. But a client has no connection to a mere backup that could fail.
+`CheckRoute` replaces both intervals: it goes out every 200 ms with a request, and is answered only if the route has changed.
 
 ## A second pass over the cost
 
@@ -106,3 +107,17 @@ pipeline spends its time on system calls and context switches. These figures are
 | No poll in a turn that only sends; no second read after a short TLS read | System calls per request | 8.7 | 7.0 |
 | Single operations are only sampled for the choice of a home | Instructions per choice, by callgrind | 318 | 261 |
 | Id windows of half a cache line (295f286, since removed) | Instructions per released id | 39 | 43 |
+
+## Cache misses
+
+In a generator thread at 300,000 transactions a second, the hottest instructions were first loads of a request's slot and of its body. A temporary build changed the
+setting every 3,000 transactions within one run at 330,000 a second. Medians of the thread's CPU time per transaction, on a shared machine:
+
+| Setting | ns | |
+|---|---|---|
+| None | 2,198 | |
+| Prefetch the next free slot and its body | 2,073 | Kept |
+| Prefetch the slots of all responses in a read | 2,081 | Kept |
+| Restart the completion queues at their first element | 2,249 | |
+| All three | 1,884 | |
+| One clock read per batch of requests | 2,162 | |

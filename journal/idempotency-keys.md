@@ -61,3 +61,19 @@ two keys once in four years of peak load. The table is freed at once when a repl
 A key's row must be where its name alone leads: a status query has nothing else, and a changed retry may touch other partitions. So storing
 it at the home is unsafe. A hash tag in the name, as in Redis, would move released keys that happen to contain braces. A scope is an
 explicit part of the key's identity, and needs no server change: it is the row's partition key, and the name its sort key.
+
+## What keys and TLS cost
+
+`bench flash-sale --workers 2 --rate 400000 --duration 3` at `3afc4ea`, disk durability, three runs on an otherwise idle 32-core machine:
+
+| | Server CPU per transaction, us | Checkout p99, ms |
+|---|---|---|
+| Plain | 10.0, 11.1, 10.5 | 5.3, 6.2, 5.8 |
+| `--idempotency-keys` | 11.2, 12.0, 11.4 | 6.0, 7.1, 5.9 |
+| With `--tls` too | 11.8, 13.1, 11.8 | 6.0, 8.6, 6.0 |
+
+Neither was cut further. Half of TLS is AES-GCM, which already uses VAES. The rest is mostly rustls's copies, which only its unbuffered interface avoids.
+Most of a key's cost is its participant; the key table is 2% of the profile. Prefetching a whole bucket before an insert saved 14% and 1% in two runs of a model of that table, so it was left out.
+
+At `915d668`, in one run, rounds 2 to 5 of `key_memory` gave 36.2, 34.5, 31.3 and 35.6 bytes per key. The same servers, with two workers and 4,096 partitions, had 102 MB resident when empty, and 1,249, 2,363 and
+3,381 MB with 4, 8 and 12 million carts of 200 B. That is 1.41 bytes per row byte in all, and 1.33 for each added row, whose key of about 26 bytes accounts for 0.13.

@@ -34,6 +34,9 @@ first profile, drawing and encoding requests and recording latencies were about 
 client, copying and wake-ups. Wake-ups are why a second thread costs more, and why the default is one
 thread per 150,000 a second instead of one per free core.
 
+At `77947c0`, with the [client's prefetching](client.md#cache-misses), four threads sent 1.6 million a second to four servers of five workers. In three runs of 3 s
+on a 32-core machine, the p99 of their lag was 0.28, 0.82 and 0.33 ms. Twelve threads at 4 million were not run.
+
 `epoll_wait` rounds to a millisecond, which would be a tenth of the latency bound. Shorter waits are a poll
 without a timeout and a sleep of at most 200 us, which delays an answer by that much.
 
