@@ -36,8 +36,10 @@ struct PendingRequest<Request> {
     body: Vec<u8>,
 }
 
-/// One element of the pool. Its index is its token, and selects its server.
+/// One element of the pool. Its index is its token.
 struct Slot<Request> {
+    /// Advances after a failed connection, as a load balancer would avoid that server.
+    address_index: usize,
     connection: Option<Connection>,
     pending: Option<PendingRequest<Request>>,
 }
@@ -78,7 +80,7 @@ impl<W: Workload> HttpSession<W> {
             events: Events::with_capacity(CONNECTION_COUNT),
             read_buffer: vec![0; READ_BUFFER_BYTES],
             slots: (0..CONNECTION_COUNT)
-                .map(|_| Slot { connection: None, pending: None })
+                .map(|index| Slot { address_index: index, connection: None, pending: None })
                 .collect(),
             idle_indexes: (0..CONNECTION_COUNT).collect(),
             queue: VecDeque::new(),
@@ -115,7 +117,7 @@ impl<W: Workload> HttpSession<W> {
     }
 
     fn send_body(&mut self, index: usize, body: &[u8]) -> io::Result<()> {
-        let address = self.addresses[index % self.addresses.len()];
+        let address = self.addresses[self.slots[index].address_index % self.addresses.len()];
         let connection = match &mut self.slots[index].connection {
             Some(connection) => connection,
             absent => absent.insert(Connection::open(
@@ -148,6 +150,7 @@ impl<W: Workload> HttpSession<W> {
 
     fn close_connection(&mut self, index: usize, cause: &io::Error, recorder: &mut Recorder) {
         self.slots[index].connection = None;
+        self.slots[index].address_index += 1;
         self.finish_attempt(
             index,
             Err(Error::new(ErrorCode::OutcomeUnknown, cause.to_string())),

@@ -3,4 +3,5 @@
 mod anomalies;
 mod audit;
 mod generator;
+mod http_session;
 mod serial_model;
