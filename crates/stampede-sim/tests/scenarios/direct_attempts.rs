@@ -1,6 +1,8 @@
 //! Attempts whose `Prepare`s come from a client, which may stop, resume or repeat anywhere (R16).
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use stampede_client::machine::Reply;
 use stampede_client::{StatusQuery, Target};
@@ -17,7 +19,7 @@ use stampede_protocol::transaction::{
 };
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::Capture;
-use stampede_sim::{Options, Simulation, Ticket, Verdict};
+use stampede_sim::{Body, Options, Simulation, Ticket, Verdict};
 
 use crate::support::*;
 
@@ -274,9 +276,10 @@ fn late_execute_starts_over_on_another_worker() {
 fn vote_under_an_earlier_token_does_not_count() {
     let mut simulation = create_split_cluster(Options::new(1, 6));
     let mut script = ScriptedAttempt::new(&mut simulation);
+    simulation.migrate(HOME, ServerId(1));
     script.send_prepare(&mut simulation);
     wait_for_abort(&mut simulation);
-    [1, 3].into_iter().for_each(|server| simulation.migrate(HOME, ServerId(server)));
+    simulation.migrate(HOME, ServerId(3));
     script.attempt = AttemptId::from_token(ISSUER, fetch_token(&mut simulation), 1);
     script.send_execute(&mut simulation).unwrap();
     assert_balances(&mut simulation, 1);
@@ -286,18 +289,22 @@ fn vote_under_an_earlier_token_does_not_count() {
 fn deposed_primary_aborts_no_attempt_of_its_successor() {
     let mut simulation = create_split_cluster(Options::new(1, 6));
     let [deposed, participant] = [HOME, PARTICIPANT].map(|id| simulation.get_members(id)[0]);
+    // The deposed primary would bypass a peer that reports its silence.
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(message.body, Body::Peer(PeerMessage::Silence))
+    });
     simulation.pause_server(deposed);
     (1..=5).for_each(|server| simulation.disconnect(deposed, ServerId(server)));
     wait_for_new_primary(&mut simulation, HOME, deposed);
     warm_up_client(&mut simulation);
-    let attempt = std::rc::Rc::new(std::cell::Cell::new(None));
+    let attempt = Rc::new(Cell::new(None));
     let shared_attempt = attempt.clone();
     intercept(&mut simulation, Verdict::Drop, move |message| match &message.body {
-        stampede_sim::Body::Peer(PeerMessage::Commit(_, commit)) => {
+        Body::Peer(PeerMessage::Commit(_, commit)) => {
             shared_attempt.set(Some(commit.attempt));
             matches!(commit.body, CommitBody::Commit(_))
         }
-        _ => false,
+        body => matches!(body, Body::Peer(PeerMessage::Silence)),
     });
     simulation.execute(1, &create_transfer(&simulation)).unwrap();
     let attempt = attempt.get().filter(|attempt| attempt.is_direct()).unwrap();
