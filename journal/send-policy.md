@@ -61,7 +61,8 @@ the new transaction path and shared rounds. On 64 servers, each cluster ran 400,
 | 64, 1.2 million | 565, 2,032; 590, 1,860; 565, 1,958 | 124, 1,802; 94, 1,475; 105, 1,671 |
 
 - **The first seconds can have a worse tail than before.** In the two bold runs, 0.01% and 0.22% of the requests were refused. The p99
-  grew steadily for four seconds and then fell at once, while primary roles moved. A hot row on a slow machine is the likely cause.
+  grew steadily for four seconds and then fell at once, while primary roles moved. The cause, found later, was a fixed limit of 1,024 `Prepare`s in flight per worker:
+  the hottest row's home needs 700, and exceeds it once votes take 50 ms.
 - **Hot rows still stop the scaling.** At 1.2 million, 2.5 to 3.3% failed (0.1.0: 2.0 to 4.0%), and a generator lagged in five of the six
   runs. In the first new run, 70% of the time of a multi-partition transaction was spent waiting for locks.
 - **Four lightly loaded servers gain nothing**, and may lose a little.
@@ -78,21 +79,36 @@ the new transaction path and shared rounds. On 64 servers, each cluster ran 400,
 - **A request can be newer than the turn that handles it**, because a worker reads the clock once per turn. That aborted real servers
   under overload. The simulator can now skew its workers' clocks.
 
+## Descheduling
+
+On 258 servers of one core the policy held nothing. It discounts three of the sender's own turns from a ping's delay, and the network's
+processing and the hypervisor had made those turns long: a worker was busy for three to four times its CPU time. A fixed delay showed what it missed.
+
+| One run each, Zipf 0.6 | 70,000 tx/s | Packets/s | Stolen | 110,000 tx/s |
+|---|---|--:|--:|---|
+| No delay seen | 30, 84 | 3,000 | 19% | 59, 131 |
+| 5 ms added | 29, 76 | 2,100 | 6% | 50, 112 |
+| 10 ms added | 27, 63 | 1,700 | 3% | 42, 98 |
+
+So each multiple of the CPU time above two now counts as 10 ms of delay (6741882). The simulator does not model descheduling.
+
 ## The simulated network
 
-Each packet occupies the interfaces of its sender and its receiver for 40 us on average, in bursts.
-`cargo run --release -p stampede-sim --example sale_latency -- --servers 16 --rate 100000` prints one run.
+Each packet occupies the interfaces of its sender and its receiver for 45 us on average, in bursts.
+`cargo run --release -p stampede-sim --example sale_latency -- --servers 64 --rate 400000` prints one run.
 
-| Servers, workers, tx/s | Simulated p50 | Measured p50 |
-|---|--:|--:|
-| 4, 4, 25,000 | 21 | 26 to 29 |
-| 16, 4, 10,000 | 16 | 16 to 23 |
-| 16, 1, 100,000 | 26 | 26 to 28 |
-| 16, 4, 100,000 | 31 | 32 to 42 |
-| 64, 1 or 4, 400,000 | 650, with failures | 50 to 77 |
+With only that, 64 simulated servers collapsed, and real ones did not. Senders pace by their own delay, so the hottest row's server
+received more packets than its interface could take. A cheaper packet for all, or free packets for clients, had not helped. What did is
+that a packet costs a quarter while another one of its connection is still queued (1db0acc), as receivers handle those together.
 
-The model fits the median up to 16 servers, with too short a tail. **It does not fit 64**, where it collapses and real machines do not.
-Neither a cost of 25 us (339 ms) nor free packets for clients (735 ms) ended that, and the cause is unknown.
+| 64 servers, 400,000 tx/s | Simulated | Measured |
+|---|---|---|
+| Five hops, every packet at full cost | 66, 3,800, with failures | |
+| Five hops, 4 workers | 38, 63 | 31, 62 |
+| Five hops, 1 worker | 32, 53 | 23, 51 |
+| The home sends each `Prepare`, 4 workers | 43, 68 | 40, 74 |
+
+The measured runs are from one set of machines, without a [shared thread](shared-thread.md). The model's median is 8 to 40% too high, and it has no slow machines.
 
 ## The turn on one machine
 
@@ -110,7 +126,3 @@ Three servers of two workers with disk durability, on an otherwise idle 32-core 
 
 A turn still costs about 50 us, with its three socket writes and the reads that they cause. Keeping the minimum during a sync saves
 8% of the CPU time for 0.8 ms. At 400 us the p99 is 8.7 to 9.7 ms, too near the bound of 10.
-
-## Not built
-
-Connections still open on demand without pacing, and never close when idle. Clients do not use the policy. Nothing was run on more than 64 servers.
