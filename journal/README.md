@@ -56,6 +56,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [workers-and-connections](workers-and-connections.md), [socket-ownership](socket-ownership.md) | One client connection per server, with forwarding between workers |
 | [flush-policy](flush-policy.md) | When a worker writes. A minimum turn of 250 us took a transaction from 41 to 26 us of CPU |
 | [send-policy](send-policy.md) | One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms |
+| [client-pacing](client-pacing.md) | The send policy in clients took the median on 64 servers from 44 to 31 ms. Request windows keep an overloaded network from collapsing |
+| [shared-thread](shared-thread.md) | One thread for the workers of a lightly loaded server: 31 to 27 ms, and a third less CPU time |
+| [cluster-runs](cluster-runs.md) | Every run behind the manual's figures for separate machines, and a void one on 950 |
 | [io-uring](io-uring.md) | epoll for sockets: io_uring saved 2 to 5% with few connections |
 | [standby-backup](standby-backup.md) | Rounds to one backup first; later removed |
 | [scale](scale.md) | From 4 machines to 1,000, packets are the limit |
