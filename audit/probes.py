@@ -11,25 +11,39 @@ from audit.interfaces import Cluster
 from audit.record import Gap, Recorder
 from audit.sessions import Context
 
-PROBE_COUNT = 48
+FIXED_PROBE_COUNT = 48
+PROBE_COUNT = 64
+RANDOM_ROW_COUNT = 20_000
+RANDOM_ROWS_PER_PROBE = 6
 PROBE_INTERVAL = 0.025
 MIN_RECORDED_GAP = 0.1
 OVERLOAD_TASK_COUNT = 4000
 OVERLOAD_OPERATION_COUNT = 32
 
 
+def _draw_probe_transaction(probe_index: int) -> stampede.Transaction:
+    """Return a write of one to three fixed rows, or of random rows, which reach all partitions."""
+    if probe_index < FIXED_PROBE_COUNT:
+        keys = [f"{probe_index}/{row_index}" for row_index in range(1 + probe_index % 3)]
+    else:
+        keys = list(map(str, random.sample(range(RANDOM_ROW_COUNT), RANDOM_ROWS_PER_PROBE)))
+    transaction = stampede.Transaction()
+    for key in keys:
+        transaction.update("probes", key, add={"count": 1})
+    return transaction
+
+
 def run_probes(context: Context) -> None:
-    """Write to fixed rows, one to three per probe, and record the gaps between the commits."""
+    """Repeat each probe's write until it commits, and record the gaps between the commits."""
     recorder = Recorder(context.directory)
 
     async def run_probe(client: stampede.AsyncClient, probe_index: int) -> None:
-        transaction = stampede.Transaction()
-        for row_index in range(1 + probe_index % 3):
-            transaction.update("probes", f"{probe_index}/{row_index}", add={"count": 1})
+        transaction = _draw_probe_transaction(probe_index)
         commit_time = time.time()
         while not context.is_stopped.value:
             with contextlib.suppress(stampede.RetryableError, stampede.OutcomeUnknownError):
                 await client.execute(transaction)
+                transaction = _draw_probe_transaction(probe_index)
                 previous_time, commit_time = commit_time, time.time()
                 if commit_time - previous_time > MIN_RECORDED_GAP:
                     recorder.write_event(Gap(previous_time, commit_time))
