@@ -71,7 +71,7 @@ and none with a window of 512 or 2,048. Then, with 1,024,
 | The same | Burst | 0 | 0.3 s |
 | The same | Failover, or migration | 0 | At once |
 
-## What remains
+## What remained
 
 A server that runs 7% of the time for two seconds, and holds a row that three transactions in four need, leaves a backlog
 of almost two seconds. At half of the capacity that takes as long again to end. So a run either sheds or is normal only
@@ -84,3 +84,41 @@ wounded there. The likely cause, not confirmed, is the status queries of the tim
 
 The test first compared the p99 after the disturbance with that before it. At 25 transactions a second that is the maximum of
 two different samples, which ranged from 23 to 98 ms without any disturbance. It now replays the same arrivals on an undisturbed cluster.
+
+## Without shedding
+
+Once [a backlog may wait](overload.md#a-backlog-is-not-an-overload), nothing fails beside the slow server, and the backlog must drain faster. The simulator, 20 rows, 2,000 a second, one run each:
+
+| Version | Normal after |
+|---|---|
+| The backlog waits | 1.6 s |
+| A window of at least 256, in which a wound weighs 30 messages | 1.4 s |
+| Instead, large baskets of hot rows choose any row as their home | 1.4 s |
+| The same, and deferred tasks start in order. The rows above start the writers of each 1,000 before its readers, which was meant to avoid conflicts | 1.0 s |
+| **And a window of at least 512, in which a wound weighs 8** (another seed) | 0.8 s |
+
+The worker of the hottest row had coordinated three baskets in four. It was fully busy while the others were half idle.
+
+## Interactive baskets
+
+With 2% of the checkouts interactive, 5,000 baskets a second collapsed to 400 in the simulator. Two deadlocks of reservations ended only by a timer:
+
+- A queued reservation wounded no intent younger than 30 ms. That is right only for its scheduled predecessor. Without the delay, goodput was 4,500.
+- A reservation's rank had a different tiebreak in each partition. Transactions that a client starts together share their priority, so one of them could be older here and younger there, and
+  all hot rows stopped for the lease of 200 ms. The p99 at 2,300 a second fell from 203 to 13 ms.
+
+Failing an outdated version check without waiting for pending adds changed nothing, and was dropped.
+
+Real servers on a busy machine had carried 2,300 such baskets a second and collapsed at 3,400. At c31233b, on an idle machine with a disk,
+`stampede bench baskets --partitions 512 --stock-rows 100000 --shoppers 100000`, three runs:
+
+| Offered per second | Disturbance | Result |
+|---|---|---|
+| 12,000 | None | 8,680, 8,950 and 8,880 commits a second |
+| 33,000 | None | 9,100, 8,180 and 9,990 |
+| 5,000 | Slow server | **16 to 17% fail**, and it is not normal within 2 s |
+
+The last row is a miss. The timeout is 3 s, and the backlog is almost 2 s old when it starts to drain. Goodput after the disturbance was only about 5,500, for a reason that was not traced.
+
+A second is out of reach at half of the true capacity: the backlog is 1.8 s of arrivals, and the spare capacity equals the arrival rate. The remedy would be to take the
+primaries from a stalling server within a few hundred milliseconds. That was not built.

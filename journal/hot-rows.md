@@ -127,3 +127,54 @@ Two results fall short.
   round with the wait, and add a third state to every intent.
 - **One queue per partition**, scanned at the end of a turn in which a contended lock was released, instead of a
   queue per row. A waiter for many rows is then one entry.
+
+## Lock wait on 64 machines
+
+At 1.2 million tx/s and Zipf 0.99, 70% of a checkout's time was lock wait. **The first guess was that reads and adds wait for each
+other.** By estimate, that explains a fifth: a checkout has one intent on a stock row, and waits for one commit at most. The rest was the
+[window of `Prepare`s](contention-collapse.md), whose wait counts as lock wait. The home of the hottest row needed 2,400 in flight and was
+allowed 1,024. Its uncontended transactions filled the window, so the others waited until their deadline. The window now grows while
+votes outnumber the messages that waiting causes.
+
+### Reads that hold back no add
+
+| Option | Verdict |
+|---|---|
+| Answer with the value at the read's arrival, plus those then-pending intents that commit | **Unsound.** Intent T is pending at the arrival. A later add U ends. Then V reads T's home row, which holds no lock until T decides. The read sees T and not U, so T < read < U < V < T |
+| Answer with the current value once the earlier intents are resolved | Unsound in general: it can include a later local add and miss one that was acknowledged before that began. The mutation `passive-read-among-different-additions` does this, and is caught |
+| Ask the homes whether their intents are decided | Not built. "Decided" may mean after the arrival, so two readers of two rows can order two adds in opposite ways |
+| Logical timestamps | Not built. Serializable, but strict only if every response waits for the clocks of all other workers |
+| Reads of named fields | Not built. The field that shoppers read is the one that checkouts change |
+| **The current value, if all adds are equal** (R20) | Sound. Below |
+
+Let `n` adds be applied while the read waits. They include all that had serialized, unapplied, at its arrival, and all have serialized
+when it ends. Adds serialize one at a time, so at some instant between, exactly `n` had. If all are equal, the row at that instant is
+the row that the read returns, whichever `n` those were.
+
+The history checker gives each add its own bit, so its adds are never equal. `tests/scenarios/hot_rows/passive_reads.rs` has a
+linearizability check for counters instead, which catches three mutations.
+
+**It helps only while the adds are equal.** A quantity of 2 sends the waiting reads of that row back to the old path. The benchmark has
+such adds, whenever a basket draws one item twice. Holding back only the unusual adds, or letting a read start over, was not built.
+
+The simulator, 10,000 checkouts and 20,000 reads a second on 50 rows, all adds equal, one run each. Cells are checkout p99 / read p99 in ms.
+
+| One-way delay | Rows per checkout | Reads hold adds back | Passive reads |
+|---|---|---|---|
+| 0.1 to 0.2 ms | 2, uniform | 2.4 / 3.4 | 2.3 / 2.7 |
+| | 6, Zipf | 3.6 / 6.0 | 2.5 / 3.2 |
+| 2 to 4 ms | 2, uniform | 37 / 51 | 28 / 34 |
+| | 6, Zipf | 123 / 75 | 29 / 36 |
+
+With both changes, and the shorter commit path of the same day, 64 machines carried 1.2 million tx/s with a checkout p99 of 120 ms. At
+2.4 million, 3% failed: the workers of the hottest rows were fully busy at about 85,000 tx/s.
+
+## The first additions to a field
+
+An add locks its row if the field is absent. Those that queued behind it kept that mode, so they took the row one at a time long after the
+field existed. With syncs of 100 ms, 120 of 25,000 deposits timed out. They now queue as adds, and none does.
+
+## The uncontended lock
+
+A row's only pending add no longer opens an escrow account, a release looks its group up once, and a test of unlocked rows is only the
+lookups. A checkout fell from 49,451 to 49,200 instructions. That is a quarter of what its locks cost, and 0.5% of the whole.

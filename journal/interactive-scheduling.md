@@ -86,3 +86,41 @@ of 3,894 in the fifth row. The cost is that a frozen client delays writers longe
 
 With fast syncs no change was visible in the noise of a busy machine. Three alternating runs of 5 s at 4,000 checkouts a
 second had a p99 of 208, 37 and 62 ms before, and 47, 104 and 76 ms after, with at most 3 attempts.
+
+## A shorter cycle
+
+At 5,000 checkouts a second, the p99 had risen from 18 to 22 ms in version 0.1.0 to 28 to 29. No single cause was isolated. With the log in
+memory-backed files the two versions had medians of 2.3 and 2.8 ms, one noisy run each, against 7 and 10 ms on a disk. So the likely cause is a
+[slightly longer sync](disk-path-cost.md#choices). Each row was in use about 70% of the time, where a queue multiplies any delay.
+
+Most first attempts failed, and a row's cycle was three rounds. The simulator, 1.5 s, one seed. Cells are p50 / p99 in ms, and each
+row includes the bold ones above it.
+
+| Version | 2,000/s | 3,500/s | 5,000/s |
+|---|---|---|---|
+| Before | 9.2 / 21 | 16 / 42 | 38 / 201 |
+| **Reserve at the first read** | 5.7 / 17 | 9.5 / 31 | 20 / 90 |
+| **Return reserved rows without a round** (R21) | 4.8 / 13 | 7.2 / 21 | 12 / 42 |
+| Return the scheduler's grant after the commit instead of with it. Rejected | 5.5 / 88 | 10 / 42 | 33 / 188 |
+
+- **The client predicts the conflict.** It remembers a row that it has reserved and written, for 256 times the latency of a reservation.
+  It does not if the transaction only read the row, or read its rows in several calls: such a reservation would delay others for nothing.
+  Thousands of clients that each rarely touch a row learn nothing, and still need two attempts.
+- **Only reads of up to 8 rows reserve at once.** The first version had no such limit. A reservation passes the backlog, so under overload
+  interactive baskets held the hot rows back to back, and real servers fell from 10,000 baskets a second to 1,000.
+- **The third round** was kept above because a failover can reuse the index of the entry that applies an intent. The row now takes the index of the
+  intent itself, which was committed before the vote.
+
+Real processes on an idle 32-core machine, `stampede bench hot-rows --style interactive --rate 25000 --duration 4 --shoppers 100000`, alternating:
+
+| | Checkout p50, ms | p99, ms |
+|---|---|---|
+| 9a75d6c (0.1.0) | 9.0, 8.3, 8.6 | 25.0, 22.3, 25.0 |
+| c31233b | 4.9, 4.9, 4.5 | 15.5, 15.2, 13.9 |
+
+The goal of 10 ms is missed. A sync takes 0.4 ms there, and a cycle still has two synced rounds and five hops. Letting the client send the
+`Prepare`s of a reserved commit would save one hop, and was not built.
+
+With syncs of 100 ms, two timeouts added work. A home restarted an attempt after one late vote if the *transaction* was a second old. And an intent counted as
+stalled while its inquiry, or its decision, was only replicating. Fixing those alone still left 2 failures in 400 checkouts. With the shorter cycle the
+slowest takes 2.8 s of its 5, and 17 of 17 seeds pass.

@@ -111,4 +111,45 @@ On 2 of 12 seeds, some requests (0.6% on one) end neither committed nor refused.
 
 With a timeout of 500 ms, goodput falls to about a quarter at 12,000 offered: a worker with idle CPU admits 4,096 requests, which take seconds on that disk.
 Letting its limit follow the admitted rate while it sheds (`a95a65d`, removed in `576ae48`) reached only 37% at 15,000. Each increase of the limit raised the admitted rate, and so the
-next limit, and it oscillated between 128 and 4,096. A limit from the completion rate is untried. It must not mistake a long sync for a saturated disk.
+next limit, and it oscillated between 128 and 4,096.
+
+### A limit from the latency of rounds
+
+The limit now also follows the time that responses wait for replication. Its target is an eighth of the requests' timeout, and at least 60 ms. That
+tells a queue from a long sync without probing: a sync that is long compared with the timeout fails the requests anyway.
+
+The simulator, seven seeds, 17,000 deposits a second with a timeout of 5 s. At 7,000 offered, the same disks commit 6,600 to 6,700.
+
+| Version, each including the earlier ones unless stated | Commits a second |
+|---|---|
+| The limit | 5,280 to 6,050 |
+| Requests see the delay of the admission queue. They had not, so 3,500 direct attempts logged intents in vain | 5,770 to 6,140 |
+| Checkpoints pause while requests queue | 5,660 to 6,430 |
+| Instead, admission is paced over the round (21,000 offered) | 5,870 to 6,450 |
+| **Both** | 7,400 to 7,720 |
+
+Neither of the last two gains much alone. A slow round frees the whole limit at once, and refilling it at once left the disks idle for a tenth of the time,
+in which the checkpoints ran. At 21,000 offered, goodput is 7,550, and 7,380 with a timeout of 500 ms.
+
+The first quarter second of such an overload is admitted before any slow round has ended. With 500 ms timeouts, 2,000 to 3,500 of those requests time out on half of the seeds.
+Starting the limit at a third of the target (`f86b899`, removed in `c31233b`) cured 12 of 13 seeds, but two of six network overloads then lost 12%.
+
+## A backlog is not an overload
+
+Shedding after 200 ms failed a third of a run beside a server that was slow for two seconds, although the timeouts were five. Up to 4,096 requests now wait for most of their
+timeout. An overloaded CPU exceeds that length at once, so it still sheds after 200 ms.
+
+A turn takes 128 requests from the queue at a time. Under overload, with memory durability on a busy machine, that lowered the checkout p99 from 807 and 934 ms to 167, 158 and 477,
+at a goodput of 452,000 to 549,000 against 460,000 and 510,000. A third of the in-flight limit halved the goodput in one run, and was dropped.
+
+A tick checked all work older than 10 ms, which on a worker that has fallen behind is all work: 16% of the CPU time in one profile. It now skips work younger than five times the
+vote latency. Those functions then had about 2%. One pair of runs showed 838,000 against 818,000 commits a second, which is within the noise.
+
+Three one-worker servers with disk durability, on an idle 32-core machine, alternating runs of 2 s. `--stock-rows 100000 --shoppers 100000 --timeout-ms 1000`:
+
+| | `flash-sale` near saturation | `overload` | Offered |
+|---|---|---|---|
+| 9a75d6c (0.1.0) | 311,000, 323,000, 312,000 (all that was offered) | 346,000, 311,000, 245,000 | 750,000 |
+| c31233b | 454,000, 443,000, 504,000 | 376,000, 365,000, 392,000 | 1,200,000 |
+
+**That is 78 to 83% of the maximum, below the floor of 85%.** The likely cause is that serving became cheaper and refusing did not. It was not profiled with a disk.
