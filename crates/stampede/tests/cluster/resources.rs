@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
 use stampede_client::{Connection, ErrorCode, Row, Target, Transaction, TransactionOptions};
 use stampede_protocol::admin::{ServerRequest, ServerResponse};
 use stampede_protocol::client::{Request, RequestBody, ResponseBody};
@@ -78,7 +81,9 @@ async fn log_stays_within_the_disk_limit_while_large_rows_are_overwritten() {
     let flag = format!("--disk-limit={LIMIT_BYTES}");
     let cluster = TestCluster::start_with(|options| options.server_arguments.push(flag)).await;
     let client = cluster.connect().await;
-    let row = Row::new().with("payload", "x".repeat(500_000).as_str());
+    // The log would compress a repetitive row, and never come near its limit.
+    let payload = Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(1), 500_000);
+    let row = Row::new().with("payload", payload.as_str());
     let mut tasks = tokio::task::JoinSet::new();
     for task_index in 0..TASK_COUNT {
         let (client, row) = (client.clone(), row.clone());
