@@ -238,7 +238,7 @@ pub enum Disturbance {
     Failover,
     /// The partition of the most popular item moves
     Migration,
-    /// One server is slow, and clients resubmit every one-shot transaction that takes 100 ms
+    /// One server is slow, and clients resubmit every one-shot transaction after --resubmission-timeout-ms
     Resubmission,
     /// Nothing
     None,

@@ -17,8 +17,6 @@ use super::{Basket, CartId, DataSet, Digest, OrderId, OrderLog, SaleMix, SaleReq
 use crate::load::TransactionType;
 use crate::session::{Plan, Workload};
 
-const RESUBMISSION_TIMEOUT: Duration = Duration::from_millis(100);
-
 /// The sizes and the kinds of baskets.
 #[derive(clap::Args, Clone, Copy, Debug)]
 pub struct BasketMix {
@@ -34,17 +32,21 @@ pub struct BasketMix {
     /// baskets: the share of checkouts that first read their items interactively
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(..=100))]
     pub interactive_percent: u32,
+    /// baskets: the timeout of the clients that resubmit
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u64).range(1..=600_000))]
+    pub resubmission_timeout_ms: u64,
 }
 
 impl BasketMix {
     /// Draws a mix.
-    pub fn draw_random(rng: &mut impl Rng) -> Self {
+    pub fn draw_random(self, rng: &mut impl Rng) -> Self {
         let max_basket_size = rng.random_range(2..=200);
         Self {
             min_basket_size: rng.random_range(1..=max_basket_size.min(20)),
             max_basket_size,
             read_percent: rng.random_range(0..=90),
             interactive_percent: if rng.random() { rng.random_range(1..=5) } else { 0 },
+            ..self
         }
     }
 }
@@ -62,7 +64,7 @@ pub struct BasketRequest {
     items: Basket,
     cart: CartId,
     order_id: OrderId,
-    /// Whether it was last sent with [`RESUBMISSION_TIMEOUT`].
+    /// Whether it was last sent with [`BasketMix::resubmission_timeout_ms`].
     has_short_timeout: Cell<bool>,
 }
 
@@ -91,7 +93,8 @@ impl BasketWorkload {
             population,
             encoder: RequestEncoder::new(data_set.tables.clone()),
             options: TransactionOptions::default(),
-            short_options: TransactionOptions::default().with_timeout(RESUBMISSION_TIMEOUT),
+            short_options: TransactionOptions::default()
+                .with_timeout(Duration::from_millis(baskets.resubmission_timeout_ms)),
             is_resubmitting,
             log: OrderLog::new(data_set.load_id),
         }

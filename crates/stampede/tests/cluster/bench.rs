@@ -122,8 +122,8 @@ async fn baskets_conserve_stock_beside_a_slow_server() {
 
 #[tokio::test]
 async fn random_baskets_conserve_stock_when_clients_resubmit() {
-    let arguments =
-        "baskets --servers 3 --random-mix --disturbance resubmission --rate 20 --duration 1";
+    let arguments = "baskets --servers 3 --random-mix --disturbance resubmission --rate 20 --duration 1 \
+         --resubmission-timeout-ms 20";
     let report = run_audited_scenario(arguments).await;
     assert!(report["latency_ms"]["checkout"]["max"].as_f64() > Some(20.0), "{report}");
     assert_eq!(report["failed_fraction"], 0.0, "{report}");

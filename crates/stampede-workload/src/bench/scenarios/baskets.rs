@@ -18,7 +18,7 @@ use crate::bench::{Bench, RunResult};
 use crate::error::BenchError;
 use crate::load::{INTERVAL, Interval};
 use crate::sale::rows::format_item_key;
-use crate::sale::{BasketMix, BasketWorkload, Ledger};
+use crate::sale::{BasketWorkload, Ledger};
 
 const DISTURBANCE_DURATION: Duration = Duration::from_secs(2);
 /// A slow server alternates between these. A stall stays below the failure timeout.
@@ -54,7 +54,9 @@ pub(super) async fn run_baskets(
     let population = bench.create_mix(&data_set);
     let mut mix = scenario.baskets;
     if scenario.random_mix {
-        mix = BasketMix::draw_random(&mut SmallRng::seed_from_u64(bench.options.generator.seed));
+        mix = scenario
+            .baskets
+            .draw_random(&mut SmallRng::seed_from_u64(bench.options.generator.seed));
         (bench.progress)(&format!("{mix:?}"));
     }
     let is_resubmitting = Arc::<AtomicBool>::default();
