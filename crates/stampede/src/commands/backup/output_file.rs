@@ -8,6 +8,10 @@ use anyhow::{Context, ensure};
 use stampede_server::ShutdownSignals;
 use tempfile::NamedTempFile;
 
+/// The name of an incomplete file. Its writer holds a lock on it.
+const PARTIAL_PREFIX: &str = "stampede-output-";
+const PARTIAL_SUFFIX: &str = ".partial";
+
 /// Opens `path` if it is `-` for standard output, a pipe or a device. They have no name to replace.
 pub(super) fn open_stream(path: &Path) -> anyhow::Result<Option<File>> {
     if path.as_os_str() == "-" {
@@ -35,9 +39,13 @@ impl OutputFile {
             let is_replaceable = may_overwrite || metadata.len() == 0;
             ensure!(is_replaceable, "--output {name} exists; pass --overwrite to replace it");
         }
-        let temporary_file = (tempfile::Builder::new().prefix("stampede-").suffix(".partial"))
-            .tempfile_in(path.parent().unwrap_or(&path))
-            .with_context(|| format!("cannot create --output {name}"))?;
+        let directory = path.parent().unwrap_or(&path);
+        remove_abandoned_files(directory);
+        let temporary_file =
+            (tempfile::Builder::new().prefix(PARTIAL_PREFIX).suffix(PARTIAL_SUFFIX))
+                .tempfile_in(directory)
+                .and_then(|file| file.as_file().lock().map(|()| file))
+                .with_context(|| format!("cannot create --output {name}"))?;
         Ok(Self { temporary_file, path })
     }
 
@@ -56,6 +64,21 @@ impl OutputFile {
     }
 }
 
+/// Removes the incomplete files that killed commands have left in `directory`, where it may.
+fn remove_abandoned_files(directory: &Path) {
+    for entry in directory.read_dir().into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        // An empty one may be new, and not locked yet.
+        if name.starts_with(PARTIAL_PREFIX)
+            && name.ends_with(PARTIAL_SUFFIX)
+            && entry.metadata().is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0)
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock_shared().is_ok())
+        {
+            _ = std::fs::remove_file(entry.path());
+        }
+    }
+}
+
 /// Runs `command` unless `SIGINT` or `SIGTERM` comes first, so that its temporary files are removed.
 pub(super) async fn run_until_interrupted<T>(
     command: impl Future<Output = anyhow::Result<T>>,
@@ -64,5 +87,25 @@ pub(super) async fn run_until_interrupted<T>(
     tokio::select! {
         result = command => result,
         () = signals.wait_for_signal() => anyhow::bail!("interrupted; nothing was saved"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn new_output_removes_only_abandoned_partial_files() {
+        let directory = tempfile::tempdir().unwrap();
+        let running = OutputFile::create(&directory.path().join("first"), false).unwrap();
+        running.open_handle().unwrap().write_all(b"rows").unwrap();
+        let paths =
+            ["stampede-output-a1.partial", "other.partial"].map(|name| directory.path().join(name));
+        paths.iter().for_each(|path| std::fs::write(path, "rows").unwrap());
+        OutputFile::create(&directory.path().join("second"), false).unwrap();
+        assert_eq!(paths.map(|path| path.exists()), [false, true]);
+        running.commit().unwrap();
     }
 }
