@@ -122,3 +122,18 @@ The last row is a miss. The timeout is 3 s, and the backlog is almost 2 s old wh
 
 A second is out of reach at half of the true capacity: the backlog is 1.8 s of arrivals, and the spare capacity equals the arrival rate. The remedy would be to take the
 primaries from a stalling server within a few hundred milliseconds. That was not built.
+
+### Slow rounds still collapse them
+
+On a busy machine whose shared disk made a round take 6 to 14 ms, 4,500 and 7,000 baskets a second committed only 440 and 770, in one run each.
+In the first, the backlog drained at about 3,000 a second once the arrivals ended. With a fast disk and 14,000 offered, two runs of each variant gave:
+
+| Variant | Commits a second | The same with `--min-turn-us 2000`, memory durability and 6,000 offered, one run |
+|---|---|--:|
+| Default | 8,200, 9,600 | 3,100 |
+| No reservation at the first read | 9,600, 9,700 | 4,300 |
+| No direct attempts | 8,800, 9,100 | |
+| No interactive checkouts | all | nearly all |
+
+So the 2% of interactive checkouts set the capacity, and early reservations cost some of it, presumably because they pass the backlog at the offered rate. Neither
+slow turns nor any variant reproduced the fall to a tenth. **It is not explained.**

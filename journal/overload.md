@@ -153,3 +153,13 @@ Three one-worker servers with disk durability, on an idle 32-core machine, alter
 | c31233b | 454,000, 443,000, 504,000 | 376,000, 365,000, 392,000 | 1,200,000 |
 
 **That is 78 to 83% of the maximum, below the floor of 85%.** The likely cause is that serving became cheaper and refusing did not. It was not profiled with a disk.
+
+## Shedding outlasts slow links
+
+Seed 12037927 at `c2034cd` fails, one of 40,000. Slow links to a server's backups look like a saturated disk, so its limit falls and it sheds.
+110 ms after the links have healed, it still refuses most of a burst of probes on arrival. Two remedies failed, and neither was committed:
+
+| Shedding also ends | Result |
+|---|---|
+| When the queue is empty and half of the limit is free | The seed passes, but a quiet connection waits 80 ms during a real overload |
+| When rounds take under 15 ms while their limit is still low | The seed still fails, and so does a scenario of overloaded disks |
