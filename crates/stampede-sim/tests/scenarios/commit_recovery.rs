@@ -94,6 +94,19 @@ fn commit_has_one_outcome_whichever_primary_dies_after_whichever_message() {
 }
 
 #[test]
+fn intent_of_a_committed_transaction_outlasts_seconds_without_its_commit() {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    simulation.run_for(to_millis(3000));
+    simulation.clear_filter();
+    simulation.audit();
+    assert_eq!(read_balances(&mut simulation), [1; 2]);
+}
+
+#[test]
 fn two_thousand_commits_in_flight_settle_within_the_failover_limit() {
     const COMMIT_COUNT: usize = 2000;
     let faults = [Simulation::kill_server, Simulation::pause_server];
