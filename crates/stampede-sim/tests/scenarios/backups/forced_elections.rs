@@ -216,7 +216,11 @@ fn recoveries_from_disjoint_servers_start_different_lineages() {
 
 #[test]
 fn complete_configurations_of_two_lineages_converge_without_a_common_server() {
-    let mut simulation = create_cluster(Options::new(1, 6));
+    (0..8).for_each(assert_two_lineages_converge);
+}
+
+fn assert_two_lineages_converge(seed: u64) {
+    let mut simulation = create_cluster(Options::new(seed, 6));
     let members = simulation.get_members(PartitionId::SYSTEM);
     let (all_servers, mut spares) = (simulation.list_servers(), simulation.list_servers());
     spares.retain(|server| !members.contains(server));
