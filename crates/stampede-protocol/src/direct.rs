@@ -12,7 +12,7 @@ use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
 /// The variant indexes of `Execute` and `Prepare` in a request, and of `Committed` in a response.
 const EXECUTE_TAGS: [u8; 2] = [0, 0];
-const PREPARE_TAGS: [u8; 2] = [0, 9];
+pub(crate) const PREPARE_TAGS: [u8; 2] = [0, 9];
 const COMMITTED_TAGS: [u8; 2] = [0, 0];
 
 /// Decodes the body of a client's frame, if it is an [`Execute`]. Returns it with its request id.
