@@ -64,7 +64,7 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
 }
 
 #[tokio::test]
-async fn import_into_a_cluster_with_rows_keeps_its_keys_aborted() {
+async fn import_expires_keys_only_if_it_outnumbers_the_existing_rows() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("rows.jsonl").display().to_string();
     let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
@@ -78,6 +78,11 @@ async fn import_into_a_cluster_with_rows_keeps_its_keys_aborted() {
     run_on_cluster(&cluster, &["import", &path]).await;
     let status = get_status(&client, "payment", sent_at).await;
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+
+    let rows = ["a", "b"].map(|key| format!(r#"{{"table":"t","key":"{key}","row":{{}}}}"#));
+    std::fs::write(&path, rows.join("\n")).unwrap();
+    run_on_cluster(&cluster, &["import", &path]).await;
+    assert_only_later_keys_are_aborted(&client, sent_at).await;
 }
 
 #[tokio::test]

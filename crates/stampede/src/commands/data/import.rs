@@ -84,9 +84,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
-        if source.schema.is_none() {
-            expire_keys_if_empty(&client).await.context("no row was written")?;
-        }
+        let mut key_expiry =
+            KeyExpiry::new(&client, &source).await.context("no row was written")?;
+        key_expiry
+            .expire_if_outnumbered(counts.row_count.max(1))
+            .await
+            .context("no row was written")?;
         let mut loader = Loader::new(client).await?;
         let loaded = load_rows(source, (!is_checked).then(KeyCounter::default), &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
@@ -94,20 +97,43 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         })?;
         if !is_checked {
             counts = loaded_counts;
+            key_expiry
+                .expire_if_outnumbered(counts.row_count)
+                .await
+                .context("all rows were written")?;
         }
     }
     print_counts(&arguments, counts)
 }
 
-/// An empty cluster may be about to replace the one that was exported. It gets the rows of earlier
-/// commits, but not their idempotency keys. A cluster with rows answers for its own keys.
-async fn expire_keys_if_empty(client: &Client) -> anyhow::Result<()> {
-    let status = client.get_cluster_status().await?;
-    let mut partitions = status.partitions.iter().filter(|status| status.id != PartitionId::SYSTEM);
-    if partitions.all(|status| status.row_count == 0) {
-        record_key_loss(client, (0..client.get_partition_count().await?).map(PartitionId)).await?;
+/// A cluster that gets most of its rows from JSON Lines may be about to replace the one that was
+/// exported. It then has the rows of earlier commits, but not their idempotency keys.
+struct KeyExpiry {
+    client: Client,
+    /// The rows before the import. `None` for CSV, and once the keys have expired.
+    existing_row_count: Option<u64>,
+}
+
+impl KeyExpiry {
+    async fn new(client: &Client, source: &RowSource) -> anyhow::Result<Self> {
+        let mut existing_row_count = None;
+        if source.schema.is_none() {
+            let status = client.get_cluster_status().await?;
+            let partitions =
+                status.partitions.iter().filter(|status| status.id != PartitionId::SYSTEM);
+            existing_row_count = Some(partitions.map(|status| status.row_count).sum());
+        }
+        Ok(Self { client: client.clone(), existing_row_count })
     }
-    Ok(())
+
+    /// Makes the earlier keys `expired` if `imported_row_count` exceeds the rows that the cluster had.
+    async fn expire_if_outnumbered(&mut self, imported_row_count: u64) -> anyhow::Result<()> {
+        if self.existing_row_count.take_if(|count| *count < imported_row_count).is_some() {
+            let partitions = (0..self.client.get_partition_count().await?).map(PartitionId);
+            record_key_loss(&self.client, partitions).await?;
+        }
+        Ok(())
+    }
 }
 
 fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> {
