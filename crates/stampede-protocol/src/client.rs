@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use crate::admin::{PlannerRequest, PlannerResponse, ServerRequest, ServerResponse};
 use crate::commit::HomeToken;
 use crate::comparison::{ComparisonId, ComparisonStatus};
-use crate::direct::PREPARE_TAGS;
 use crate::encoding::read_varint;
 use crate::error::Error;
 use crate::forwarding::ResponseKey;
@@ -18,6 +17,8 @@ use crate::transaction::{DeclineReason, TransactionRequest, TransactionResponse}
 
 /// The `request_id` of a response that answers no request.
 pub const NOTIFICATION_ID: u64 = 0;
+/// The variant indexes of [`RequestBody::Transaction`] and [`TransactionRequest::Prepare`].
+pub(crate) const PREPARE_TAGS: [u8; 2] = [0, 9];
 
 /// A frame from a client.
 #[derive(Debug, Serialize, Deserialize)]

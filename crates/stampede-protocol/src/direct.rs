@@ -3,16 +3,15 @@
 //! They read and write the same bytes as the derived postcard codecs, in a third of the instructions.
 //! A reader returns `None` for any other message, and its caller then uses the derived codec.
 
-use crate::client::{Response, ResponseBody};
+use crate::client::{PREPARE_TAGS, Response, ResponseBody};
 use crate::commit::AttemptId;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, encode};
 use crate::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
 use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
-/// The variant indexes of `Execute` and `Prepare` in a request, and of `Committed` in a response.
+/// The variant indexes of `Execute` in a request, and of `Committed` in a response.
 const EXECUTE_TAGS: [u8; 2] = [0, 0];
-pub(crate) const PREPARE_TAGS: [u8; 2] = [0, 9];
 const COMMITTED_TAGS: [u8; 2] = [0, 0];
 
 /// Decodes the body of a client's frame, if it is an [`Execute`]. Returns it with its request id.
