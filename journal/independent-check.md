@@ -41,7 +41,7 @@ Settings are the defaults unless stated.
 | `a744375` | Local, 4 runs, one with `--slow-network` | The new overlaps with checkpoints, fetches, repairs and catch-up; failed links at 200,000 | No violation in 430,542 requests. Single failures: at most 0.62 s |
 | `e143264` twice, `02e076e` | Local, one worker per server, sale of 200,000 | 70 cuts of one server from some peers | No violation in 534,366 requests. At most 0.56, 0.73 and 0.53 s |
 | `e143264`, `02e076e` | Local, sale of 30,000 | All 41 default kinds | No violation in 482,700 requests. Single failures: at most 0.37 s |
-| `e143264`, `02e076e` | Local, `--slow-network`, sale of 30,000 | 17 and 12 kinds | No violation in 91,615 requests. Single failures: at most 0.74 s |
+| `e143264`, `02e076e` | Local, `--slow-network`, sale of 30,000 | 17 and 12 kinds | No violation in 91,615 requests. At most 0.74 s, apart from the split and the cuts of all servers |
 | `e143264` | Local, 4 servers, 16 partitions, sale of 30,000 | Mostly faults during migrations | No violation in 207,151 requests. Single failures: at most 0.33 s |
 | `e143264`, `02e076e` three times | Local, 256 partitions, sale of 50,000 | Kills during checkpoints, fetches and repairs; old and damaged disks; forced recoveries | No violation in 422,977 requests. **The sale's own audit failed** in the two runs with forced recoveries (below) |
 | `e143264` | Separate, 3 runs | 11 faults of one server or its links | No violation in 216,024 requests. At most 0.62 s; 0.53 s under 20% packet loss. One run had overload, with gaps of up to 2.6 s, which hides some of the faults' gaps |
@@ -167,3 +167,86 @@ or removed lines with a number, a limit or an assertion. Unit tests inside sourc
 | `e6e88fb` | The test of the fix above prepares its id before the failure | Right, with the same assertions. The audit's version depended on a stale client generation |
 
 The failover limit of one second and the tests' timeouts never changed.
+
+## The check after direct attempts
+
+Since 0.1.0, clients send the first `Prepare`s, backups forward outputs, and reads pass equal additions. Another model, which
+had written none of the system, compared the audit with the promises of the manual. It had these gaps:
+
+| Gap | Now |
+|---|---|
+| A counter read was compared only with bounds of its own, so two reads could contradict each other | An exhaustive search for a strict serial order of each group of hot rows |
+| No client ever failed | Clients die or freeze when only some servers have their request. A signal rarely falls between two sends, so the client first redirects some of its sockets into buffers |
+| Damage hit the first MiB of a random file, which could be a spare segment | It hits recent segments at any offset, and both copies of the metadata |
+| A feed could omit an intermediate change of a row, and deletions were unchecked | Each decrement, deletion, transaction id and repeat is compared |
+| The probes wrote to at most 96 of 4,096 partitions | Sixteen more write to random rows |
+| Only `restore` was interrupted, no server changed its id, and nothing was upgraded | The faults `commands`, `replace` and `replace-drained`, and `--old-binary` |
+
+### Runs
+
+"Local" had a load average of 20 to 95 on 32 cores. "Separate" is five or six servers of four workers, on virtual machines with a
+round trip of about 3 ms, and default settings. Each set of machines ran two clusters, one beside a sale of 30,000 transactions a second.
+Requests include baskets, but not the sale. The servers of `12485d8` and `9f2e36a` differ in one refactoring, and their clients in the pacing.
+
+| Commit | Where | Requests | Faults | Result |
+|---|---|--:|---|---|
+| `61d63db` to `0646e8d` | Local, 8 runs | 832,000 | 142, of every kind | **Status answers changed after an `import`.** Three gaps of 1.05 to 1.48 s |
+| `0646e8d` | Separate, 4 clusters | 640,000 | Power cuts of one server, six of all, pauses, full and one-way partitions, a split, two destroyed and replaced machines, jitter, and 133 rounds of migrations or commands | No violation. At most 0.74 s, apart from the split and the cuts of all servers |
+| `12485d8` | Separate, 2 clusters | 121,000 | A power cut of one server, three of all, a pause, three partitions, a destroyed and replaced machine, and 54 rounds of migrations | No violation. Single failures: at most 0.67 s. Cuts of all servers: 1.9 to 3.2 s, of which about one was the outage |
+| `12485d8` | Local, 6 runs | 1,058,000 | 125, of every kind, with 23 damaged files and two upgrades | No wrong answer. **Killed backups leaked their files** |
+| `9f2e36a` | Local, 3 runs | 882,000 | 66, of every kind but the forced recovery and the upgrade | No violation. Single failures: at most 0.77 s |
+
+In two of the upgrades the clients were the Python package and the audit of 0.1.0. They noticed only that HTTP now answers
+`already_committed`, as the changelog says. Two runs began on twelve servers that had been idle for over ten minutes, and had closed most of their peer connections.
+
+The metrics of the runs at `12485d8` show that they reached the new code: 1,897 timeouts of a missing `Execute`, 168,081 relayed `Prepare`s,
+and a shared thread in 4,881 of 10,759 samples. On one idle 8-core machine, one run each at that commit gave:
+
+| Promise | Command | Result |
+|---|---|---|
+| F1 | `bench hot-rows --rate 25000` | 5,014 checkouts a second, no retry, and at most 13 ms |
+| F2 | `bench migration --rate 30000 --moves 3` | The longest commit gap was 9.9 ms |
+| F3 | `bench failover`; with `--during-migration`; with `--fault pause` | 2,127 to 2,406 commits in flight settled in 0.27, 0.15 and 0.36 s |
+
+### Findings
+
+| Finding | Outcome |
+|---|---|
+| Any `import` of JSON Lines, even one row of another table, turned every earlier `aborted` key into `expired`: 1,768 of 21,026 answers in one run | Narrowed in `0abf5e8` and `95de5ef`. An import of more rows than the cluster had still does so, which is a documented limit of P3 |
+| Each `backup` that got `SIGKILL` left its temporary file for good: 2.3 GB in one run | The next backup removes them, except empty ones |
+| `receipt overdue` is not rare on separate machines: 2.0 million in 130 s at 30,000 transactions a second. Each is an output that the primary sends although it had asked a backup to | No wrong answer. Its cause and cost were not measured |
+| Local gaps of 1.47 s at a replacement, 1.48 s under packet loss, and 1.05 s while a backup and an export shared the 800 Mbit/s of `--slow-network` | Not reproduced, so probably the busy machine. Eight replacements on an idle one took at most 0.30 s |
+
+Three of the new checks were corrected. One gave a backup 24 attempts, and failed once during a restart of all servers. It kept no error
+messages, but later runs showed up to eight immediate refusals there, and always a success. It now allows 90 s. Another expected three replicas from
+`migrate --json`, which lists only those that have caught up. The third expected `already_committed` from servers of 0.1.0.
+
+### Can the new checks fail?
+
+Servers were built with patches from `mutations/`, and audited for 30 s under kills and `--slow-network`.
+
+| Mutation | Detected |
+|---|---|
+| `passive-read-ignores-earlier-intents` | In 11 of 38 groups of baskets, and by no other check |
+| `execute-without-timeout` | The rows of a failed client stayed locked |
+| `direct-vote-without-timeout` | Gaps of 4.9 s |
+| `direct-attempt-ignores-outcome` | 4 partial transactions and 38 false status answers |
+| `passive-read-among-different-additions`, `passive-read-ignores-local-additions` | **No**, nor in 60 s of pauses with more varied quantities |
+| `attempt-open-after-timeout` | **No** |
+
+So the conditions of R20 for unequal additions, and that part of R16, rest on the simulator's scripted tests.
+
+### Promises that the audit does not check
+
+[Guarantees](../docs/guarantees.md#tests) names those that it does. These runs left out:
+
+| Page | Promises |
+|---|---|
+| Guarantees | A flush of the disk's own cache; clock steps; demotion of a slow server, and a failure beside one; that a rolling restart fails no request; more than twelve servers, or more than 30,000 transactions a second under faults |
+| Operations | TLS, tokens and their rotation; the exact meaning of the probes; the repair of a diverged copy; a full or stalled file system; refusal of a duplicate id |
+| Storage | `--accept-data-loss`; an interrupted `recover`; memory durability; versions, outcomes and feeds after a restore; backups of 0.1.0; the bounds on disk space |
+| Placement | An interrupted `init`; zones; balancing and pins; a replacement at another address |
+| Transactions | Retention of outcomes for an hour and of keys for a day; scopes and labels; the precision of expiry; the size limits |
+| Getting data out | A feed's retention, `lost_count`, segments and expiries; feeds and table scans through HTTP and Python |
+| Clients, command line, resource limits | `cluster_changed`; CSV import; every budget |
+| Performance, scaling | All figures |
