@@ -30,5 +30,5 @@ connections and messages stay as they are. Above 0.75 cores each worker returns 
 
 The wrong guess was that longer turns would do the same. They save the wake-ups, and add as much waiting.
 
-Sharing removes half of the difference. The rest is probably the scatter width, which is 8 for four workers and 4 for one. The wider one halves what a failover
-adds to each peer, so it stays. [Separate machines](cluster-runs.md) repeats the comparison on the final build.
+Sharing removes half of the difference here. The rest is probably the scatter width, which is 8 for four workers and 4 for one. The wider one halves what a failover
+adds to each peer, so it stays. [Separate machines](cluster-runs.md) repeats the comparison on a later build, where the gain in latency is within the noise.
