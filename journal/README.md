@@ -102,5 +102,6 @@ One entry per design decision: the problem, the options with their numbers, and 
 | Five other schedules of the HTTP gateway | cea524b | 4dd79b0 | See [http-gateway](http-gateway.md) |
 | A stand-in for one log per group | fb6ecd6 | 3dc7fda | It bounds the gain at 8 to 10% |
 | Commit by votes | 0b2dc98 | 4bc7690 | Faster, but a safe version replaces R8 to R11 |
+| A `Commit` that waits for a packet | 440cb0e | f16e03f | It saved no packets, and [raised the median](direct-attempts.md) |
 | Smaller tree nodes | 78de51c | babe41b | Slower |
 | Leveling from 1.1 times the median load | 1e93e20 | 4f29213 | No gain at saturation |

@@ -163,3 +163,6 @@ Seed 12037927 at `c2034cd` fails, one of 40,000. Slow links to a server's backup
 |---|---|
 | When the queue is empty and half of the limit is free | The seed passes, but a quiet connection waits 80 ms during a real overload |
 | When rounds take under 15 ms while their limit is still low | The seed still fails, and so does a scenario of overloaded disks |
+
+Seeds 13046396 and 13081039 at `67d3325`, two of 100,000, end with the same refusal of a probe, 0.4 and 1.0 s after the faults were
+repaired. Both have three servers of one worker and 320 partitions, and their histories had passed the check. Their cause was not traced.
