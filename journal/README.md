@@ -85,6 +85,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [independent-check](independent-check.md), [code-review](code-review.md) | What checks by models that wrote none of the code found |
 | [flaky-tests](flaky-tests.md) | The causes of tests that failed on another machine |
 | [load-generator](load-generator.md), [valkey-comparison](valkey-comparison.md) | An audit that merges across generators; how Valkey is driven |
+| [figures](figures.md) | Every run behind the manual's figures for one machine |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The single-machine figures published with version 0.1.0 |
 | [cluster-runs-0.1.0](cluster-runs-0.1.0.md), [audit-results-0.1.0](audit-results-0.1.0.md), [earlier-cluster-runs](earlier-cluster-runs.md) | Past runs |
 

@@ -59,7 +59,7 @@ by more than this entry's changes. Latency is the checkout p99, and CPU is the s
 | 400,000 | CPU per transaction, us | 13.5 to 13.9 | 11.7 to 12.8 |
 | 700,000 | Committed, tx/s | 496,000 to 563,000 | 553,000 to 641,000 |
 
-`9a75d6c`, which is version 0.1.0, also alternated with `8736e2e` in the three rounds of [Performance](../docs/performance.md), which has the commands.
+`9a75d6c`, which is version 0.1.0, also alternated with `8736e2e` in [three rounds](figures.md#the-earlier-runs-of-8736e2e).
 Every audit passed.
 
 | Load | Seconds | Offered, tx/s | `9a75d6c`: p99, ms | CPU, us | `8736e2e`: p99, ms | CPU, us |
