@@ -77,3 +77,6 @@ overload test. That test still collapses for 2 of 12 other seeds. These runs are
 | The same, 150,000 | 82, 181 | 133, 274 |
 
 Holding output for [descheduling](send-policy.md#descheduling) starts too early: it doubles the median of lightly loaded one-core servers.
+
+**254f721 reverted that fix.** With it, `goodput_holds_when_the_network_is_overloaded` failed at 58946d3 with its default seed: 984 tx/s under overload,
+of a maximum of 1,715. So a link can again stay limited for seconds after a stall.
