@@ -357,7 +357,7 @@ fn main() {
         cluster.create_feed(&tables.orders, partitions);
     }
     let mut mix = SaleMix::new(Population::First(rows), 0.99, Population::First(rows));
-    let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::new(0));
+    let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::from_seed(1));
     let mut rng = SmallRng::seed_from_u64(1);
     let mut send = |only: Option<TransactionType>, client: &mut ClientMachine<u16>| {
         let is_selected = |request: &SaleRequest| only.is_none_or(|only| get_type(request) == only);

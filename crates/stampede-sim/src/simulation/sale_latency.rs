@@ -165,7 +165,8 @@ impl SaleExperiment {
     ) -> Vec<Arrival> {
         let mut mix =
             SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
-        let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::new(0));
+        let mut encoder = RequestEncoder::new(tables);
+        let mut orders = OrderLog::from_seed(simulation.options.seed);
         let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
         let (mut arrivals, mut time_us) = (Vec::new(), period.start.0 as f64);
         while let time = Timestamp(time_us as u64)

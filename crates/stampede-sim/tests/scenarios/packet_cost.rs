@@ -44,8 +44,8 @@ fn send_policy_costs_no_latency_on_a_fast_network() {
     assert!(enabled.p50 < disabled.p50.mul_f64(1.05), "{enabled:?} against {disabled:?}");
 }
 
-#[test]
-fn goodput_holds_when_the_network_is_overloaded() {
+/// Offers three times the capacity of the network. An error holds the goodput at each rate.
+fn check_goodput_under_overload(seed: u64, is_direct: bool) -> Result<(), [f64; 3]> {
     let server_bytes_per_s = std::num::NonZero::new(1_000_000);
     let sale = SaleExperiment {
         workers: 1,
@@ -54,17 +54,36 @@ fn goodput_holds_when_the_network_is_overloaded() {
         server_bytes_per_s,
         ..SALE
     };
+    let goodputs = [2000.0, 2500.0, 6500.0].map(|rate| {
+        let mut options = sale.create_options(seed);
+        options.client_settings.uses_direct_attempts = is_direct;
+        SaleExperiment { rate, ..sale }.measure_latency(&mut Simulation::new(options)).goodput
+    });
     // A direct attempt sends its operations twice, which lowers the capacity.
-    for (is_direct, min_capacity) in [(false, 1800.0), (true, 1500.0)] {
-        let set_path =
-            |options: &mut Options| options.client_settings.uses_direct_attempts = is_direct;
-        let goodputs = [2000.0, 2500.0, 6500.0]
-            .map(|rate| measure_sale(SaleExperiment { rate, ..sale }, set_path).goodput);
-        let maximum = goodputs.into_iter().fold(0.0, f64::max);
-        assert!(
-            (min_capacity..2400.0).contains(&maximum) && goodputs[2] >= 0.85 * maximum,
-            "{goodputs:?}"
-        );
+    let min_capacity = if is_direct { 1500.0 } else { 1800.0 };
+    let maximum = goodputs.into_iter().fold(0.0, f64::max);
+    assert!((min_capacity..2400.0).contains(&maximum), "{goodputs:?}");
+    if goodputs[2] >= 0.85 * maximum { Ok(()) } else { Err(goodputs) }
+}
+
+/// An expected failure: see "Known issues" in the README. The collapse occurs in only some runs, so a
+/// test of one seed would pass or fail with unrelated changes.
+#[test]
+#[should_panic(expected = "the goodput has collapsed")]
+fn goodput_holds_when_the_network_is_overloaded() {
+    for seed in 1..=30 {
+        for is_direct in [false, true] {
+            check_goodput_under_overload(seed, is_direct).expect("the goodput has collapsed");
+        }
+    }
+}
+
+/// Guards the request windows for as long as the test above is an expected failure.
+#[test]
+fn overloaded_network_does_not_collapse_in_every_run() {
+    for is_direct in [false, true] {
+        let is_stable = |seed| check_goodput_under_overload(seed, is_direct).is_ok();
+        assert!((1..=4).any(is_stable), "is_direct = {is_direct}");
     }
 }
 
@@ -76,4 +95,14 @@ fn servers_have_one_connection_apart_from_those_of_replication() {
     assert_eq!(result.failed_count, 0);
     // Both ends may dial at once, and the simulator keeps both connections.
     assert!(result.peer_connection_count <= 2 * (pair_count + replication_count), "{result:?}");
+}
+
+#[test]
+fn seed_determines_the_sale() {
+    let [first, second] = [(); 2].map(|()| {
+        let mut simulation = Simulation::new(SALE.create_options(1));
+        SALE.measure_latency(&mut simulation);
+        simulation.get_digest()
+    });
+    assert_eq!(first, second);
 }

@@ -55,3 +55,13 @@ fn random_baskets_at_half_their_capacity_recover_from_each_disturbance() {
         assert!(report.has_recovered(), "{disturbance:?} of {:?}\n{report}", experiment.mix);
     }
 }
+
+#[test]
+fn seed_determines_the_run_of_each_disturbance() {
+    for &disturbance in Disturbance::value_variants() {
+        let mut experiment = create_experiment(disturbance);
+        experiment.mix = BasketMix { row_count: 2000, interactive_fraction: 0.1, ..experiment.mix };
+        let [first, second] = [(); 2].map(|()| format!("{:?}", experiment.run_at_rate(200.0)));
+        assert_eq!(first, second, "{disturbance:?}");
+    }
+}

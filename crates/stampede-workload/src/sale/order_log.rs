@@ -26,7 +26,15 @@ pub struct OrderLog {
 impl OrderLog {
     /// Starts a new stream of orders that take the stock of the load `load_id`.
     pub fn new(load_id: u32) -> Self {
-        let next_id = OrderId::start_stream(load_id);
+        Self::from_first_id(OrderId::start_stream(load_id))
+    }
+
+    /// Like [`Self::new`], for a simulation, in which `seed` must determine every value.
+    pub fn from_seed(seed: u64) -> Self {
+        Self::from_first_id(OrderId { load_id: 0, stream_id: seed, sequence: 0 })
+    }
+
+    fn from_first_id(next_id: OrderId) -> Self {
         Self {
             next_id,
             created_at: Instant::now(),
