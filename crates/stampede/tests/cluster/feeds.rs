@@ -15,7 +15,7 @@ fn define_feed(name: &str, table: &str, max_bytes: u64) -> FeedDefinition {
 }
 
 /// Reads and acknowledges the changes of `segment` until none is left.
-async fn drain_feed(client: &Client, name: &str, segment: Segment) -> Vec<Change> {
+pub async fn drain_feed(client: &Client, name: &str, segment: Segment) -> Vec<Change> {
     let (mut consumer, mut changes) = (client.open_feed(name, segment), Vec::new());
     loop {
         let page = consumer.read_page().await.unwrap();

@@ -1,4 +1,4 @@
-//! The upgrade from release 0.1.0, whose servers were killed with transactions in flight.
+//! The upgrade from each release, whose servers were killed with transactions in flight.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -8,17 +8,21 @@ use std::time::SystemTime;
 use serde_json::Value;
 use stampede_backup::{Backup, BackupInfo};
 use stampede_client::{
-    Client, Comparison, Row, Status, StatusQuery, Transaction, TransactionOptions,
+    Client, Comparison, Row, Segment, Status, StatusQuery, Transaction, TransactionOptions,
 };
 use stampede_protocol::frame::encode;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::FIXTURE_DIRECTORY;
 use crate::backup::export_lines;
+use crate::feeds::drain_feed;
 use crate::harness::{TestCluster, run_on_cluster, wait_until};
 
-const FIXTURE_DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0");
+const FORMAT_3_FIXTURE: &str = "release-0.1.0";
+const FORMAT_4_FIXTURE: &str = "format-4";
+/// The feed of [`FORMAT_4_FIXTURE`] has acknowledged the orders below this number.
+const FIRST_FEED_ORDER: usize = 20;
 const SEGMENT_BYTES: u64 = 32 << 20;
 const INITIAL_STOCK: i64 = 1000;
 const CART_COUNT: usize = 400;
@@ -48,8 +52,8 @@ struct SentCheckout {
     state: String,
 }
 
-fn read_checkouts() -> Vec<SentCheckout> {
-    let text = fs::read_to_string(format!("{FIXTURE_DIRECTORY}/checkouts.txt")).unwrap();
+fn read_checkouts(fixture: &str) -> Vec<SentCheckout> {
+    let text = fs::read_to_string(format!("{FIXTURE_DIRECTORY}/{fixture}/checkouts.txt")).unwrap();
     let parse_line = |line: &str| {
         let fields: Vec<_> = line.split(' ').collect();
         SentCheckout {
@@ -61,40 +65,43 @@ fn read_checkouts() -> Vec<SentCheckout> {
     text.lines().map(parse_line).collect()
 }
 
-fn select_numbers(states: &[&str]) -> BTreeSet<usize> {
-    let checkouts = read_checkouts().into_iter();
+fn select_numbers(fixture: &str, states: &[&str]) -> BTreeSet<usize> {
+    let checkouts = read_checkouts(fixture).into_iter();
     checkouts.filter(|sent| states.contains(&&*sent.state)).map(|sent| sent.number).collect()
 }
 
-async fn start_empty_cluster() -> TestCluster {
+pub async fn start_empty_cluster() -> TestCluster {
     TestCluster::start_with(|options| options.partition_count = 8).await
 }
 
 /// Returns a stopped cluster with the data directories of the fixture.
-async fn install_fixture() -> TestCluster {
+pub async fn install_fixture(fixture: &str) -> TestCluster {
     let mut cluster = start_empty_cluster().await;
     cluster.kill_all();
     for server in cluster.get_servers() {
         fs::remove_dir_all(&server.data_dir).unwrap();
         fs::create_dir(&server.data_dir).unwrap();
-        let entries = fs::read_dir(format!("{FIXTURE_DIRECTORY}/server-{}", server.id)).unwrap();
+        let entries =
+            fs::read_dir(format!("{FIXTURE_DIRECTORY}/{fixture}/server-{}", server.id)).unwrap();
         for entry in entries.map(Result::unwrap) {
             let path = server.data_dir.join(entry.file_name());
             fs::copy(entry.path(), &path).unwrap();
             if path.extension().is_some_and(|extension| extension == "log") {
                 fs::File::options().write(true).open(path).unwrap().set_len(SEGMENT_BYTES).unwrap();
+            } else if path.file_stem().is_some_and(|stem| stem == "cluster") {
+                replace_addresses(fixture, &path, &cluster);
             }
         }
-        replace_addresses(&server.data_dir.join("cluster"), &cluster);
     }
     cluster
 }
 
 /// Makes the cluster file at `path` name the servers of `cluster`. All addresses have one length.
-fn replace_addresses(path: &Path, cluster: &TestCluster) {
+fn replace_addresses(fixture: &str, path: &Path, cluster: &TestCluster) {
     let original = fs::read(path).unwrap();
     let mut content = original.clone();
-    let old_addresses = fs::read_to_string(format!("{FIXTURE_DIRECTORY}/addresses.txt")).unwrap();
+    let old_addresses =
+        fs::read_to_string(format!("{FIXTURE_DIRECTORY}/{fixture}/addresses.txt")).unwrap();
     let new_addresses =
         cluster.get_servers().iter().flat_map(|server| [&server.address, &server.http_address]);
     for (old, new) in old_addresses.split_whitespace().zip(new_addresses) {
@@ -141,8 +148,12 @@ async fn audit_rows(cluster: &TestCluster) -> BTreeSet<usize> {
 
 /// Asserts that the outcome of every transaction id and key agrees with `orders`. Resends the keyed
 /// checkouts, and returns the orders after that.
-async fn settle_checkouts(client: &Client, mut orders: BTreeSet<usize>) -> BTreeSet<usize> {
-    for SentCheckout { number, identifier, .. } in read_checkouts() {
+async fn settle_checkouts(
+    fixture: &str,
+    client: &Client,
+    mut orders: BTreeSet<usize>,
+) -> BTreeSet<usize> {
+    for SentCheckout { number, identifier, .. } in read_checkouts(fixture) {
         if let Ok(id) = identifier.parse() {
             let status = client.get_status(StatusQuery::Id(id)).await.unwrap();
             assert_eq!(status == Status::Committed, orders.contains(&number), "{id}: {status:?}");
@@ -158,12 +169,24 @@ async fn settle_checkouts(client: &Client, mut orders: BTreeSet<usize>) -> BTree
     orders
 }
 
-async fn check_upgrade(mut cluster: TestCluster) {
+/// Asserts that the feed of `fixture`, if it has one, holds each unacknowledged one of `orders` once.
+async fn audit_feed(fixture: &str, cluster: &TestCluster, orders: &BTreeSet<usize>) {
+    if fixture == FORMAT_3_FIXTURE {
+        return;
+    }
+    let changes = drain_feed(&cluster.connect().await, "fulfilment", Segment::ALL).await;
+    let rows = changes.iter().map(|change| change.row.as_ref().unwrap());
+    let mut numbers: Vec<_> = rows.map(|row| row.get_integer("number").unwrap() as usize).collect();
+    numbers.sort_unstable();
+    assert_eq!(numbers, Vec::from_iter(orders.range(FIRST_FEED_ORDER..).copied()));
+}
+
+async fn check_upgrade(fixture: &str, mut cluster: TestCluster) {
     cluster.restart_all_and_wait().await;
     let orders = audit_rows(&cluster).await;
-    assert!(orders.is_superset(&select_numbers(&["saved", "acknowledged"])));
+    assert!(orders.is_superset(&select_numbers(fixture, &["saved", "acknowledged"])));
     let client = cluster.connect().await;
-    let orders = settle_checkouts(&client, orders).await;
+    let orders = settle_checkouts(fixture, &client, orders).await;
 
     // This conflicts with the guard of every checkout whose intent is left.
     let mut write = Transaction::new();
@@ -176,28 +199,34 @@ async fn check_upgrade(mut cluster: TestCluster) {
     cluster.kill_all();
     cluster.restart_all_and_wait().await;
     assert_eq!(audit_rows(&cluster).await, orders);
-    assert_eq!(settle_checkouts(&cluster.connect().await, orders.clone()).await, orders);
+    assert_eq!(settle_checkouts(fixture, &cluster.connect().await, orders.clone()).await, orders);
+    audit_feed(fixture, &cluster, &orders).await;
 }
 
 #[tokio::test]
 async fn crashed_cluster_opens_whole() {
-    check_upgrade(install_fixture().await).await;
+    check_upgrade(FORMAT_3_FIXTURE, install_fixture(FORMAT_3_FIXTURE).await).await;
+}
+
+#[tokio::test]
+async fn crashed_cluster_of_format_4_opens_whole() {
+    check_upgrade(FORMAT_4_FIXTURE, install_fixture(FORMAT_4_FIXTURE).await).await;
 }
 
 #[tokio::test]
 async fn crashed_cluster_opens_whole_with_one_damaged_log() {
-    let cluster = install_fixture().await;
+    let cluster = install_fixture(FORMAT_3_FIXTURE).await;
     let path = cluster.get_servers()[0].data_dir.join("wal-000002.log");
     let mut content = fs::read(&path).unwrap();
     content[40] ^= 1;
     fs::write(&path, content).unwrap();
-    check_upgrade(cluster).await;
+    check_upgrade(FORMAT_3_FIXTURE, cluster).await;
 }
 
 /// Returns the saved backup with the present as its time. A restore keeps the outcomes of transaction
 /// ids only while the backup is younger than their retention.
-fn copy_backup_with_current_time() -> NamedTempFile {
-    let path = format!("{FIXTURE_DIRECTORY}/backup");
+fn copy_backup_with_current_time(fixture: &str) -> NamedTempFile {
+    let path = format!("{FIXTURE_DIRECTORY}/{fixture}/backup");
     let info = Backup::open(fs::File::open(&path).unwrap(), &|_, _, _| ()).unwrap().get_info();
     let created_unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let [old_info, new_info] = [info, BackupInfo { created_unix_ms, ..info }].map(|info| {
@@ -215,13 +244,23 @@ fn copy_backup_with_current_time() -> NamedTempFile {
     file
 }
 
-#[tokio::test]
-async fn backup_with_transactions_in_flight_is_restored_whole() {
+async fn check_restore(fixture: &str) {
     let cluster = start_empty_cluster().await;
-    let backup = copy_backup_with_current_time();
+    let backup = copy_backup_with_current_time(fixture);
     run_on_cluster(&cluster, &["restore", "--input", backup.path().to_str().unwrap()]).await;
     let orders = audit_rows(&cluster).await;
-    assert_eq!(orders, select_numbers(&["saved"]));
-    let orders = settle_checkouts(&cluster.connect().await, orders).await;
+    assert_eq!(orders, select_numbers(fixture, &["saved"]));
+    let orders = settle_checkouts(fixture, &cluster.connect().await, orders).await;
     assert_eq!(audit_rows(&cluster).await, orders);
+    audit_feed(fixture, &cluster, &orders).await;
+}
+
+#[tokio::test]
+async fn backup_with_transactions_in_flight_is_restored_whole() {
+    check_restore(FORMAT_3_FIXTURE).await;
+}
+
+#[tokio::test]
+async fn backup_of_format_2_is_restored_whole() {
+    check_restore(FORMAT_4_FIXTURE).await;
 }
