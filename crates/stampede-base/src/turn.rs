@@ -12,8 +12,11 @@ use crate::{CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {
-    /// The start of the current turn.
+    /// A time that the driver read after it had received all input so far. The process can stall at
+    /// any instruction, so the present may be later by any amount.
     pub now: Timestamp,
+    /// The start of the current turn. Input that arrived after it may still be unread.
+    pub start_time: Timestamp,
     /// This server process.
     pub member: Member,
     /// The index of this worker.
@@ -45,6 +48,7 @@ impl Turn {
     ) -> Self {
         Self {
             now,
+            start_time: now,
             member,
             worker_index,
             settings,

@@ -326,10 +326,10 @@ impl Replica {
         has_work
     }
 
-    /// Returns whether the replica is a primary whose last round began at `now`.
+    /// Returns whether the replica is a primary whose last round began at `time` or later.
     #[inline]
-    pub fn has_sent_round_at(&self, now: Timestamp) -> bool {
-        self.consensus.get_primary().is_some_and(|primary| primary.get_last_round_time() == now)
+    pub fn has_sent_round_since(&self, time: Timestamp) -> bool {
+        self.consensus.get_primary().is_some_and(|primary| primary.get_last_round_time() >= time)
     }
 
     /// Sends more of the backlog that has waited for a catch-up budget.

@@ -206,13 +206,13 @@ impl PartitionTable {
     }
 
     pub(super) fn handle_timeouts(&mut self, environment: &mut Environment, engine: &mut Engine) {
-        if environment.turn.now < self.earliest_deadline {
+        if environment.turn.start_time < self.earliest_deadline {
             return;
         }
         self.earliest_deadline = Timestamp::NEVER;
         let mut due_ids = Vec::new();
         for (index, &deadline) in self.deadlines.iter().enumerate() {
-            if deadline > environment.turn.now {
+            if deadline > environment.turn.start_time {
                 self.earliest_deadline = self.earliest_deadline.min(deadline);
             } else {
                 due_ids.push(PartitionId::from_index(index));
@@ -261,7 +261,7 @@ impl PartitionTable {
         std::mem::swap(&mut self.dirty, &mut self.flushing);
         for id in self.flushing.drain(..) {
             let Some(partition) = &mut self.slots[id.to_index()] else { continue };
-            if skips_sent && partition.replica.has_sent_round_at(environment.turn.now) {
+            if skips_sent && partition.replica.has_sent_round_since(environment.turn.start_time) {
                 self.postponed.push(id);
                 continue;
             }

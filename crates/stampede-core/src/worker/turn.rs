@@ -31,6 +31,8 @@ pub enum Output<'a> {
 }
 
 /// Moves the bytes of a turn. [`Worker::run_turn`] decides the order and the amounts.
+///
+/// Between receiving frames or a batch and passing them on, it calls [`Worker::advance_time`].
 pub trait TurnIo {
     /// Passes disk completions, the batches of other workers and changes of connections to `worker`.
     fn receive_local_input(&mut self, worker: &mut Worker);
@@ -82,6 +84,15 @@ impl Worker {
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 
+    /// Dates the input that follows. The driver must read `now` after it has received that input.
+    ///
+    /// The start of the turn does not suffice: after a stall, it is earlier than the sending of the
+    /// input, and a lifetime or a clock estimate that counted from it would be wrong by the stall.
+    #[inline]
+    pub fn advance_time(&mut self, now: Timestamp) {
+        self.environment.turn.now = now;
+    }
+
     /// Returns the time that a round trip to a peer currently spends in queues of the network.
     pub fn get_network_delay(&self) -> Duration {
         self.environment.outbox.policy.get_network_delay()
@@ -90,7 +101,7 @@ impl Worker {
     fn begin_turn(&mut self, now: Timestamp, pressure: Pressure) {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
-        self.environment.turn.now = now;
+        (self.environment.turn.start_time, self.environment.turn.now) = (now, now);
         let network_delay = self.get_network_delay().max(pressure.network_delay);
         self.environment.turn.pressure = Pressure { queue_delay, network_delay, ..pressure };
         self.engine.begin_turn(now);
@@ -121,6 +132,9 @@ impl Worker {
     }
 
     /// Returns the next deadline of the timers that belong to no partition.
+    ///
+    /// A timer that became due during this turn expires in the next, which first reads what has
+    /// arrived meanwhile. The failure detector discounts a stall itself.
     fn expire_timers(&mut self) -> Timestamp {
         let Environment { turn, peers, outbox, .. } = &mut self.environment;
         let peer_deadline = peers.check_peers(turn.now, &turn.settings, outbox);
@@ -129,7 +143,7 @@ impl Worker {
             self.agent.handle_peer_change(&mut self.environment);
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
-        self.engine.check_timeouts(self.environment.turn.now);
+        self.engine.check_timeouts(self.environment.turn.start_time);
         self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);

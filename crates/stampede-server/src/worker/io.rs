@@ -81,6 +81,7 @@ impl WorkerIo {
     fn handle_mailbox(&mut self, core: &mut Worker) {
         for _ in 0..MAX_TURN_MESSAGE_COUNT {
             let Some(message) = self.mailbox.receive() else { return };
+            core.advance_time(self.state.read_clock());
             match message {
                 Message::Local(batch) => core.handle_local(batch),
                 Message::Synced(report) => core.handle_synced(report),
@@ -104,7 +105,10 @@ impl WorkerIo {
 
     /// Reads at most `max_bytes` from the next connection of `queue`. Returns how many it read.
     fn read_connection(&mut self, queue: ReadQueue, max_bytes: usize, core: &mut Worker) -> usize {
-        let consume = |origin, delay, input: &[u8]| core.handle_frames(origin, delay, input);
+        let consume = |origin, delay, input: &[u8]| {
+            core.advance_time(self.state.read_clock());
+            core.handle_frames(origin, delay, input)
+        };
         self.network.connections.read_next(
             queue,
             &mut self.read_buffer[..max_bytes],

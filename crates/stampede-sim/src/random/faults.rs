@@ -202,7 +202,8 @@ impl FaultInjector {
                 }
             }
             Fault::Pause => {
-                simulation.pause_server(server);
+                let pauses = [Simulation::pause_server, Simulation::pause_server_inside_turn];
+                choose_value(&mut self.rng, pauses)(simulation, server);
                 self.schedule_repair(simulation, move |simulation| {
                     simulation.resume_server(server)
                 });

@@ -221,6 +221,13 @@ impl Process {
         self.threads.iter_mut().for_each(|thread| thread.schedule_turn(io.scheduler.now, io));
     }
 
+    /// Makes the next turn of each worker one that began at `now`, unless it has begun already.
+    pub fn interrupt_turns(&mut self, now: Timestamp) {
+        for thread in &mut self.threads {
+            thread.interrupted_turn_start.get_or_insert(now);
+        }
+    }
+
     pub fn stall_worker(&mut self, worker_index: usize, duration: Duration, io: &mut Io) {
         self.threads[worker_index].stall_turns(duration, io);
     }

@@ -37,6 +37,8 @@ pub(super) struct WorkerThread {
     pub is_out_of_memory: bool,
     pub network_delay: Duration,
     pub connections: Connections,
+    /// The time that the next turn has read already, if a pause has interrupted it.
+    pub interrupted_turn_start: Option<Timestamp>,
     server: ServerId,
     worker_index: u16,
     inputs: InputQueue,
@@ -56,6 +58,7 @@ impl WorkerThread {
             is_out_of_memory: false,
             network_delay: Duration::ZERO,
             connections: Connections::new(server, worker_index),
+            interrupted_turn_start: None,
             server,
             worker_index,
             inputs: VecDeque::new(),
@@ -95,7 +98,11 @@ impl WorkerThread {
     pub fn run_turn(&mut self, origin: Timestamp, cpu: &CpuOptions, io: &mut Io) -> TurnOutput {
         let now = io.scheduler.now;
         let initial_execution_cost = self.compute_execution_cost(cpu);
+        let skew = cpu.worker_clock_skew * u32::from(self.worker_index);
+        let to_process_time = |time: Timestamp| Timestamp(time.0 - origin.0) + skew;
+        let start_time = to_process_time(self.interrupted_turn_start.take().unwrap_or(now));
         let mut turn_io = SimulatedIo {
+            process_time: to_process_time(now),
             inputs: &mut self.inputs,
             client_inputs: &mut self.client_inputs,
             connections: &mut self.connections,
@@ -109,9 +116,7 @@ impl WorkerThread {
             read_bytes: 0,
             output: TurnOutput::default(),
         };
-        let skew = cpu.worker_clock_skew * u32::from(self.worker_index);
-        let deadline =
-            self.worker.run_turn(Timestamp(now.0 - origin.0) + skew, &mut turn_io) - skew;
+        let deadline = self.worker.run_turn(start_time, &mut turn_io) - skew;
         let SimulatedIo { read_bytes, mut output, .. } = turn_io;
         let execution_cost = self.compute_execution_cost(cpu) - initial_execution_cost;
         self.start_load_period(now);
@@ -190,6 +195,8 @@ pub(super) struct TurnOutput {
 
 /// Feeds one turn from the queues of a [`WorkerThread`].
 struct SimulatedIo<'a> {
+    /// The present on the worker's clock.
+    process_time: Timestamp,
     inputs: &'a mut InputQueue,
     client_inputs: &'a mut InputQueue,
     connections: &'a mut Connections,
@@ -203,6 +210,7 @@ struct SimulatedIo<'a> {
 impl SimulatedIo<'_> {
     fn handle_input(&mut self, worker: &mut Worker, arrival_time: Timestamp, input: Input) {
         let delay = self.io.scheduler.now - arrival_time;
+        worker.advance_time(self.process_time);
         match input {
             Input::Packet(socket, packet) => {
                 self.read_bytes +=

@@ -117,6 +117,14 @@ impl Simulation {
         self.update_process(server, |process| process.is_paused = true);
     }
 
+    /// Like [`Self::pause_server`], after each worker has read the time of a turn and before it has
+    /// read that turn's input.
+    pub fn pause_server_inside_turn(&mut self, server: ServerId) {
+        let now = self.get_time();
+        self.pause_server(server);
+        self.update_process(server, |process| process.interrupt_turns(now));
+    }
+
     /// Ends a pause.
     pub fn resume_server(&mut self, server: ServerId) {
         info!(time_us = self.get_time().0, "resume server {server}");

@@ -1,6 +1,8 @@
 //! Row expiry and the retention of outcomes follow monotonic time. The only wall clock is that of a
 //! client, such as a server's HTTP API, and it only sets priorities.
 
+mod interrupted_turns;
+
 use std::time::Duration;
 
 use stampede_client::{Status, StatusQuery};
