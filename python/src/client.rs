@@ -2,7 +2,7 @@
 
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
@@ -14,7 +14,7 @@ use stampede_client::{
 use tokio::runtime::Builder;
 
 use crate::feed::export_feed_page;
-use crate::operations::Operations;
+use crate::operations::{Operations, create_ended_error};
 use crate::options::{KeyArgument, Options, ResendPolicy};
 use crate::outcome::{create_exception, export_commit, export_results, export_status};
 use crate::request::{Request, Runtime, lock_mutex};
@@ -65,31 +65,30 @@ impl Client {
         self.runtime.create_request(future, |py, ()| Ok(py.None().into_bound(py)))
     }
 
-    fn execute(&self, operations: &Operations, options: &Options) -> Request {
-        let (client, transaction) = (self.client.clone(), operations.transaction.clone());
+    fn execute(&self, operations: &Operations, options: &Options) -> PyResult<Request> {
+        let (client, transaction) = (self.client.clone(), operations.copy_transaction()?);
         let options = options.0.clone();
-        create_commit_request(&self.runtime, async move {
+        Ok(create_commit_request(&self.runtime, async move {
             decode_commit(client.execute_with(&transaction, &options).await?, &transaction)
-        })
+        }))
     }
 
     fn create_resend_policy(&self, options: &Options) -> ResendPolicy {
         ResendPolicy(self.client.create_resend_policy(options.0.clone()))
     }
 
-    fn prepare(&self, operations: &Operations) -> Request {
-        let (client, transaction) = (self.client.clone(), operations.transaction.clone());
+    fn prepare(&self, operations: &Operations) -> PyResult<Request> {
+        let (client, transaction) = (self.client.clone(), operations.copy_transaction()?);
         let runtime = Arc::downgrade(&self.runtime);
         let future = async move {
             client.prepare(&transaction).await.map(|prepared| (prepared, transaction))
         };
-        self.runtime.create_request(future, move |py, (prepared, transaction)| {
-            let runtime =
-                runtime.upgrade().ok_or_else(|| PyRuntimeError::new_err("the client is closed"))?;
+        Ok(self.runtime.create_request(future, move |py, (prepared, transaction)| {
+            let runtime = upgrade_runtime(&runtime)?;
             let transaction_id = prepared.get_id().to_string();
             let unsent = Mutex::new(Some((prepared, transaction)));
             Prepared { runtime, transaction_id, unsent }.into_bound_py_any(py)
-        })
+        }))
     }
 
     fn get_status(
@@ -123,7 +122,7 @@ impl Client {
         Ok(TableScan {
             runtime: self.runtime.clone(),
             client: self.client.clone(),
-            query: TableQuery::from_check(check.transaction.clone()).map_err(create_exception)?,
+            query: TableQuery::from_check(check.copy_transaction()?).map_err(create_exception)?,
             pace: ScanPace { concurrency, max_rows_per_s },
             running_scan: Arc::default(),
         })
@@ -145,9 +144,8 @@ impl Client {
         self.runtime.create_request(future, export_feed_page)
     }
 
-    fn begin(&self, options: &Options) -> Handle {
-        let attempt = Attempt { handle: self.client.begin(options.0.clone()), invalid_write: None };
-        Handle { runtime: self.runtime.clone(), state: Arc::new(attempt.into()) }
+    fn begin(&self, py: Python, options: &Options) -> PyResult<Handle> {
+        Handle::new(py, self.runtime.clone(), self.client.begin(options.0.clone()))
     }
 }
 
@@ -173,58 +171,97 @@ impl Prepared {
     }
 }
 
-/// An interactive transaction. Each request first buffers the writes since the previous one.
+/// One attempt of an interactive transaction.
+///
+/// Each method takes its position in the attempt's order before it returns, so it does not matter when,
+/// or whether, its request is awaited.
 #[pyclass(module = "stampede._native", frozen)]
 pub struct Handle {
     runtime: Arc<Runtime>,
-    state: Arc<tokio::sync::Mutex<Attempt>>,
+    /// The writes since the last read.
+    #[pyo3(get)]
+    writes: Py<Operations>,
+    /// `None` once the attempt has ended. No Python code runs under this lock.
+    attempt: Mutex<Option<Attempt>>,
 }
 
 #[pymethods]
 impl Handle {
-    fn read(&self, writes: &mut Operations, reads: &Operations) -> Request {
-        let (state, writes) = (self.state.clone(), std::mem::take(&mut writes.transaction));
-        let reads = reads.transaction.clone();
-        let future = async move { state.lock().await.buffer_writes(writes)?.read(reads).await };
-        self.runtime.create_request(future, |py, results| export_results(py, &results))
+    fn read(&self, reads: &Operations) -> PyResult<Request> {
+        self.runtime.get_open_runtime()?;
+        let reads = reads.copy_transaction()?;
+        let future = match lock_mutex(&self.attempt).as_mut() {
+            Some(attempt) => (attempt.buffer_writes(self.writes.get().take_transaction()))
+                .map(|handle| handle.start_read(reads)),
+            None => Err(create_ended_error().into()),
+        };
+        let future = future.map_err(create_exception)?;
+        Ok(self.runtime.create_request(future, |py, results| export_results(py, &results)))
     }
 
-    /// The result is a `Commit` or `"restart"`.
-    fn commit(&self, writes: &mut Operations) -> Request {
-        let (state, writes) = (self.state.clone(), std::mem::take(&mut writes.transaction));
-        let future = async move {
-            let mut attempt = state.lock().await;
-            match attempt.buffer_writes(writes) {
-                Ok(handle) => handle.commit().await,
+    /// The result is a `Commit`, or the `Handle` of the next attempt.
+    fn commit(&self) -> PyResult<Request> {
+        let (mut attempt, writes) = self.end_attempt()?;
+        Ok(self.create_end_request(async move {
+            let end = match attempt.buffer_writes(writes) {
+                Ok(handle) => handle.commit().await?,
                 Err(failure) => match attempt.abort().await? {
-                    AttemptEnd::Aborted => Err(failure),
-                    end => Ok(end),
+                    AttemptEnd::Aborted => return Err(failure),
+                    end => end,
                 },
-            }
-        };
-        self.runtime.create_request(future, export_attempt_end)
+            };
+            Ok((attempt, end))
+        }))
     }
 
-    /// The result is `"aborted"`, `"restart"`, or the `Commit` of a replay.
-    fn abort(&self, keeps_key_open: bool) -> Request {
-        let state = self.state.clone();
-        let future = async move {
-            let mut attempt = state.lock().await;
-            if keeps_key_open {
-                attempt.handle.keep_key_open().await;
-            }
-            attempt.abort().await
-        };
-        self.runtime.create_request(future, export_attempt_end)
+    /// The result is `"aborted"`, `"aborted_with_open_key"`, the `Commit` of a replay, or the `Handle`
+    /// of the next attempt.
+    fn abort(&self, keeps_key_open: bool) -> PyResult<Request> {
+        let (mut attempt, _) = self.end_attempt()?;
+        attempt.keeps_key_open = keeps_key_open;
+        Ok(self.create_end_request(async move { attempt.abort().await.map(|end| (attempt, end)) }))
+    }
+
+    /// Ends the attempt without a request, unless it has ended.
+    fn close(&self) {
+        self.writes.get().close_transaction();
+        *lock_mutex(&self.attempt) = None;
     }
 }
 
-fn export_attempt_end(py: Python<'_>, end: AttemptEnd) -> PyResult<Bound<'_, PyAny>> {
-    match end {
-        AttemptEnd::Committed(commit) => export_commit(py, &commit, &[]),
-        AttemptEnd::Restart => "restart".into_bound_py_any(py),
-        AttemptEnd::Aborted => "aborted".into_bound_py_any(py),
+impl Handle {
+    fn new(py: Python, runtime: Arc<Runtime>, handle: TransactionHandle) -> PyResult<Self> {
+        let attempt = Some(Attempt { handle, invalid_write: None, keeps_key_open: false }).into();
+        Ok(Self { runtime, writes: Py::new(py, Operations::new())?, attempt })
     }
+
+    /// Returns the attempt and its last writes.
+    fn end_attempt(&self) -> PyResult<(Attempt, Transaction)> {
+        let attempt = lock_mutex(&self.attempt).take();
+        let attempt = attempt.ok_or_else(|| create_exception(create_ended_error()))?;
+        Ok((attempt, self.writes.get().close_transaction()))
+    }
+
+    fn create_end_request(
+        &self,
+        future: impl Future<Output = Result<(Attempt, AttemptEnd), Failure>> + Send + 'static,
+    ) -> Request {
+        let runtime = Arc::downgrade(&self.runtime);
+        self.runtime.create_request(future, move |py, (attempt, end)| match end {
+            AttemptEnd::Committed(commit) => export_commit(py, &commit, &[]),
+            AttemptEnd::Restart => {
+                Self::new(py, upgrade_runtime(&runtime)?, attempt.handle)?.into_bound_py_any(py)
+            }
+            AttemptEnd::Aborted if attempt.keeps_key_open => {
+                "aborted_with_open_key".into_bound_py_any(py)
+            }
+            AttemptEnd::Aborted => "aborted".into_bound_py_any(py),
+        })
+    }
+}
+
+fn upgrade_runtime(runtime: &Weak<Runtime>) -> PyResult<Arc<Runtime>> {
+    runtime.upgrade().ok_or_else(|| PyRuntimeError::new_err("the client is closed"))
 }
 
 /// The current attempt of an interactive transaction.
@@ -232,6 +269,7 @@ struct Attempt {
     handle: TransactionHandle,
     /// An invalid write fails the attempt, so that the others cannot commit without it.
     invalid_write: Option<Failure>,
+    keeps_key_open: bool,
 }
 
 impl Attempt {
@@ -244,7 +282,8 @@ impl Attempt {
 
     async fn abort(&mut self) -> Result<AttemptEnd, Failure> {
         // Like an invalid one-shot transaction, an invalid write leaves its key unused.
-        if self.invalid_write.take().is_some() {
+        self.keeps_key_open |= self.invalid_write.is_some();
+        if self.keeps_key_open {
             self.handle.keep_key_open().await;
         }
         self.handle.abort().await

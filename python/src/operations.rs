@@ -1,21 +1,26 @@
 //! Encodes the operations of a transaction.
 
+use std::sync::Mutex;
+
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use stampede_client::{Error, ErrorCode};
 use stampede_protocol::operation::OperationBuilder;
 use stampede_protocol::{Comparison, Row, Scan, Transaction, Value};
 
+use crate::outcome::create_exception;
+use crate::request::lock_mutex;
 use crate::value::{
     Key, convert_integer, convert_seconds, convert_value, create_type_error, list_entries,
 };
 
 type Object<'py> = Bound<'py, PyAny>;
 
-/// A list of encoded operations. A call that raises adds nothing.
-#[pyclass(module = "stampede._native")]
-#[derive(Default)]
+/// A list of encoded operations, which threads can share. A call that raises adds nothing.
+#[pyclass(module = "stampede._native", frozen)]
 pub struct Operations {
-    pub transaction: Transaction,
+    /// `None` once the attempt that owns the list has ended. No Python code runs under this lock.
+    transaction: Mutex<Option<Transaction>>,
 }
 
 #[pymethods]
@@ -25,24 +30,24 @@ pub struct Operations {
 )]
 impl Operations {
     #[new]
-    fn new() -> Self {
-        Self::default()
+    pub fn new() -> Self {
+        Self { transaction: Mutex::new(Some(Transaction::new())) }
     }
 
-    fn __len__(&self) -> usize {
-        self.transaction.get_operation_count()
+    fn __len__(&self) -> PyResult<usize> {
+        self.access_transaction(|transaction| transaction.get_operation_count())
     }
 
-    fn __repr__(&self) -> String {
-        format!("{:?}", self.transaction)
+    fn __repr__(&self) -> PyResult<String> {
+        self.access_transaction(|transaction| format!("{transaction:?}"))
     }
 
-    fn get(&mut self, table: &str, key: Key, sort_key: Key) {
-        self.transaction.get((table, &key.0, &sort_key.0));
+    fn get(&self, table: &str, key: Key, sort_key: Key) -> PyResult<()> {
+        self.access_transaction(|transaction| transaction.get((table, &key.0, &sort_key.0)))
     }
 
     fn scan(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         prefix: Option<Key>,
@@ -51,18 +56,18 @@ impl Operations {
         cursor: Option<Key>,
         limit: Option<u32>,
         reverse: bool,
-    ) {
+    ) -> PyResult<()> {
         let mut scan = Scan::new().with_reverse(reverse);
         scan.limit = limit.unwrap_or(scan.limit);
         scan = prefix.into_iter().fold(scan, |scan, prefix| scan.with_prefix(prefix.0));
         scan = start.into_iter().fold(scan, |scan, start| scan.with_start(start.0));
         scan = end.into_iter().fold(scan, |scan, end| scan.with_end(end.0));
         scan = cursor.into_iter().fold(scan, |scan, cursor| scan.with_cursor(cursor.0));
-        self.transaction.scan(table, key.0, &scan);
+        self.access_transaction(|transaction| transaction.scan(table, key.0, &scan))
     }
 
     fn check(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         sort_key: Key,
@@ -74,7 +79,7 @@ impl Operations {
     }
 
     fn put(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         sort_key: Key,
@@ -89,7 +94,7 @@ impl Operations {
     }
 
     fn insert(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         sort_key: Key,
@@ -102,7 +107,7 @@ impl Operations {
     }
 
     fn update<'py>(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         sort_key: Key,
@@ -145,7 +150,7 @@ impl Operations {
     }
 
     fn delete(
-        &mut self,
+        &self,
         table: &str,
         key: Key,
         sort_key: Key,
@@ -158,12 +163,35 @@ impl Operations {
 }
 
 impl Operations {
-    fn append(&mut self, build: impl FnOnce(&mut Transaction) -> PyResult<()>) -> PyResult<()> {
+    fn append(&self, build: impl FnOnce(&mut Transaction) -> PyResult<()>) -> PyResult<()> {
         let mut output = Transaction::new();
         build(&mut output)?;
-        self.transaction.append(&output);
-        Ok(())
+        self.access_transaction(|transaction| transaction.append(&output))
     }
+
+    fn access_transaction<R>(&self, access: impl FnOnce(&mut Transaction) -> R) -> PyResult<R> {
+        let result = lock_mutex(&self.transaction).as_mut().map(access);
+        result.ok_or_else(|| create_exception(create_ended_error()))
+    }
+
+    pub fn copy_transaction(&self) -> PyResult<Transaction> {
+        self.access_transaction(|transaction| transaction.clone())
+    }
+
+    /// Removes and returns the operations.
+    pub fn take_transaction(&self) -> Transaction {
+        lock_mutex(&self.transaction).as_mut().map(std::mem::take).unwrap_or_default()
+    }
+
+    /// Returns the operations, and rejects further ones.
+    pub fn close_transaction(&self) -> Transaction {
+        lock_mutex(&self.transaction).take().unwrap_or_default()
+    }
+}
+
+pub fn create_ended_error() -> Error {
+    let message = "the attempt has ended: it can read and write only while its function runs";
+    Error::new(ErrorCode::InvalidRequest, message)
 }
 
 fn convert_row(row: &Object) -> PyResult<Row> {

@@ -1,7 +1,8 @@
 //! The options of one request.
 
 use pyo3::prelude::*;
-use stampede_client::{Error, ErrorCode, IdempotencyKey, TransactionOptions};
+use pyo3::types::PyString;
+use stampede_client::{Error, ErrorCode, Failure, IdempotencyKey, TransactionOptions};
 
 use crate::outcome::create_exception;
 use crate::value::{Key, convert_seconds};
@@ -52,13 +53,28 @@ impl ResendPolicy {
         Options(self.0.get_options())
     }
 
+    fn is_in_doubt(&self) -> bool {
+        self.0.is_in_doubt()
+    }
+
     /// Returns the seconds before the next request, or `None` if the caller is to raise its error.
-    fn handle_error(&mut self, code: &str, message: String) -> PyResult<Option<f64>> {
-        let Ok(code) = code.parse::<ErrorCode>() else { return Ok(None) };
-        let error = Error::new(code, message);
-        match self.0.handle_error(error.clone()) {
+    fn handle_error(
+        &mut self,
+        code: &str,
+        message: &Bound<PyString>,
+        transaction_id: Option<&str>,
+        is_key_closed: bool,
+    ) -> PyResult<Option<f64>> {
+        let code = code.parse().unwrap_or(ErrorCode::FunctionFailed);
+        let failure = Failure {
+            transaction_id: transaction_id.and_then(|id| id.parse().ok()),
+            idempotency_key: self.0.get_options().idempotency_key.map(Box::new),
+            is_key_closed,
+            ..Error::new(code, message.to_string_lossy()).into()
+        };
+        match self.0.handle_error(failure.clone()) {
             Ok(delay) => Ok(Some(delay.as_secs_f64())),
-            Err(reported) if reported == error => Ok(None),
+            Err(reported) if reported == failure => Ok(None),
             Err(reported) => Err(create_exception(reported)),
         }
     }

@@ -24,7 +24,8 @@ pub fn call_constructor<'py>(
 }
 
 fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
-    let Failure { error, attempt_count, transaction_id, label } = failure;
+    let Failure { error, attempt_count, transaction_id, label, idempotency_key, is_key_closed } =
+        failure;
     let id = transaction_id.map(|id| id.to_string());
     let arguments = (
         error.code.to_string(),
@@ -33,6 +34,11 @@ fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
         attempt_count,
         id,
         label.as_deref(),
+        idempotency_key.as_ref().map(|key| {
+            let retention = key.get_retention().map(|retention| retention.as_secs_f64());
+            (key.get_name(), key.get_scope(), retention)
+        }),
+        is_key_closed,
     );
     py.import("stampede._errors")?.call_method1("create_error", arguments)
 }

@@ -50,7 +50,7 @@ impl Runtime {
         }
     }
 
-    fn get_open_runtime(&self) -> PyResult<Arc<tokio::runtime::Runtime>> {
+    pub fn get_open_runtime(&self) -> PyResult<Arc<tokio::runtime::Runtime>> {
         if self.process_id != std::process::id() {
             return Err(PyRuntimeError::new_err("the transaction was started before a fork"));
         }

@@ -7,8 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
-from stampede._base import BaseClient, BaseInteractiveTransaction, compute_resend_delay
-from stampede._errors import StampedeError
+from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
 from stampede._operations import Condition, IdempotencyKey, Key, ScanOptions, Transaction
 from stampede._results import (
     Commit,
@@ -79,7 +78,7 @@ class AsyncInteractiveTransaction(BaseInteractiveTransaction):
 
     async def read(self, reads: Transaction) -> Results:
         """Run any number of `get` and `scan` operations in one request."""
-        return await _run_request(self._handle.read(self._operations, reads._operations))
+        return await _run_request(self._handle.read(reads._operations))
 
     async def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
         """Read a row, or None if it is absent."""
@@ -124,10 +123,10 @@ class AsyncClient(BaseClient):
         until_settled: bool = False,
     ) -> Commit:
         """Run a one-shot transaction: see `Client.execute`."""
+        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return await self._send_request(
             lambda options: _run_request(self._client.execute(transaction._operations, options)),
-            _native.Options(idempotency_key, timeout),
-            until_settled,
+            call,
         )
 
     async def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
@@ -211,30 +210,28 @@ class AsyncClient(BaseClient):
         until_settled: bool = False,
     ) -> T | None:
         """Run `logic` as an interactive transaction: see `Client.transact`."""
+        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return await self._send_request(
-            lambda options: self._run_attempts(logic, self._client.begin(options)),
-            _native.Options(idempotency_key, timeout),
-            until_settled,
+            lambda options: self._run_attempts(logic, self._client.begin(options), call),
+            call,
         )
 
-    async def _send_request(
-        self,
-        send: Callable[[_native.Options], Awaitable[T]],
-        options: _native.Options,
-        until_settled: bool,
-    ) -> T:
-        if not until_settled:
-            return await send(options)
-        policy = self._client.create_resend_policy(options)
+    @staticmethod
+    async def _send_request(send: Callable[[_native.Options], Awaitable[T]], call: CallState) -> T:
         while True:
             try:
-                return await send(policy.get_options())
-            except StampedeError as error:
-                await asyncio.sleep(compute_resend_delay(policy, error))
+                return await send(call.start_request())
+            except Exception as error:
+                delay = call.compute_resend_delay(error)
+                if delay is None:
+                    raise
+            await asyncio.sleep(delay)
 
     @staticmethod
     async def _run_attempts(
-        logic: Callable[[AsyncInteractiveTransaction], Awaitable[T]], handle: _native.Handle
+        logic: Callable[[AsyncInteractiveTransaction], Awaitable[T]],
+        handle: _native.Handle,
+        call: CallState,
     ) -> T | None:
         attempt_counts = itertools.count(1)
         while True:
@@ -243,10 +240,15 @@ class AsyncClient(BaseClient):
             try:
                 value = await logic(attempt)
             except Exception as error:
-                end = await _run_request(handle.abort(attempt._is_transient(error)))
-                if end == "aborted":
+                is_transient = attempt._is_transient(error)
+                end = await _run_request(handle.abort(is_transient))
+                if isinstance(end, str):
+                    call.record_abort(is_transient=is_transient, is_key_closed=end == "aborted")
                     raise
             else:
-                end = await _run_request(handle.commit(attempt._operations))
+                end = await _run_request(handle.commit())
+            finally:
+                handle.close()
             if isinstance(end, Commit):
                 return None if end.is_replay else value
+            handle = end

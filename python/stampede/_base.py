@@ -87,12 +87,45 @@ def _resolve_file(path: str | os.PathLike[str] | None) -> Path | None:
     return Path(path).absolute()
 
 
-def compute_resend_delay(policy: _native.ResendPolicy, error: StampedeError) -> float:
-    """Return the seconds to wait before a resend. Raise if `error` ends the request."""
-    delay = policy.handle_error(error.code, error.message)
-    if delay is None:
-        raise error
-    return delay
+class CallState:
+    """Decides whether the error of a request ends its call of `execute` or `transact`."""
+
+    def __init__(
+        self, client: _native.Client, options: _native.Options, until_settled: bool
+    ) -> None:
+        self._options = options
+        self._policy = client.create_resend_policy(options) if until_settled else None
+        # Whether the function's exception is transient, and whether it has closed the key.
+        self._abort: tuple[bool, bool] | None = None
+
+    def start_request(self) -> _native.Options:
+        """Return the options of the next request."""
+        self._abort = None
+        return self._policy.get_options() if self._policy else self._options
+
+    def record_abort(self, *, is_transient: bool, is_key_closed: bool) -> None:
+        """Record that the request ends with an exception of its function."""
+        self._abort = is_transient, is_key_closed
+
+    def compute_resend_delay(self, error: Exception) -> float | None:
+        """Return the seconds to wait before a resend, or None if the call ends with `error`.
+
+        Raise `OutcomeUnknownError` if the call ends while one of its requests may have committed.
+        """
+        policy = self._policy
+        if policy is None:
+            return None
+        if isinstance(error, StampedeError) and self._abort is None:
+            return policy.handle_error(
+                error.code, error.message, error.transaction_id, error._is_key_closed
+            )
+        is_transient, is_key_closed = self._abort or (False, False)
+        if policy.is_in_doubt():
+            code = "unavailable" if is_transient else "function_failed"
+            return policy.handle_error(code, repr(error), None, is_key_closed)
+        if isinstance(error, StampedeError):
+            return policy.handle_error(error.code, error.message, None, is_key_closed)
+        return None
 
 
 class BaseInteractiveTransaction(WriteBuffer):
@@ -103,7 +136,7 @@ class BaseInteractiveTransaction(WriteBuffer):
     """
 
     def __init__(self, handle: _native.Handle, attempt_count: int) -> None:
-        super().__init__()
+        self._operations = handle.writes
         self._handle = handle
         self.attempt_count = attempt_count
         self._keeps_key_open = False

@@ -6,8 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
-from stampede._base import BaseClient, BaseInteractiveTransaction, compute_resend_delay
-from stampede._errors import StampedeError
+from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
 from stampede._operations import Condition, IdempotencyKey, Key, ScanOptions, Transaction
 from stampede._results import (
     Commit,
@@ -44,7 +43,7 @@ class InteractiveTransaction(BaseInteractiveTransaction):
 
     def read(self, reads: Transaction) -> Results:
         """Run any number of `get` and `scan` operations in one request."""
-        return self._handle.read(self._operations, reads._operations).wait()
+        return self._handle.read(reads._operations).wait()
 
     def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
         """Read a row, or None if it is absent."""
@@ -86,10 +85,10 @@ class Client(BaseClient):
         With `until_settled`, it is also resent after overloads, outages and lost answers, under
         `idempotency_key` or a new key, for up to `timeout` or else half of the key's retention.
         """
+        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return self._send_request(
             lambda options: self._client.execute(transaction._operations, options).wait(),
-            _native.Options(idempotency_key, timeout),
-            until_settled,
+            call,
         )
 
     def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
@@ -180,27 +179,26 @@ class Client(BaseClient):
         effects. Its exception propagates only if its reads were consistent. The value is None if
         an earlier request committed under the idempotency key. For `until_settled`, see `execute`.
         """
+        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return self._send_request(
-            lambda options: self._run_attempts(logic, self._client.begin(options)),
-            _native.Options(idempotency_key, timeout),
-            until_settled,
+            lambda options: self._run_attempts(logic, self._client.begin(options), call),
+            call,
         )
 
-    def _send_request(
-        self, send: Callable[[_native.Options], T], options: _native.Options, until_settled: bool
-    ) -> T:
-        if not until_settled:
-            return send(options)
-        policy = self._client.create_resend_policy(options)
+    @staticmethod
+    def _send_request(send: Callable[[_native.Options], T], call: CallState) -> T:
         while True:
             try:
-                return send(policy.get_options())
-            except StampedeError as error:
-                time.sleep(compute_resend_delay(policy, error))
+                return send(call.start_request())
+            except Exception as error:
+                delay = call.compute_resend_delay(error)
+                if delay is None:
+                    raise
+            time.sleep(delay)
 
     @staticmethod
     def _run_attempts(
-        logic: Callable[[InteractiveTransaction], T], handle: _native.Handle
+        logic: Callable[[InteractiveTransaction], T], handle: _native.Handle, call: CallState
     ) -> T | None:
         attempt_counts = itertools.count(1)
         while True:
@@ -209,14 +207,19 @@ class Client(BaseClient):
             try:
                 value = logic(attempt)
             except Exception as error:
-                end = handle.abort(attempt._is_transient(error)).wait()
-                if end == "aborted":
+                is_transient = attempt._is_transient(error)
+                end = handle.abort(is_transient).wait()
+                if isinstance(end, str):
+                    call.record_abort(is_transient=is_transient, is_key_closed=end == "aborted")
                     raise
             else:
                 _reject_awaitable(value)
-                end = handle.commit(attempt._operations).wait()
+                end = handle.commit().wait()
+            finally:
+                handle.close()
             if isinstance(end, Commit):
                 return None if end.is_replay else value
+            handle = end
 
 
 def _reject_awaitable(value: object) -> None:

@@ -1,5 +1,7 @@
 """The exceptions, by what the caller should do next."""
 
+from stampede._operations import IdempotencyKey, Key
+
 
 class StampedeError(Exception):
     """A request failed.
@@ -10,8 +12,14 @@ class StampedeError(Exception):
         operation_index: The index of one operation that failed, if any did.
         label: The label of that operation, if it has one.
         attempt_count: The number of attempts.
-        transaction_id: The id of the last attempt, for a status query.
+        transaction_id: The id of the last attempt, for a status query. None if several requests
+            may have committed.
+        idempotency_key: The key of the request, a generated one too, for a status query or a
+            resend.
     """
+
+    idempotency_key: Key | IdempotencyKey | None = None
+    _is_key_closed = False
 
     def __init__(
         self,
@@ -100,7 +108,27 @@ def create_error(
     attempt_count: int,
     transaction_id: str | None,
     label: str | None,
+    key: tuple[bytes, bytes | None, float | None] | None,
+    is_key_closed: bool,
 ) -> StampedeError:
     """Return the exception for `code`. The native module calls this."""
     error_class = _ERROR_CLASSES.get(code, StampedeError)
-    return error_class(code, message, operation_index, attempt_count, transaction_id, label)
+    error = error_class(code, message, operation_index, attempt_count, transaction_id, label)
+    error.idempotency_key = key and _create_key(*key)
+    error._is_key_closed = is_key_closed
+    return error
+
+
+def _create_key(name: bytes, scope: bytes | None, retention: float | None) -> Key | IdempotencyKey:
+    if scope is None and retention is None:
+        return _decode_key(name)
+    return IdempotencyKey(
+        _decode_key(name), scope=scope and _decode_key(scope), retention=retention
+    )
+
+
+def _decode_key(key: bytes) -> Key:
+    try:
+        return key.decode()
+    except UnicodeDecodeError:
+        return key

@@ -39,6 +39,11 @@ impl IdempotencyKey {
         self.scope.as_deref()
     }
 
+    /// Returns the key's own [retention](Self::with_retention).
+    pub fn get_retention(&self) -> Option<Duration> {
+        self.retention
+    }
+
     /// Stores the key with the rows whose partition key is `scope`, such as a shopper, so that it adds
     /// no partition to their transactions. The scope is part of the key: every resend and every status
     /// query must repeat it.

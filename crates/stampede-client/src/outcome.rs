@@ -46,10 +46,15 @@ pub struct Failure {
     pub error: Error,
     /// The number of attempts, or for an interactive transaction the runs of its closure.
     pub attempt_count: u32,
-    /// The id of the last attempt, for a status query.
+    /// The id of the last attempt, for a status query. `None` if several requests may have committed.
     pub transaction_id: Option<TransactionId>,
     /// The [label](crate::OperationBuilder::set_label) of the operation that failed.
     pub label: Option<Box<str>>,
+    /// The idempotency key, a generated one too, for a status query or a resend.
+    pub idempotency_key: Option<Box<IdempotencyKey>>,
+    /// Whether `idempotency_key` has a recorded outcome, so that this failure holds for every request
+    /// under it.
+    pub is_key_closed: bool,
 }
 
 impl Failure {
@@ -79,7 +84,14 @@ impl Failure {
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        Self { error, attempt_count: 0, transaction_id: None, label: None }
+        Self {
+            error,
+            attempt_count: 0,
+            transaction_id: None,
+            label: None,
+            idempotency_key: None,
+            is_key_closed: false,
+        }
     }
 }
 

@@ -1,13 +1,14 @@
 //! Interactive transactions on the async client.
 
 use std::any::Any;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
+use tokio::sync::{mpsc, oneshot};
 
-use super::Client;
-use super::driver::{Machine, ReplySender};
+use super::{Client, create_stopped_error};
 use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure};
@@ -26,7 +27,8 @@ pub struct InteractiveCommit<V> {
 pub enum AttemptEnd {
     /// The transaction committed, or an earlier request did under its idempotency key.
     Committed(Commit),
-    /// A read was out of date. Run the logic again on the same handle.
+    /// A read was out of date. Run the logic again on the handle that ended the attempt, or on new
+    /// clones of it.
     Restart,
     /// The abort is final, and the reads that led to it were consistent.
     Aborted,
@@ -56,6 +58,7 @@ impl Client {
     ) -> Result<InteractiveCommit<V>, E> {
         // An `AsyncFnMut(&mut _)` that borrows variables cannot be proved `Send` by the compiler, so
         // `logic` gets a clone of the handle instead.
+        let key = options.idempotency_key.clone();
         let handle = self.begin(options);
         loop {
             let result = logic(handle.clone()).await;
@@ -68,7 +71,15 @@ impl Client {
                     let value = result.ok().filter(|_| !commit.is_replay);
                     return Ok(InteractiveCommit { value, commit });
                 }
-                (AttemptEnd::Aborted, Err(error)) => return Err(error),
+                (AttemptEnd::Aborted, Err(mut error)) => {
+                    if let Some(key) = key.filter(|_| !handle.lock_state().keeps_key_open)
+                        && let Some(failure) = <dyn Any>::downcast_mut::<Failure>(&mut error)
+                    {
+                        (failure.idempotency_key, failure.is_key_closed) =
+                            (Some(Box::new(key)), true);
+                    }
+                    return Err(error);
+                }
                 _ => {}
             }
         }
@@ -76,38 +87,111 @@ impl Client {
 
     /// Starts an interactive transaction whose attempts the caller runs itself.
     pub fn begin(&self, options: TransactionOptions) -> TransactionHandle {
-        let state = Some(InteractiveTransaction::new(options)).into();
-        TransactionHandle(Arc::new(SharedState {
-            client: self.clone(),
-            state,
-            writes: Mutex::default(),
-        }))
+        let (steps, receiver) = mpsc::unbounded_channel();
+        self.runtime.spawn(run_steps(self.clone(), InteractiveTransaction::new(options), receiver));
+        let state = SharedState {
+            steps,
+            open_attempt: Some(1),
+            writes: Transaction::new(),
+            keeps_key_open: false,
+        };
+        TransactionHandle { state: Arc::new(state.into()), attempt: AtomicU32::new(1) }
     }
 }
 
-/// A running interactive transaction. Reads see its own writes, which are buffered until the commit.
+/// An attempt of an interactive transaction. Writes are buffered until the commit.
 ///
-/// Clones refer to the same transaction. Concurrent reads run one after another.
-#[derive(Clone, Debug)]
-pub struct TransactionHandle(Arc<SharedState>);
+/// Clones refer to the same attempt, and can neither read nor write once it has ended. Concurrent reads
+/// run one after another, and each sees the writes that were buffered before it started. The future of
+/// a read may be dropped at any time.
+#[derive(Debug)]
+pub struct TransactionHandle {
+    state: Arc<Mutex<SharedState>>,
+    /// The number of the attempt to which this handle belongs.
+    attempt: AtomicU32,
+}
+
+impl Clone for TransactionHandle {
+    fn clone(&self) -> Self {
+        Self { state: self.state.clone(), attempt: self.attempt.load(Ordering::Relaxed).into() }
+    }
+}
 
 #[derive(Debug)]
 struct SharedState {
+    steps: mpsc::UnboundedSender<QueuedStep>,
+    /// The number of the attempt that may read and write. `None` from the start of its commit or abort.
+    open_attempt: Option<u32>,
+    /// The validated writes since the last step was queued.
+    writes: Transaction,
+    keeps_key_open: bool,
+}
+
+#[derive(Debug)]
+enum StepKind {
+    Read(Transaction),
+    Commit,
+    Abort,
+}
+
+#[derive(Debug)]
+struct QueuedStep {
+    /// The writes that precede the step.
+    writes: Transaction,
+    keeps_key_open: bool,
+    kind: StepKind,
+    reply: oneshot::Sender<InteractiveEvent>,
+}
+
+/// Runs `steps` in order. This task owns the state, so a caller that drops a future cannot lose it.
+async fn run_steps(
     client: Client,
-    /// `None` once the transaction has ended or the future of a request was dropped.
-    state: tokio::sync::Mutex<Option<InteractiveTransaction>>,
-    /// The validated writes since the last request.
-    writes: Mutex<Transaction>,
+    mut state: InteractiveTransaction,
+    mut steps: mpsc::UnboundedReceiver<QueuedStep>,
+) -> Result<(), Error> {
+    while let Some(QueuedStep { writes, keeps_key_open, kind, reply }) = steps.recv().await {
+        state.buffer_writes(&writes);
+        if keeps_key_open {
+            state.keep_key_open();
+        }
+        if reply.is_closed() && matches!(kind, StepKind::Read(_)) {
+            continue;
+        }
+        let request = client.run_command(move |machine, sender| match kind {
+            StepKind::Read(reads) => machine.read(state, &reads, sender),
+            StepKind::Commit => machine.commit(state, sender),
+            StepKind::Abort => machine.abort(state, sender),
+        });
+        state = match request.await? {
+            Reply::Interactive(state, event) => {
+                // The caller may have dropped its future.
+                let _ = reply.send(event);
+                state
+            }
+            reply => unreachable!("expected Reply::Interactive, got {reply:?}"),
+        };
+    }
+    Ok(())
 }
 
 impl TransactionHandle {
     /// Runs any number of `get` and `scan` operations in one request.
     pub async fn read(&self, reads: Transaction) -> Result<Vec<OperationResult>, Failure> {
-        match self.run_step(move |machine, state, reply| machine.read(state, &reads, reply)).await?
-        {
-            InteractiveEvent::Read(results) => results,
-            InteractiveEvent::Finished(Err(failure)) => Err(failure),
-            event => unreachable!("a read cannot end with {event:?}"),
+        self.start_read(reads).await
+    }
+
+    /// Like [`Self::read`], but the read starts with this call, not with the first poll of its future.
+    pub fn start_read(
+        &self,
+        reads: Transaction,
+    ) -> impl Future<Output = Result<Vec<OperationResult>, Failure>> + use<> {
+        let event = self.queue_step(StepKind::Read(reads));
+        async move {
+            match event?.await.map_err(|_| create_stopped_error())? {
+                InteractiveEvent::Read(results) => results,
+                InteractiveEvent::Finished(Err(failure)) => Err(failure),
+                event => unreachable!("a read cannot end with {event:?}"),
+            }
         }
     }
 
@@ -116,63 +200,64 @@ impl TransactionHandle {
         let mut writes = Transaction::new();
         build(&mut writes);
         InteractiveTransaction::validate_writes(&writes)?;
-        self.lock_writes().append(&writes);
+        self.lock_open_attempt()?.writes.append(&writes);
         Ok(())
     }
 
     /// Declares the error with which this attempt is about to fail transient: it is not recorded
     /// under the idempotency key, so the transaction can run again under the same key.
     pub async fn keep_key_open(&self) {
-        if let Some(state) = self.0.state.lock().await.as_mut() {
-            state.keep_key_open();
+        if let Ok(mut state) = self.lock_open_attempt() {
+            state.keeps_key_open = true;
         }
-    }
-
-    fn lock_writes(&self) -> MutexGuard<'_, Transaction> {
-        self.0.writes.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Validates the reads and applies the writes. Not for use within [`Client::transact`].
     pub async fn commit(&self) -> Result<AttemptEnd, Failure> {
-        self.end_attempt(Machine::commit).await
+        self.end_attempt(StepKind::Commit).await
     }
 
     /// Discards the writes, and validates the reads. Not for use within [`Client::transact`].
     pub async fn abort(&self) -> Result<AttemptEnd, Failure> {
-        self.end_attempt(Machine::abort).await
+        self.end_attempt(StepKind::Abort).await
     }
 
-    async fn end_attempt(
-        &self,
-        submit: fn(&mut Machine, InteractiveTransaction, ReplySender),
-    ) -> Result<AttemptEnd, Failure> {
-        let end = match self.run_step(submit).await? {
-            InteractiveEvent::Restart => return Ok(AttemptEnd::Restart),
+    async fn end_attempt(&self, kind: StepKind) -> Result<AttemptEnd, Failure> {
+        match self.queue_step(kind)?.await.map_err(|_| create_stopped_error())? {
+            InteractiveEvent::Restart => {
+                let mut state = self.lock_state();
+                state.open_attempt = Some(self.attempt.fetch_add(1, Ordering::Relaxed) + 1);
+                state.keeps_key_open = false;
+                Ok(AttemptEnd::Restart)
+            }
             InteractiveEvent::Finished(result) => result.map(AttemptEnd::Committed),
             InteractiveEvent::Aborted => Ok(AttemptEnd::Aborted),
             event @ InteractiveEvent::Read(_) => {
                 unreachable!("an attempt cannot end with {event:?}")
             }
-        };
-        *self.0.state.lock().await = None;
-        end
+        }
     }
 
-    async fn run_step(
-        &self,
-        submit: impl FnOnce(&mut Machine, InteractiveTransaction, ReplySender) + Send + 'static,
-    ) -> Result<InteractiveEvent, Error> {
-        let mut slot = self.0.state.lock().await;
-        let mut state = slot.take().ok_or_else(create_ended_error)?;
-        state.buffer_writes(&std::mem::take(&mut self.lock_writes()));
-        match self.0.client.run_command(move |machine, reply| submit(machine, state, reply)).await?
-        {
-            Reply::Interactive(state, event) => {
-                *slot = Some(state);
-                Ok(event)
-            }
-            reply => unreachable!("expected Reply::Interactive, got {reply:?}"),
+    fn queue_step(&self, kind: StepKind) -> Result<oneshot::Receiver<InteractiveEvent>, Error> {
+        let mut state = self.lock_open_attempt()?;
+        if !matches!(kind, StepKind::Read(_)) {
+            state.open_attempt = None;
         }
+        let (writes, keeps_key_open) = (std::mem::take(&mut state.writes), state.keeps_key_open);
+        let (reply, event) = oneshot::channel();
+        // If the task has stopped, `reply` is dropped and `event` fails.
+        drop(state.steps.send(QueuedStep { writes, keeps_key_open, kind, reply }));
+        Ok(event)
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, SharedState> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_open_attempt(&self) -> Result<MutexGuard<'_, SharedState>, Error> {
+        let state = self.lock_state();
+        let is_open = state.open_attempt == Some(self.attempt.load(Ordering::Relaxed));
+        is_open.then_some(state).ok_or_else(create_ended_error)
     }
 }
 
@@ -182,6 +267,6 @@ fn is_transient_failure(error: &dyn Any) -> bool {
 }
 
 fn create_ended_error() -> Error {
-    let message = "the transaction has ended, or one of its requests was cancelled";
+    let message = "the attempt has ended: its handle can neither read nor write";
     Error::new(ErrorCode::InvalidRequest, message)
 }

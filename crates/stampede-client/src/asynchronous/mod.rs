@@ -31,6 +31,7 @@ use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target}
 pub struct Client {
     commands: mpsc::UnboundedSender<Command>,
     settings: Arc<Settings>,
+    runtime: tokio::runtime::Handle,
 }
 
 /// Awaits the reply to a request, which is always of the variant that belongs to the request.
@@ -57,7 +58,7 @@ impl Client {
             }
             _ => create_transport_error(error),
         })?;
-        Ok(Self { commands, settings })
+        Ok(Self { commands, settings, runtime: tokio::runtime::Handle::current() })
     }
 
     /// Creates a client and waits, up to the default timeout, until it has reached the cluster.
@@ -177,14 +178,18 @@ impl Client {
     ) -> Result<R, Error> {
         let (sender, receiver) = oneshot::channel();
         self.send_command(move |machine| command(machine, sender));
-        let message = "the client's task has stopped, as it does when its runtime shuts down";
-        receiver.await.map_err(|_| Error::new(ErrorCode::OutcomeUnknown, message))
+        receiver.await.map_err(|_| create_stopped_error())
     }
 
     /// If the task has stopped, the command is dropped with any sender that it holds.
     fn send_command(&self, command: impl FnOnce(&mut Machine) + Send + 'static) {
         drop(self.commands.send(Box::new(command)));
     }
+}
+
+fn create_stopped_error() -> Error {
+    let message = "the client's task has stopped, as it does when its runtime shuts down";
+    Error::new(ErrorCode::OutcomeUnknown, message)
 }
 
 /// A one-shot transaction that has its id and has not been sent.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::id::TransactionId;
 use stampede_protocol::{Transaction, quote_bytes};
 
 use super::Client;
@@ -23,6 +24,8 @@ pub struct ResendPolicy {
     max_delay: Duration,
     /// Whether a request has ended with an unknown outcome.
     is_in_doubt: bool,
+    /// The id of that request, if it is the only one.
+    unsettled_id: Option<TransactionId>,
 }
 
 impl ResendPolicy {
@@ -32,26 +35,47 @@ impl ResendPolicy {
         TransactionOptions { timeout, idempotency_key: Some(self.key.clone()) }
     }
 
-    /// Returns the delay before the next request, or the error to report in place of `error`.
-    pub fn handle_error(&mut self, error: Error) -> Result<Duration, Error> {
-        use ErrorCode::*;
-        self.is_in_doubt |= error.code == OutcomeUnknown;
-        let is_transient = error.code == OutcomeUnknown || error.code.is_retryable();
+    /// Returns whether a request may have committed.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Returns the delay before the next request, or the failure to report in place of `failure`.
+    ///
+    /// Once a request may have committed, only a failure that has closed the key is definite.
+    pub fn handle_error(&mut self, failure: Failure) -> Result<Duration, Failure> {
+        let has_same_key = failure.idempotency_key.as_deref() == Some(&self.key);
+        if has_same_key && failure.is_key_closed {
+            return Err(failure);
+        }
+        if failure.is_outcome_unknown() {
+            self.unsettled_id =
+                failure.transaction_id.filter(|_| has_same_key && !self.is_in_doubt);
+            self.is_in_doubt = true;
+        }
+        let is_transient = failure.is_outcome_unknown() || failure.is_retryable();
         let delay = rand::random_range(self.max_delay / 2..=self.max_delay);
         if is_transient && delay + MIN_DELAY < self.get_remaining_time() {
             self.max_delay = MAX_DELAY.min(2 * self.max_delay);
             return Ok(delay);
         }
-        let is_key_unread = is_transient
-            || matches!(error.code, Unauthenticated | PermissionDenied | ClusterChanged);
-        if self.is_in_doubt && is_key_unread {
-            let key = quote_bytes(self.key.get_name());
-            return Err(Error::new(
-                OutcomeUnknown,
-                format!("idempotency_key {key} is not settled: {error}"),
-            ));
+        Err(if self.is_in_doubt { self.create_unsettled_failure(&failure) } else { failure })
+    }
+
+    fn create_unsettled_failure(&self, last_failure: &Failure) -> Failure {
+        let mut cause = last_failure.to_string();
+        // The status of the last id says nothing about the other requests.
+        if let Some(id) = last_failure.transaction_id.filter(|&id| Some(id) != self.unsettled_id) {
+            cause = cause.replace(&format!("transaction {id}"), "the last request");
         }
-        Err(error)
+        let key = quote_bytes(self.key.get_name());
+        let message = format!("idempotency_key {key} is not settled: {cause}");
+        Failure {
+            attempt_count: last_failure.attempt_count,
+            transaction_id: self.unsettled_id,
+            idempotency_key: Some(Box::new(self.key.clone())),
+            ..Error::new(ErrorCode::OutcomeUnknown, message).into()
+        }
     }
 
     fn get_remaining_time(&self) -> Duration {
@@ -89,10 +113,7 @@ impl Client {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
             };
-            match policy.handle_error(failure.error) {
-                Ok(delay) => tokio::time::sleep(delay).await,
-                Err(error) => return Err(Failure { error, ..failure }),
-            }
+            tokio::time::sleep(policy.handle_error(failure)?).await;
         }
     }
 
@@ -107,6 +128,54 @@ impl Client {
             total_timeout: options.timeout.unwrap_or(Duration::MAX).min(max_timeout),
             max_delay: MIN_DELAY,
             is_in_doubt: false,
+            unsettled_id: None,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::id::{ClientGeneration, ClientId, PartitionId};
+
+    use super::*;
+    use crate::ClientOptions;
+
+    /// Returns the failure of a call whose requests fail with `codes`. The sequence number of each id
+    /// is its index. `is_key_closed` applies to the last request.
+    async fn fail_requests(codes: &[ErrorCode], is_key_closed: bool) -> Failure {
+        let client = Client::new(ClientOptions::new(["127.0.0.1:1"])).unwrap();
+        let mut requests = (0..).zip(codes);
+        let call = client.run_until_settled(TransactionOptions::default(), |options| {
+            let (sequence, &code) = requests.next().unwrap();
+            let (generation, client, home) = (ClientGeneration(1), ClientId(1), PartitionId(0));
+            let id = TransactionId { generation, client, home, sequence };
+            std::future::ready(Err::<(), _>(Failure {
+                transaction_id: Some(id),
+                idempotency_key: options.idempotency_key.map(Box::new),
+                is_key_closed: is_key_closed && sequence as usize == codes.len() - 1,
+                ..Error::new(code, format!("transaction {id} failed")).into()
+            }))
+        });
+        call.await.unwrap_err()
+    }
+
+    #[tokio::test]
+    async fn only_a_closed_key_settles_an_unknown_outcome() {
+        let codes = [ErrorCode::OutcomeUnknown, ErrorCode::Timeout, ErrorCode::ConditionFailed];
+        assert_eq!(fail_requests(&codes, true).await.error.code, ErrorCode::ConditionFailed);
+        assert!(fail_requests(&codes, false).await.is_outcome_unknown());
+        assert_eq!(fail_requests(&codes[1..], false).await.error.code, ErrorCode::ConditionFailed);
+    }
+
+    #[tokio::test]
+    async fn unknown_outcome_has_the_key_and_only_an_id_that_covers_the_call() {
+        use ErrorCode::*;
+        let failure = fail_requests(&[Timeout, OutcomeUnknown, Unauthenticated], false).await;
+        assert_eq!(failure.transaction_id.map(|id| id.sequence), Some(1));
+        let failure =
+            fail_requests(&[OutcomeUnknown, OutcomeUnknown, Unauthenticated], false).await;
+        assert!(failure.is_outcome_unknown() && failure.idempotency_key.is_some());
+        assert_eq!(failure.transaction_id, None);
+        assert!(failure.error.message.ends_with("the last request failed"), "{failure}");
     }
 }

@@ -175,6 +175,7 @@ impl Settlement {
         key_index: Option<u32>,
     ) -> Result<Self, Failure> {
         use ErrorCode::*;
+        failure.idempotency_key = Some(Box::new(claim.key.clone()));
         // A read of the key after each refusal would add to the overload.
         if matches!(
             failure.error.code,
@@ -231,15 +232,16 @@ impl Settlement {
     /// Returns what to report for the request.
     pub fn into_result(self, verdict: Verdict) -> Result<Commit, Failure> {
         let attempt_count = self.failure.attempt_count;
-        match verdict {
+        let (is_key_closed, failure) = match verdict {
             Verdict::Committed => {
-                Ok(Commit { is_replay: true, attempt_count, ..Commit::default() })
+                return Ok(Commit { is_replay: true, attempt_count, ..Commit::default() });
             }
-            Verdict::Unchanged => Err(self.failure),
-            Verdict::Aborted(error) | Verdict::Unknown(error) => {
-                Err(Failure { attempt_count, ..error.into() })
-            }
-        }
+            Verdict::Unchanged => (self.is_inserting, self.failure),
+            Verdict::Aborted(error) => (true, error.into()),
+            Verdict::Unknown(error) => (false, error.into()),
+        };
+        let idempotency_key = Some(Box::new(self.claim.key));
+        Err(Failure { attempt_count, idempotency_key, is_key_closed, ..failure })
     }
 }
 

@@ -1,5 +1,7 @@
 //! The Rust client against real servers.
 
+mod attempts;
+
 use std::time::Duration;
 
 use stampede_client::{

@@ -68,7 +68,7 @@ impl Completion {
             Answer::Aborted(error) | Answer::Failed(error) => error,
             Answer::Expired => Error::new(ErrorCode::OutcomeUnknown, "the outcome has expired"),
         };
-        Err(Failure { error, attempt_count, transaction_id, label: None })
+        Err(Failure { attempt_count, transaction_id, ..error.into() })
     }
 }
 
