@@ -28,6 +28,15 @@ pub struct EventLoop {
     transaction_count: AtomicU64,
 }
 
+/// A failed start drops the loop within another runtime, where a blocking shutdown would panic.
+impl Drop for EventLoop {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.lock_runtime().take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
 impl EventLoop {
     /// Creates a loop without tasks, for the CPUs of the calling thread.
     pub fn new() -> io::Result<Self> {

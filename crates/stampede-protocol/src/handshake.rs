@@ -56,6 +56,24 @@ pub enum Caller {
         /// A peer of the receiver.
         target: ServerId,
     },
+    /// Another server that only needs the reply. The receiver then closes the connection.
+    Probe(Probe),
+}
+
+/// Why a server asks who runs at an address.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Probe {
+    /// It only needs the identity.
+    Identify,
+    /// It is starting with this identity, and is refused if a running server has its id.
+    Join(ServerIdentity),
+    /// It has found two processes with one id.
+    StopDuplicate {
+        /// The process that must stop.
+        incarnation: Incarnation,
+        /// Names the other process.
+        reason: String,
+    },
 }
 
 impl Caller {
@@ -63,7 +81,7 @@ impl Caller {
     pub fn get_protocol_version(&self) -> u32 {
         match self {
             Self::Client { .. } | Self::ProxyClient { .. } => PROTOCOL_VERSION,
-            Self::Peer { .. } => PEER_PROTOCOL_VERSION,
+            Self::Peer { .. } | Self::Probe(_) => PEER_PROTOCOL_VERSION,
         }
     }
 }

@@ -1,11 +1,22 @@
 //! Divides the file descriptors and the memory for buffers among their users.
 
+use crate::error::ServerError;
 use crate::options::ServerOptions;
 
-// The descriptors that these shares leave are for peers, storage and the process itself.
+// The descriptors that these shares leave are for peers, storage and the process itself. If
+// those need more, the shares shrink in proportion.
 const CLIENT_DESCRIPTOR_PERCENT: u64 = 50;
 const HTTP_DESCRIPTOR_PERCENT: u64 = 20;
 const HANDSHAKE_DESCRIPTOR_PERCENT: u64 = 5;
+const SHARED_DESCRIPTOR_PERCENT: u64 =
+    CLIENT_DESCRIPTOR_PERCENT + HTTP_DESCRIPTOR_PERCENT + HANDSHAKE_DESCRIPTOR_PERCENT;
+/// A server does not start with fewer descriptors for the three shares.
+const MIN_SHARED_DESCRIPTOR_COUNT: u64 = 30;
+/// The listeners, the runtimes, the files of the log, probes, and HTTP connections that are closing.
+const PROCESS_DESCRIPTOR_COUNT: u64 = 56;
+/// The poll, ring and event loop of a worker, and its connections to its own peers and gateway.
+const WORKER_DESCRIPTOR_COUNT: u64 = 17;
+const MIN_SERVER_COUNT: usize = 3;
 const MAX_HANDSHAKE_COUNT: u64 = 4096;
 /// The memory limit divided by this is the budget of large HTTP requests and responses.
 const HTTP_BUFFER_DIVISOR: u64 = 8;
@@ -18,31 +29,64 @@ const MEMORY_BYTES_PER_HTTP_CONNECTION: u64 = 512 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Budgets {
     /// The connections of the binary port that have completed a client's handshake.
-    pub max_client_count: usize,
+    max_client_count: usize,
+    /// The descriptors for those connections and for the server's own use.
+    available_descriptor_count: u64,
+    worker_count: u16,
     /// The connections of the binary port whose handshake is in progress.
     pub max_handshake_count: usize,
     pub max_http_connection_count: usize,
     pub max_http_buffered_bytes: usize,
 }
 
+/// Returns the descriptors that a server needs without clients. Each gateway loop of each server
+/// connects to every server.
+fn count_own_descriptors(worker_count: u16, server_count: usize) -> u64 {
+    let (worker_count, server_count) = (u64::from(worker_count), server_count as u64);
+    PROCESS_DESCRIPTOR_COUNT
+        + worker_count * WORKER_DESCRIPTOR_COUNT
+        + 2 * server_count * (worker_count + 1)
+}
+
 impl Budgets {
-    pub fn new(options: &ServerOptions, descriptor_limit: u64) -> Self {
+    pub fn new(options: &ServerOptions, descriptor_limit: u64) -> Result<Self, ServerError> {
+        let worker_count = options.worker_count;
+        let own_count = count_own_descriptors(worker_count, MIN_SERVER_COUNT);
+        let min_limit = own_count + MIN_SHARED_DESCRIPTOR_COUNT;
+        if descriptor_limit < min_limit {
+            return Err(ServerError::InvalidOptions(format!(
+                "--workers {worker_count} needs a limit of at least {min_limit} open files, but the \
+                 limit is {descriptor_limit}; raise it or lower --workers"
+            )));
+        }
         let compute_share = |percent, max_count: u64| {
-            (descriptor_limit.saturating_mul(percent) / 100).min(max_count) as usize
+            let share = descriptor_limit.saturating_mul(percent) / 100;
+            let remainder = (descriptor_limit - own_count).saturating_mul(percent);
+            share.min(remainder / SHARED_DESCRIPTOR_PERCENT).min(max_count) as usize
         };
         let (memory_bytes, client_count) =
             (options.memory_limit_bytes, options.max_client_count as u64);
         let buffered_bytes = (memory_bytes / HTTP_BUFFER_DIVISOR)
             .clamp(MIN_HTTP_BUFFER_BYTES, MAX_HTTP_BUFFER_BYTES);
         let http_connection_count = memory_bytes.div_ceil(MEMORY_BYTES_PER_HTTP_CONNECTION);
-        Self {
+        let max_handshake_count = compute_share(HANDSHAKE_DESCRIPTOR_PERCENT, MAX_HANDSHAKE_COUNT);
+        let max_http_connection_count =
+            compute_share(HTTP_DESCRIPTOR_PERCENT, http_connection_count);
+        Ok(Self {
             max_client_count: compute_share(CLIENT_DESCRIPTOR_PERCENT, client_count),
-            max_handshake_count: compute_share(HANDSHAKE_DESCRIPTOR_PERCENT, MAX_HANDSHAKE_COUNT),
-            max_http_connection_count: compute_share(
-                HTTP_DESCRIPTOR_PERCENT,
-                http_connection_count,
-            ),
+            available_descriptor_count: descriptor_limit
+                - (max_handshake_count + max_http_connection_count) as u64,
+            worker_count,
+            max_handshake_count,
+            max_http_connection_count,
             max_http_buffered_bytes: buffered_bytes as usize,
-        }
+        })
+    }
+
+    /// Returns the number of client connections that fit in a cluster of `server_count` servers.
+    pub fn compute_client_limit(&self, server_count: usize) -> usize {
+        let own_count = count_own_descriptors(self.worker_count, server_count);
+        self.max_client_count
+            .min(self.available_descriptor_count.saturating_sub(own_count) as usize)
     }
 }

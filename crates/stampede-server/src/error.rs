@@ -60,6 +60,11 @@ pub enum ServerError {
         /// The cluster of the seeds.
         remote: ClusterId,
     },
+    /// A server with an empty data directory cannot tell which cluster it must join.
+    #[error(
+        "the seeds {0} and {1} belong to different clusters; remove the wrong one from --seeds"
+    )]
+    MixedSeeds(String, String),
     /// The other servers have a different durability.
     #[error(
         "--durability is {local}, but the seeds have --durability {remote}; to change it, stop all \

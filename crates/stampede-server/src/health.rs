@@ -1,6 +1,6 @@
 //! Tells probes, Prometheus and the log how the server is doing.
 
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -25,12 +25,15 @@ const QUORUM_ERROR_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) struct ServerMonitor {
     /// Set once the workers run.
     pub state: OnceLock<Arc<ServerState>>,
+    pub is_log_loaded: AtomicBool,
 }
 
 impl ServerMonitor {
     /// Returns the state once the status of every worker is recent.
     async fn refresh_state(&self) -> Result<&ServerState, NotReady> {
-        let state = self.state.get().ok_or(NotReady::Loading)?;
+        let is_log_loaded = self.is_log_loaded.load(Ordering::Relaxed);
+        let reason = if is_log_loaded { NotReady::Starting } else { NotReady::Loading };
+        let state = self.state.get().ok_or(reason)?;
         let start = state.read_clock();
         let is_stale = |worker: &WorkerHandle| worker.lock_status().is_stale(start, MAX_STATUS_AGE);
         // The request passes through the control thread, so a stall of that one fails the probe too.

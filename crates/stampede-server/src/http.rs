@@ -20,6 +20,8 @@ use crate::thread::spawn_thread;
 
 /// A client that disconnects leaves its request running, so requests can outnumber connections.
 const MAX_PENDING_REQUESTS_PER_CONNECTION: usize = 4;
+/// Marks the connections of a gateway in a cluster without credentials. It grants no access.
+pub(crate) const GATEWAY_TOKEN: &str = "stampede-gateway";
 /// How long a stop waits for the requests in progress.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -49,6 +51,7 @@ impl HttpService {
         let max_count = MAX_PENDING_REQUESTS_PER_CONNECTION * budgets.max_http_connection_count;
         let settings = &mut client_options.settings;
         settings.max_pending_requests = settings.max_pending_requests.min(max_count);
+        client_options.token = GATEWAY_TOKEN.to_owned();
         if let Some(credentials) = &credentials {
             // The server's certificate stands in for a token, which a reload could revoke.
             client_options.tls = Some(credentials.get_peer_tls_config());
@@ -66,10 +69,11 @@ impl HttpService {
             max_connection_count: budgets.max_http_connection_count,
             max_buffered_bytes: budgets.max_http_buffered_bytes,
         };
-        let runtime = Builder::new_current_thread().enable_all().build()?;
         let (stop_sender, stop_receiver) = oneshot::channel();
         let serve = stampede_http::serve_api(options, async { stop_receiver.await.unwrap_or(()) });
-        let exit = spawn_thread("http".to_owned(), move || runtime.block_on(serve))?;
+        let exit = spawn_thread("http".to_owned(), move || {
+            Builder::new_current_thread().enable_all().build()?.block_on(serve)
+        })?;
         Ok(Self { monitor, event_loops, stop_sender, exit })
     }
 

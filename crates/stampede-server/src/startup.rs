@@ -2,13 +2,15 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use mio::Poll;
-use stampede_core::Worker;
+use stampede_core::{Durability, Worker};
 use stampede_credentials::Credentials;
 use stampede_protocol::id::Incarnation;
 use stampede_protocol::routing::ServerInfo;
+use stampede_wal::WalError;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 
@@ -19,6 +21,7 @@ use crate::disk::DiskQueue;
 use crate::error::ServerError;
 use crate::http::HttpService;
 use crate::mailbox::{Mailbox, create_mailbox};
+use crate::net::join::verify_cluster;
 use crate::net::listener::{BoundPort, accept_connections};
 use crate::options::ServerOptions;
 use crate::signals::ServerSignals;
@@ -31,15 +34,14 @@ use crate::worker::{Message, WorkerLoop};
 /// Runs a server until a signal has stopped it gracefully, or until it fails.
 ///
 /// The caller must exit the process afterward: the memory of the rows is not freed.
-pub fn run_server(mut options: ServerOptions) -> Result<(), ServerError> {
+pub fn run_server(options: ServerOptions) -> Result<(), ServerError> {
     options.validate()?;
     postpone_purging();
     // Threads inherit the restriction.
     restrict_to_cpus(&options.cpus).map_err(|error| {
         ServerError::InvalidOptions(format!("cannot use --cpus {:?}: {error}", options.cpus))
     })?;
-    let budgets = Budgets::new(&options, raise_descriptor_limit());
-    options.max_client_count = budgets.max_client_count;
+    let budgets = Budgets::new(&options, raise_descriptor_limit())?;
 
     let runtime = Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(run_until_stopped(options, budgets));
@@ -53,14 +55,14 @@ async fn run_until_stopped(options: ServerOptions, budgets: Budgets) -> Result<(
     let supervisor = tokio::select! {
         supervisor = start_threads(options, budgets) => supervisor?,
         () = signals.shutdown.wait_for_signal() => {
-            tracing::info!("server stopped while loading its log");
+            tracing::info!("server stopped before it served");
             return Ok(());
         }
     };
     supervisor.run(signals).await
 }
 
-/// It waits only for the replay, during which a stop leaves the data directory valid.
+/// Wherever it waits, a stop leaves the data directory valid.
 async fn start_threads(
     options: ServerOptions,
     budgets: Budgets,
@@ -80,7 +82,7 @@ async fn start_threads(
         zone: options.zone.clone(),
         worker_count: options.worker_count,
     };
-    let http = HttpService::start(
+    let mut http = HttpService::start(
         &options,
         budgets,
         credentials.clone(),
@@ -99,14 +101,16 @@ async fn start_threads(
     let (recovery, cores) = replay.await.expect("a panic aborts the process")?;
     stampede_store::avoid_page_fault_stalls();
     let cluster = cores[0].get_identity().cluster;
+    http.monitor.is_log_loaded.store(true, Ordering::Relaxed);
 
     let (workers, inputs) = (0..info.worker_count)
         .map(|_| create_worker_input())
         .collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
     let disk = DiskQueue::new(options.memory_limit_bytes);
-    let (failure_sender, failures) = mpsc::channel(1);
+    let (failure_sender, mut failures) = mpsc::channel(1);
     let state = Arc::new(ServerState {
         options,
+        budgets,
         info,
         incarnation,
         cluster: cluster.map(Into::into).unwrap_or_default(),
@@ -117,6 +121,7 @@ async fn start_threads(
         disk,
         runtime: Handle::current(),
         start: Instant::now(),
+        join: Default::default(),
         dial_limiter: Default::default(),
         full_queue_count: Default::default(),
         guest_queue: Default::default(),
@@ -130,17 +135,25 @@ async fn start_threads(
     });
     let listener = tokio::net::TcpListener::from_std(port.listen()?)?;
 
-    // With memory durability this invalidates the saved checkpoint. Whatever is likely to fail
-    // therefore comes before it.
-    let log = recovery.finish()?;
-    let disk_state = Arc::clone(&state);
-    let disk_exit = spawn_thread("disk".to_owned(), move || {
-        let report = |index, report| disk_state.send_message(index, Message::Synced(report));
-        disk_state.disk.run_disk_thread(log, disk_state.info.worker_count, report)
-    })?;
+    let disk_exit = spawn_disk_threads(&state).await?;
     let worker_exits = spawn_workers(&state, cores, inputs, &http)?;
     let acceptor =
         tokio::spawn(accept_connections(Arc::clone(&state), listener, budgets.max_handshake_count));
+    if let Some(record) = recovery.get_cluster_record() {
+        let needs_peer = state.options.settings.durability == Durability::Memory;
+        let saved_servers =
+            Worker::decode_saved_servers(record).map_err(ServerError::ClusterRecord)?;
+        tokio::select! {
+            biased;
+            error = http.wait_for_failure() => return Err(ServerError::Http(error)),
+            Some(error) = failures.recv() => return Err(error),
+            result = verify_cluster(&state, &saved_servers, needs_peer) => result?,
+        }
+    }
+
+    // With memory durability this invalidates the saved checkpoint, so nothing after it may fail.
+    state.disk.open_log(recovery.finish()?, state.info.worker_count);
+    state.join.record_start();
     let ServerInfo { address, http_address, zone, worker_count, .. } = &state.info;
     tracing::info!(
         %id, address, http_address, zone, worker_count,
@@ -154,6 +167,23 @@ async fn start_threads(
     Ok(Supervisor { state, failures, http, acceptor, worker_exits, disk_exit })
 }
 
+/// The threads run once the log is open.
+async fn spawn_disk_threads(
+    state: &Arc<ServerState>,
+) -> io::Result<oneshot::Receiver<Result<(), WalError>>> {
+    let is_durable = state.options.settings.durability == Durability::Disk;
+    let (disk_state, (start_sender, disk_start)) = (Arc::clone(state), oneshot::channel());
+    let disk_exit = spawn_thread("disk".to_owned(), move || {
+        let report = |index, report| disk_state.send_message(index, Message::Synced(report));
+        match disk_state.disk.run_disk_thread(|result| drop(start_sender.send(result)), report) {
+            Err(error) if !is_durable => disk_state.disk.retry_close(error),
+            result => result,
+        }
+    })?;
+    disk_start.await.expect("a panic aborts the process")?;
+    Ok(disk_exit)
+}
+
 type WorkerInput = (Poll, Mailbox<Message>);
 
 fn create_worker_input() -> io::Result<(WorkerHandle, WorkerInput)> {
@@ -162,6 +192,7 @@ fn create_worker_input() -> io::Result<(WorkerHandle, WorkerInput)> {
     Ok((WorkerHandle::new(sender), (poll, mailbox)))
 }
 
+/// The workers run once the log is open.
 fn spawn_workers(
     state: &Arc<ServerState>,
     cores: Vec<Worker>,

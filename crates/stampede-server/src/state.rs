@@ -14,12 +14,14 @@ use stampede_protocol::routing::{ClusterInfo, ServerInfo};
 use stampede_protocol::time::Timestamp;
 use tokio::sync::{Notify, mpsc};
 
+use crate::budgets::Budgets;
 use crate::disk::DiskQueue;
 use crate::error::ServerError;
 use crate::mailbox::MailboxSender;
 use crate::metrics::IoCounters;
 use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
+use crate::net::join::JoinState;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
 use crate::worker::{GuestQueue, Message};
@@ -62,6 +64,7 @@ impl WorkerHandle {
 
 pub(crate) struct ServerState {
     pub options: ServerOptions,
+    pub budgets: Budgets,
     pub info: ServerInfo,
     pub incarnation: Incarnation,
     /// Set once, by the data directory, by `init` or by the first peer.
@@ -70,6 +73,7 @@ pub(crate) struct ServerState {
     /// The address that each peer advertised in its last handshake with any worker.
     pub peer_addresses: Mutex<FxHashMap<ServerId, String>>,
     pub peer_incarnations: PeerIncarnations,
+    pub join: JoinState,
     pub dial_limiter: DialLimiter,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,
@@ -144,8 +148,7 @@ impl ServerState {
             Some(index) => &self.workers[usize::from(index)],
             None => self.workers.iter().min_by_key(get_client_count).expect("a worker exists"),
         };
-        if let Remote::Peer { identity: ServerIdentity { info, incarnation, .. }, .. } = &remote {
-            self.peer_incarnations.record_incarnation(info.id, *incarnation);
+        if let Remote::Peer { identity: ServerIdentity { info, .. }, .. } = &remote {
             self.lock_peer_addresses().insert(info.id, info.address.clone());
         } else {
             worker.client_count.fetch_add(1, Ordering::Relaxed);
@@ -156,7 +159,7 @@ impl ServerState {
     /// Refuses a further client at the limit, which keeps file descriptors for peers and the log.
     pub fn check_client_limit(&self) -> Result<(), Error> {
         let counts = self.workers.iter().map(|worker| worker.client_count.load(Ordering::Relaxed));
-        let limit = self.options.max_client_count;
+        let limit = self.budgets.compute_client_limit(self.lock_peer_addresses().len() + 1);
         // A proxy has two sockets.
         if counts.sum::<usize>() + 2 * self.proxy_count.load(Ordering::Relaxed) < limit {
             return Ok(());

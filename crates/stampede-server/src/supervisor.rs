@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stampede_core::Durability;
 use stampede_credentials::Credentials;
 use stampede_wal::WalError;
 use tokio::signal::unix::Signal;
@@ -18,7 +17,7 @@ use crate::error::ServerError;
 use crate::growth::monitor_memory;
 use crate::health::{forward_status_requests, report_lost_quorums};
 use crate::http::HttpService;
-use crate::net::dialer::contact_seeds;
+use crate::net::join::join_cluster;
 use crate::signals::ServerSignals;
 use crate::state::ServerState;
 use crate::worker::Message;
@@ -49,12 +48,10 @@ impl Supervisor {
         spawn_permanent_task(&state, monitor_memory);
         spawn_permanent_task(&state, forward_status_requests);
         spawn_permanent_task(&state, report_lost_quorums);
-        if state.options.settings.durability == Durability::Disk {
-            spawn_permanent_task(&state, monitor_disk_space);
-        }
+        spawn_permanent_task(&state, monitor_disk_space);
         let result = tokio::select! {
             () = signals.wait_for_signal() => Ok(()),
-            Err(error) = contact_seeds(Arc::clone(&state), state.options.seeds.clone()) => Err(error),
+            Err(error) = join_cluster(Arc::clone(&state)) => Err(error),
             error = wait_for_disk_failure(&state) => Err(error),
             error = http.wait_for_failure() => Err(ServerError::Http(error)),
             Some(error) = failures.recv() => Err(error),

@@ -8,7 +8,7 @@ use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::routing::{ClusterInfo, Route, ServerInfo};
 use stampede_protocol::time::Timestamp;
 
-use super::{PartitionTable, ReplayError};
+use super::{PartitionTable, ReplayError, Worker};
 use crate::Environment;
 
 /// How often worker 0 compares the record with what it has saved.
@@ -38,6 +38,13 @@ pub fn load_record(
     environment.view.routing.update_route(PartitionId::SYSTEM, &record.system_route);
     environment.view.client_generation = record.client_generation;
     Ok(())
+}
+
+impl Worker {
+    /// Returns the servers in `cluster_record`, including this one at its previous address.
+    pub fn decode_saved_servers(cluster_record: &[u8]) -> Result<Vec<ServerInfo>, ReplayError> {
+        Ok(decode::<ClusterRecord>(cluster_record)?.servers)
+    }
 }
 
 /// Keeps the saved record current.

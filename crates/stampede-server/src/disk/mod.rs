@@ -71,7 +71,7 @@ impl<F: FileSystem> SharedLog<F> {
 }
 
 pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
-    /// Set by [`Self::run_disk_thread`].
+    /// Set by [`Self::open_log`].
     log: OnceLock<Mutex<SharedLog<F>>>,
     write_signal: Condvar,
     maintenance_signal: Condvar,
@@ -166,14 +166,8 @@ impl<F: FileSystem> DiskQueue<F> {
         self.status.lock().expect("a panic aborts the process")
     }
 
-    /// Chooses the backend, and runs the disk threads until [`Self::close`]. `report` is called with
-    /// the index of each worker to notify.
-    pub fn run_disk_thread(
-        &self,
-        writer: WalWriter<F>,
-        worker_count: u16,
-        report: impl Fn(u16, SyncReport) + Sync,
-    ) -> Result<(), WalError> {
+    /// Chooses the backend, and lets the disk threads and the workers use `writer`.
+    pub fn open_log(&self, writer: WalWriter<F>, worker_count: u16) {
         self.uses_rings.store(ring::probe_support(writer.get_features()), Ordering::Relaxed);
         self.lock_status().log = writer.get_metrics();
         let write_start = Instant::now();
@@ -185,13 +179,36 @@ impl<F: FileSystem> DiskQueue<F> {
             is_closed: false,
         };
         self.log.get_or_init(|| Mutex::new(log));
+    }
+
+    /// Runs the disk threads from [`Self::open_log`] until [`Self::close`]. `report_start` receives
+    /// whether both exist. `report` is called with the index of each worker to notify.
+    pub fn run_disk_thread(
+        &self,
+        report_start: impl FnOnce(io::Result<()>),
+        report: impl Fn(u16, SyncReport) + Sync,
+    ) -> Result<(), WalError> {
         std::thread::scope(|scope| {
             let builder = std::thread::Builder::new().name("disk-files".to_owned());
-            let thread = builder.spawn_scoped(scope, || self.run_maintenance(&report));
-            thread.expect("the maintenance thread of the log starts");
+            report_start(builder.spawn_scoped(scope, || self.run_maintenance(&report)).map(drop));
             self.run_writes(&report);
         });
         self.lock_log().writer.close()
+    }
+
+    /// Closes the log again after `error`, until that succeeds or the disk is abandoned. With memory
+    /// durability, the final checkpoint counts only then.
+    pub fn retry_close(&self, mut error: WalError) -> Result<(), WalError> {
+        while matches!(error, WalError::Io { .. }) && self.abandonment.get().is_none() {
+            let message = format!("cannot save the final checkpoint: {error}");
+            if self.lock_status().error.replace(message.clone()).as_ref() != Some(&message) {
+                tracing::error!("{message}; retrying");
+            }
+            std::thread::sleep(RETRY_DELAY);
+            let Err(next_error) = self.lock_log().writer.close() else { return Ok(()) };
+            error = next_error;
+        }
+        Err(error)
     }
 
     fn run_writes(&self, report: impl Fn(u16, SyncReport)) {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stampede_wal::SpaceSample;
+use stampede_core::Durability;
+use stampede_wal::{LogOptions, SpaceSample};
 
 use super::DiskQueue;
 use crate::growth::read_data_bytes;
@@ -27,8 +28,10 @@ pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
             let free_bytes = read_free_bytes(&state.options.data_directory);
             let capacity_bytes =
                 free_bytes.saturating_add(own_bytes).min(state.options.disk_limit_bytes);
-            let max_data_bytes =
-                state.disk.update_space(SpaceSample { data_bytes, capacity_bytes });
+            let max_data_bytes = state.disk.update_space(
+                SpaceSample { data_bytes, capacity_bytes },
+                state.options.settings.durability,
+            );
             state.lock_resources().max_disk_data_bytes = max_data_bytes;
             if capacity_bytes > 2 * own_bytes + AMPLE_BYTES {
                 interval = SLOW_SAMPLE_INTERVAL;
@@ -40,11 +43,16 @@ pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
 
 impl DiskQueue {
     /// Returns the largest size of the data for which the log has space.
-    fn update_space(&self, sample: SpaceSample) -> u64 {
-        let mut log = self.lock_log();
-        let max_data_bytes = log.writer.update_space(sample).compute_max_data_bytes();
-        self.is_space_low.store(log.writer.is_space_low(), Ordering::Relaxed);
-        self.unlock_log(log);
+    fn update_space(&self, sample: SpaceSample, durability: Durability) -> u64 {
+        let max_data_bytes = if durability == Durability::Memory {
+            compute_max_checkpoint_bytes(sample.capacity_bytes)
+        } else {
+            let mut log = self.lock_log();
+            let max_data_bytes = log.writer.update_space(sample).compute_max_data_bytes();
+            self.is_space_low.store(log.writer.is_space_low(), Ordering::Relaxed);
+            self.unlock_log(log);
+            max_data_bytes
+        };
         let SpaceSample { data_bytes, capacity_bytes } = sample;
         if data_bytes > max_data_bytes {
             if !self.is_out_of_space.swap(true, Ordering::Relaxed) {
@@ -57,6 +65,13 @@ impl DiskQueue {
         }
         max_data_bytes
     }
+}
+
+/// Returns the largest size of the data whose final checkpoint fits `capacity_bytes`. Its batches
+/// leave up to a quarter of each segment unused, and one more segment is prepared than is needed.
+fn compute_max_checkpoint_bytes(capacity_bytes: u64) -> u64 {
+    let segment_bytes = LogOptions::new(false, 0).segment_bytes;
+    capacity_bytes.saturating_sub(2 * segment_bytes) / 4 * 3
 }
 
 /// Returns the free space of `directory`, or `u64::MAX` if its file system reports no size.

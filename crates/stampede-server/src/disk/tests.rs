@@ -44,8 +44,9 @@ fn test_failing_disk(
     file_system.set_failing(true);
     let (sender, reports) = mpsc::channel();
     let report = |index, synced: SyncReport| sender.send((index, synced.sequence)).unwrap();
+    queue.open_log(log, 2);
     std::thread::scope(|scope| {
-        scope.spawn(|| queue.run_disk_thread(log, 2, report));
+        scope.spawn(|| queue.run_disk_thread(Result::unwrap, report));
         test(CloseGuard(&queue).0, &file_system, &reports);
     });
 }
@@ -122,9 +123,12 @@ fn write_log(
     let poll = mio::Poll::new().unwrap();
     let mut ring = DiskRing::new(poll.registry()).unwrap();
     let disk = TestDisk { queue: DiskQueue::new(0), durable_sequence: AtomicU64::new(0) };
+    disk.queue.open_log(log, 1);
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            disk.queue.run_disk_thread(log, 1, |_, report| disk.record_report(report)).unwrap()
+            disk.queue
+                .run_disk_thread(Result::unwrap, |_, report| disk.record_report(report))
+                .unwrap()
         });
         let _guard = CloseGuard(&disk.queue);
         for sequence in 1..=BATCH_COUNT {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stampede_client::socket::connect_socket;
 use stampede_credentials::{Credentials, get_tls_server_name};
 use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{Caller, Hello, HelloReply, ServerIdentity};
+use stampede_protocol::handshake::{Caller, Hello, HelloReply, Probe, ServerIdentity};
 use stampede_protocol::id::ServerId;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
 use super::Remote;
-use super::duplicate_id::stop_if_duplicate;
+use super::duplicate_id::{register_peer, stop_if_duplicate};
 use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
     create_invalid_request, read_body, write_message,
@@ -29,7 +29,7 @@ use crate::worker::Message;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(5);
 const MAX_PEER_RETRY_DELAY: Duration = Duration::from_millis(250);
-const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MAX_SEED_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Earlier failures are expected while the servers of a cluster start.
 const SEED_WARNING_FAILURE_COUNT: u32 = 12;
 
@@ -74,7 +74,7 @@ pub(crate) async fn dial_peer(state: Arc<ServerState>, request: DialRequest) {
     wait_for_backoff(failure_count, MAX_PEER_RETRY_DELAY).await;
     let dial = exchange_hello(&state, &address, worker_index, Some(server));
     let result = state.dial_limiter.run_dial(dial).await;
-    if let Err(error) = result.and_then(|reply| assign_peer(&state, worker_index, reply)) {
+    if let Err(error) = async { assign_peer(&state, worker_index, result?).await }.await {
         if failure_count == 0 && worker_index == 0 {
             tracing::warn!(%server, address, %error, "cannot connect to peer");
         }
@@ -84,7 +84,7 @@ pub(crate) async fn dial_peer(state: Arc<ServerState>, request: DialRequest) {
 
 /// Introduces this server to each seed once. Fails if most other seeds are incompatible before any
 /// server has accepted this one, because it then has the wrong data directory or durability.
-pub(crate) async fn contact_seeds(
+pub(super) async fn contact_seeds(
     state: Arc<ServerState>,
     mut seeds: Vec<String>,
 ) -> Result<(), ServerError> {
@@ -114,7 +114,10 @@ enum SeedOutcome {
 }
 
 /// Returns the difference between `local` and `remote` that only a restart of one can remove.
-fn find_incompatibility(local: &ServerIdentity, remote: &ServerIdentity) -> Option<ServerError> {
+pub(super) fn find_incompatibility(
+    local: &ServerIdentity,
+    remote: &ServerIdentity,
+) -> Option<ServerError> {
     match (local.cluster.zip(remote.cluster), local.durability, remote.durability) {
         (Some((local, remote)), ..) if local != remote => {
             Some(ServerError::ForeignCluster { local: local.id, remote: remote.id })
@@ -139,7 +142,7 @@ async fn contact_seed(state: Arc<ServerState>, seed: String) -> SeedOutcome {
                 return SeedOutcome::Incompatible(error);
             }
         }
-        let Err(error) = result.and_then(|reply| assign_peer(&state, 0, reply)) else {
+        let Err(error) = async { assign_peer(&state, 0, result?).await }.await else {
             return SeedOutcome::Accepted;
         };
         failure_count = failure_count.saturating_add(1);
@@ -149,32 +152,52 @@ async fn contact_seed(state: Arc<ServerState>, seed: String) -> SeedOutcome {
     }
 }
 
-async fn wait_for_backoff(failure_count: u32, max_delay: Duration) {
+pub(super) async fn wait_for_backoff(failure_count: u32, max_delay: Duration) {
     if let Some(exponent) = failure_count.checked_sub(1) {
         sleep(MIN_RETRY_DELAY.saturating_mul(2_u32.saturating_pow(exponent)).min(max_delay)).await;
     }
 }
 
-fn assign_peer(
+pub(super) async fn assign_peer(
     state: &ServerState,
     worker_index: u16,
     (transport, identity): (Transport, ServerIdentity),
 ) -> Result<(), HandshakeError> {
     check_peer(&state.get_identity(), &identity)?;
+    register_peer(state, &identity).await?;
     let remote = Remote::Peer { identity, is_outbound: true, is_send_target: true };
     state.assign_connection(Some(worker_index), convert_to_stream(transport, true)?, remote);
     Ok(())
 }
 
-async fn exchange_hello(
+pub(super) async fn exchange_hello(
     state: &ServerState,
     address: &str,
     worker_index: u16,
     expected_server: Option<ServerId>,
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
-    let tls = state.credentials.as_deref().map(Credentials::get_peer_tls_config);
     let caller = Caller::Peer { identity: state.get_identity(), worker_index, expected_server };
-    let result = timeout(HANDSHAKE_TIMEOUT, connect_as(caller, address, tls)).await;
+    call_server(state, address, caller, HANDSHAKE_TIMEOUT).await
+}
+
+/// Returns who answers `probe` at `address` within `time_limit`.
+pub(super) async fn send_probe(
+    state: &ServerState,
+    address: &str,
+    probe: Probe,
+    time_limit: Duration,
+) -> Result<ServerIdentity, HandshakeError> {
+    Ok(call_server(state, address, Caller::Probe(probe), time_limit).await?.1)
+}
+
+async fn call_server(
+    state: &ServerState,
+    address: &str,
+    caller: Caller,
+    time_limit: Duration,
+) -> Result<(Transport, ServerIdentity), HandshakeError> {
+    let tls = state.credentials.as_deref().map(Credentials::get_peer_tls_config);
+    let result = timeout(time_limit, connect_as(caller, address, tls)).await;
     result.map_err(io::Error::from)?.inspect_err(|error| stop_if_duplicate(state, error))
 }
 

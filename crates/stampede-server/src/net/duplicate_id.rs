@@ -1,100 +1,167 @@
-//! Keeps a process from taking the id of a server that still runs.
+//! Keeps two processes from running with one server id.
 //!
-//! A new incarnation is usually a restart. To tell that from a duplicate, the receiver of its
-//! handshake asks who answers at the address that it knows for the id.
+//! A new incarnation is usually a restart. To tell that from a duplicate, a server that meets it asks
+//! who answers at the address that it knows for the id.
 
+use std::io::ErrorKind;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
-use stampede_credentials::Credentials;
+use stampede_client::socket::connect_socket;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::handshake::{Caller, ServerIdentity};
+use stampede_protocol::handshake::{Probe, ServerIdentity};
 use stampede_protocol::id::{Incarnation, ServerId};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::dialer::connect_as;
+use super::dialer::send_probe;
 use super::handshake::HandshakeError;
 use crate::error::ServerError;
 use crate::state::ServerState;
 use crate::worker::Message;
 
-/// A process that does not answer within this time loses its id to the caller.
+/// A process whose port accepts no connection within this time loses its id.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A process that a server has known for less than this time may be unknown to other servers, which
+/// may have accepted its duplicate. All of them then choose the higher incarnation.
+const SIMULTANEOUS_JOIN_WINDOW: Duration = Duration::from_secs(5);
 /// The code of the refusal. No other refusal of a handshake has it.
 const DUPLICATE_ID_CODE: ErrorCode = ErrorCode::Conflict;
 
-/// The incarnation of each peer in its last accepted handshake.
+#[derive(Clone, PartialEq, Eq)]
+struct KnownProcess {
+    incarnation: Incarnation,
+    address: String,
+    accepted_at: Instant,
+}
+
+/// The process of each peer in its last accepted handshake.
 #[derive(Default)]
-pub(crate) struct PeerIncarnations(Mutex<FxHashMap<ServerId, Incarnation>>);
+pub(crate) struct PeerIncarnations(Mutex<FxHashMap<ServerId, KnownProcess>>);
 
 impl PeerIncarnations {
-    pub fn record_incarnation(&self, server: ServerId, incarnation: Incarnation) {
-        self.lock_map().insert(server, incarnation);
+    fn get_process(&self, server: ServerId) -> Option<KnownProcess> {
+        self.lock_map().get(&server).cloned()
     }
 
-    fn lock_map(&self) -> MutexGuard<'_, FxHashMap<ServerId, Incarnation>> {
+    /// Records `peer`. Returns false if a third process has replaced `expected` meanwhile.
+    fn replace_process(&self, expected: Option<&KnownProcess>, peer: &ServerIdentity) -> bool {
+        let mut map = self.lock_map();
+        let is_unchanged = map.get(&peer.info.id) == expected;
+        if is_unchanged {
+            let (incarnation, address) = (peer.incarnation, peer.info.address.clone());
+            let accepted_at = Instant::now();
+            map.insert(peer.info.id, KnownProcess { incarnation, address, accepted_at });
+        }
+        is_unchanged
+    }
+
+    fn lock_map(&self) -> MutexGuard<'_, FxHashMap<ServerId, KnownProcess>> {
         self.0.lock().expect("a panic aborts the process")
     }
 }
 
-/// Fails if another process of this cluster runs with the id of `caller`.
+/// Fails if another process of this cluster runs with the id of `caller`, which is about to join.
 pub(super) async fn check_unique_id(
     state: &ServerState,
     caller: &ServerIdentity,
 ) -> Result<(), Error> {
     let cluster = state.get_cluster();
-    // `check_peer` refuses these callers, with a more exact reason.
-    if cluster.is_none() || (caller.cluster.is_some() && caller.cluster != cluster) {
+    let is_foreign = caller.cluster.is_some() && caller.cluster != cluster;
+    if !state.join.has_started() || cluster.is_none() || is_foreign {
         return Ok(());
     }
-    let id = caller.info.id;
-    match timeout(PROBE_TIMEOUT, probe_known_address(state, caller)).await {
-        Ok(Some(owner))
-            if owner.info.id == id
-                && owner.cluster == cluster
-                && owner.incarnation != caller.incarnation =>
-        {
-            let message = format!("a server with id {id} is running at {}", owner.info.address);
-            Err(Error::new(DUPLICATE_ID_CODE, message))
+    let known = state.peer_incarnations.get_process(caller.info.id);
+    let owner = find_other_owner(state, caller, known.as_ref()).await?;
+    owner.map_or(Ok(()), |owner| Err(create_refusal(&owner)))
+}
+
+/// Makes `peer` the process of its id. If another one runs with that id, one of the two is stopped.
+pub(super) async fn register_peer(state: &ServerState, peer: &ServerIdentity) -> Result<(), Error> {
+    loop {
+        let known = state.peer_incarnations.get_process(peer.info.id);
+        if known.as_ref().is_some_and(|known| known.incarnation == peer.incarnation) {
+            return Ok(());
         }
-        _ => Ok(()),
+        if let Some(owner) = find_other_owner(state, peer, known.as_ref()).await? {
+            let is_simultaneous = (known.as_ref())
+                .is_some_and(|known| known.accepted_at.elapsed() < SIMULTANEOUS_JOIN_WINDOW);
+            if !is_simultaneous || owner.incarnation.0 > peer.incarnation.0 {
+                stop_duplicate(state, peer, &owner).await;
+                return Err(create_refusal(&owner));
+            }
+            stop_duplicate(state, &owner, peer).await;
+        }
+        if state.peer_incarnations.replace_process(known.as_ref(), peer) {
+            return Ok(());
+        }
     }
 }
 
-/// Returns who answers at the known address of the id of `caller`, unless `caller` is the expected
-/// process.
-async fn probe_known_address(
+fn create_refusal(owner: &ServerIdentity) -> Error {
+    let (id, address) = (owner.info.id, &owner.info.address);
+    Error::new(DUPLICATE_ID_CODE, format!("a server with id {id} is running at {address}"))
+}
+
+/// If the notice is lost, `duplicate` is refused in its next handshake.
+async fn stop_duplicate(state: &ServerState, duplicate: &ServerIdentity, owner: &ServerIdentity) {
+    let reason = create_refusal(owner).message;
+    let probe = Probe::StopDuplicate { incarnation: duplicate.incarnation, reason };
+    send_probe(state, &duplicate.info.address, probe, PROBE_TIMEOUT).await.ok();
+}
+
+/// Returns the other process that answers with the id of `caller` at the known address of that id.
+/// Fails while a process there accepts connections without answering, as a paused one does.
+async fn find_other_owner(
     state: &ServerState,
     caller: &ServerIdentity,
-) -> Option<ServerIdentity> {
+    known: Option<&KnownProcess>,
+) -> Result<Option<ServerIdentity>, Error> {
     let id = caller.info.id;
-    if id == state.info.id {
-        return Some(state.get_identity());
-    }
-    let known_incarnation = state.peer_incarnations.lock_map().get(&id).copied();
-    let address = match known_incarnation {
-        Some(incarnation) if incarnation == caller.incarnation => return None,
-        Some(_) => state.lock_peer_addresses().get(&id).cloned()?,
-        None => {
-            let (sender, receiver) = oneshot::channel();
-            state.send_message(0, Message::FindAddress(id, sender));
-            receiver.await.ok()?.filter(|address| *address != caller.info.address)?
-        }
+    let is_other_owner = |owner: &ServerIdentity| {
+        let is_known = known.is_some_and(|known| known.incarnation == owner.incarnation);
+        owner.info.id == id
+            && owner.incarnation != caller.incarnation
+            && (is_known || owner.cluster == state.get_cluster())
     };
-    let tls = state.credentials.as_deref().map(Credentials::get_peer_tls_config);
-    let probe = Caller::Client { token: String::new() };
-    let (_, identity) = connect_as(probe, &address, tls).await.ok()?;
-    Some(identity)
+    if id == state.info.id {
+        return Ok(Some(state.get_identity()).filter(is_other_owner));
+    }
+    let address = match known {
+        Some(known) => Some(known.address.clone()),
+        None => find_routed_address(state, id).await.filter(|found| *found != caller.info.address),
+    };
+    let Some(address) = address else { return Ok(None) };
+    match send_probe(state, &address, Probe::Identify, PROBE_TIMEOUT).await {
+        Err(HandshakeError::Io(error))
+            if error.kind() == ErrorKind::TimedOut
+                && known.is_some()
+                && address != caller.info.address
+                && is_port_open(&address).await =>
+        {
+            let message =
+                format!("server {id} at {address} accepts connections but does not answer");
+            Err(Error::new(ErrorCode::Unavailable, message))
+        }
+        result => Ok(result.ok().filter(is_other_owner)),
+    }
 }
 
-/// Stops this server if `error` says that it is a duplicate, and no peer has accepted it. So of two
-/// processes with one id, the one that the cluster relies on keeps running.
+async fn is_port_open(address: &str) -> bool {
+    matches!(timeout(PROBE_TIMEOUT, connect_socket(address, PROBE_TIMEOUT)).await, Ok(Ok(_)))
+}
+
+async fn find_routed_address(state: &ServerState, id: ServerId) -> Option<String> {
+    let (sender, receiver) = oneshot::channel();
+    state.send_message(0, Message::FindAddress(id, sender));
+    timeout(PROBE_TIMEOUT, receiver).await.ok()?.ok()?
+}
+
+/// Stops this server if `error` says that it is a duplicate.
 pub(super) fn stop_if_duplicate(state: &ServerState, error: &HandshakeError) {
     if let HandshakeError::Refused(error) = error
         && error.code == DUPLICATE_ID_CODE
-        && state.peer_incarnations.lock_map().is_empty()
     {
         state.report_failure(ServerError::DuplicateId(error.message.clone()));
     }

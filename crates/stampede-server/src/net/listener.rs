@@ -11,7 +11,9 @@ use stampede_client::socket::create_socket;
 use stampede_credentials::{TokenGrant, is_server_certificate};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION};
+use stampede_protocol::handshake::{
+    AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION, Probe,
+};
 use stampede_protocol::id::ServerId;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -20,14 +22,16 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
 
-use super::duplicate_id::check_unique_id;
+use super::duplicate_id::{check_unique_id, register_peer};
 use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
     create_invalid_request, read_body, write_message,
 };
 use super::handshake_pool::HandshakePool;
+use super::join::{create_starting_error, wait_for_acceptance};
 use super::{Remote, proxy, select_receiver};
 use crate::error::ServerError;
+use crate::http::GATEWAY_TOKEN;
 use crate::state::ServerState;
 
 const LISTEN_BACKLOG: i32 = 16_384;
@@ -44,6 +48,8 @@ enum Admission {
     Worker { worker_index: Option<u16>, remote: Remote, grant: Option<TokenGrant> },
     /// It is forwarded to the peer `target`.
     Proxy { target: ServerId, token: String },
+    /// It ends with the reply.
+    Probe(Probe),
 }
 
 /// A port that is bound, but refuses connections until [`Self::listen`]. So a wrong address is
@@ -144,6 +150,10 @@ async fn admit_connection(
                 Err(error) => refuse_connection(state, transport, error).await,
             };
         }
+        Ok(Admission::Probe(_)) => {
+            write_message(&mut transport, &HelloReply::Ok(state.get_identity())).await?;
+            return Ok(transport.shutdown().await?);
+        }
         Err(HandshakeError::Refused(error)) => {
             return refuse_connection(state, transport, error).await;
         }
@@ -166,9 +176,28 @@ async fn admit_caller(
     transport: &mut Transport,
 ) -> Result<Admission, HandshakeError> {
     let hello = read_hello(transport).await?;
+    let is_dialed_by_id = matches!(hello.caller, Caller::Peer { expected_server: Some(_), .. });
     let admission = authenticate_caller(state, transport, hello.caller)?;
-    if let Admission::Worker { remote: Remote::Peer { identity, .. }, .. } = &admission {
-        check_unique_id(state, identity).await?;
+    match &admission {
+        Admission::Worker { remote: Remote::Peer { identity, .. }, .. } => {
+            // An incompatible peer gets the reply, from which it learns the reason.
+            let is_compatible = || check_peer(&state.get_identity(), identity).is_ok();
+            if is_compatible() || state.get_cluster().is_none() {
+                wait_for_acceptance(state, is_dialed_by_id).await?;
+            }
+            if is_compatible() {
+                register_peer(state, identity).await?;
+            }
+        }
+        Admission::Probe(Probe::Join(identity)) => check_unique_id(state, identity).await?,
+        Admission::Probe(Probe::StopDuplicate { incarnation, reason })
+            if *incarnation == state.incarnation =>
+        {
+            state.report_failure(ServerError::DuplicateId(reason.clone()));
+        }
+        Admission::Probe(_) => {}
+        _ if !state.join.has_started() => return Err(create_starting_error(state).into()),
+        _ => {}
     }
     Ok(admission)
 }
@@ -212,11 +241,12 @@ fn authenticate_caller(
             grant.ok_or_else(|| create_error("the token is missing, wrong or revoked"))
         });
         let grant = grant.transpose()?;
-        state.check_client_limit().map(|()| grant)
+        let is_gateway = grant.is_none() && token == GATEWAY_TOKEN;
+        if is_gateway { Ok(None) } else { state.check_client_limit().map(|()| grant) }
     };
     match caller {
         Caller::Client { token } => {
-            // The HTTP API and the probes of a peer authenticate by its certificate.
+            // The HTTP API of a server authenticates by its certificate.
             let grant = if has_server_certificate { None } else { admit_client(&token)? };
             let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
             Ok(Admission::Worker { worker_index: None, remote: Remote::Client(access), grant })
@@ -225,10 +255,11 @@ fn authenticate_caller(
             admit_client(&token)?;
             Ok(Admission::Proxy { target, token })
         }
+        Caller::Peer { .. } | Caller::Probe(_) if tls.is_some() && !has_server_certificate => {
+            Err(create_error("a peer must present a server certificate"))
+        }
+        Caller::Probe(probe) => Ok(Admission::Probe(probe)),
         Caller::Peer { identity, worker_index, expected_server } => {
-            if tls.is_some() && !has_server_certificate {
-                return Err(create_error("a peer must present a server certificate"));
-            }
             let id = state.info.id;
             if let Some(expected) = expected_server.filter(|expected| *expected != id) {
                 let message = format!("the address belongs to server {id}, expected {expected}");

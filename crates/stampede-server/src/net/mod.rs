@@ -5,6 +5,7 @@ pub(crate) mod dialer;
 pub(crate) mod duplicate_id;
 mod handshake;
 mod handshake_pool;
+pub(crate) mod join;
 pub(crate) mod listener;
 mod proxy;
 mod stream;

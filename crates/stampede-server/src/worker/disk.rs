@@ -21,20 +21,30 @@ pub(super) struct WorkerDisk {
     index: u16,
     state: Arc<ServerState>,
     ring: Option<DiskRing>,
+    ring_error: Option<std::io::Error>,
 }
 
 impl WorkerDisk {
     pub fn new(index: u16, state: Arc<ServerState>, registry: &Registry) -> Self {
         let is_durable = state.options.settings.durability == Durability::Disk;
-        let ring = (is_durable && state.disk.uses_rings()).then(|| DiskRing::new(registry));
-        let ring = ring.transpose().unwrap_or_else(|error| {
+        let (ring, ring_error) = match is_durable.then(|| DiskRing::new(registry)).transpose() {
+            Ok(ring) => (ring, None),
+            Err(error) => (None, Some(error)),
+        };
+        Self { index, state, ring, ring_error }
+    }
+
+    /// Blocks until the log is open, and keeps the ring if the log can use it.
+    pub fn wait_for_log(&mut self) {
+        if !self.state.disk.uses_rings() {
+            self.ring = None;
+        } else if let Some(error) = self.ring_error.take() {
+            let index = self.index;
             tracing::warn!(index, %error, "cannot create an io_uring; a thread writes the log");
-            None
-        });
-        if ring.is_none() {
-            state.disk.disable_rings();
         }
-        Self { index, state, ring }
+        if self.ring.is_none() {
+            self.state.disk.disable_rings();
+        }
     }
 
     /// Queues the batch of a turn, and starts a sync unless one is in progress.

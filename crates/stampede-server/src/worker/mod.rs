@@ -99,8 +99,9 @@ impl WorkerLoop {
         })
     }
 
-    /// Runs turns until [`Message::Exit`], then saves what a restart needs.
+    /// Runs turns from the opening of the log until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
+        self.io.disk.wait_for_log();
         let mut sharing = SharingPolicy::new(self.state.options.min_shared_thread_delay);
         while !self.io.must_exit {
             let now = self.wait_for_input(self.deadline);

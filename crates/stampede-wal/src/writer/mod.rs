@@ -287,7 +287,7 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     /// Does [`Self::flush_blocking`], and seals the log for good. With memory durability this commits
-    /// the final checkpoint, which must cover every partition.
+    /// the final checkpoint, which must cover every partition. It can be repeated after an error.
     pub fn close(&mut self) -> Result<(), WalError> {
         self.flush_blocking()?;
         let missing_count = self.checkpoints.count_missing();
@@ -295,8 +295,9 @@ impl<F: FileSystem> WalWriter<F> {
             return Err(WalError::IncompleteCheckpoint { missing_count });
         }
         self.segments.close_segments();
-        let mut directory = self.directory.take().expect("no maintenance is in progress");
-        directory.manifest_file.write_payload(&directory.file_system, &self.encode_manifest())?;
+        let manifest = self.encode_manifest();
+        let directory = self.directory.as_mut().expect("no maintenance is in progress");
+        directory.manifest_file.write_payload(&directory.file_system, &manifest)?;
         let min_file_count =
             self.space.compute_min_file_count(self.segments.count_live_segments() + 1);
         while (!self.options.is_durable || self.segments.count_files() > min_file_count)
