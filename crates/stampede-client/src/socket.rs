@@ -61,10 +61,31 @@ pub async fn connect_socket(
 }
 
 /// Starts to connect a socket from [`create_socket`]. It becomes writable when that has ended.
+///
+/// Closing it, or the end of the process, discards unacknowledged bytes. The kernel would otherwise
+/// retransmit requests for minutes after their callers have given up.
 pub fn start_connecting(address: SocketAddr) -> io::Result<mio::net::TcpStream> {
     let socket = create_socket(address)?;
+    socket.set_linger(Some(std::time::Duration::ZERO))?;
     match socket.connect(&address.into()) {
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => Err(error),
         _ => Ok(mio::net::TcpStream::from_std(socket.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn closed_client_socket_resets_its_connection() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = start_connecting(listener.local_addr().unwrap()).unwrap();
+        let (mut server, _) = listener.accept().unwrap();
+        drop(client);
+        let result = server.read(&mut [0]).map_err(|error| error.kind());
+        assert_eq!(result, Err(io::ErrorKind::ConnectionReset));
     }
 }

@@ -89,7 +89,7 @@ impl Session {
 }
 
 pub(super) struct PendingRequest<C> {
-    /// `None` in a free slot.
+    /// `None` in a free slot, and in a request of the executor itself.
     pub continuation: Option<C>,
     serial: u32,
     pub state: State,
@@ -156,9 +156,15 @@ impl<C> RequestTable<C> {
     }
 
     #[inline]
-    pub fn insert(&mut self, kind: Kind, session: Session, body: &[u8], continuation: C) -> Slot {
+    pub fn insert(
+        &mut self,
+        kind: Kind,
+        session: Session,
+        body: &[u8],
+        continuation: Option<C>,
+    ) -> Slot {
         let mut request = PendingRequest {
-            continuation: Some(continuation),
+            continuation,
             serial: 0,
             state: State::Unsent,
             kind,

@@ -1,5 +1,6 @@
 //! Tests of the client state machine against scripted servers.
 
+mod abandoned_writes;
 mod harness;
 mod idempotency;
 mod interactive;

@@ -3,6 +3,7 @@
 //! This file holds the state and the timers, [`dispatch`] sends requests, and [`response`] decides
 //! what each answer proves.
 
+mod abandoned;
 mod backlog;
 mod dispatch;
 mod response;
@@ -17,6 +18,7 @@ use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{ClientId, PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
 
+use self::abandoned::AbandonedWrites;
 use self::backlog::Backlog;
 use self::dispatch::WaitKey;
 use super::backoff::RetryPolicy;
@@ -84,6 +86,7 @@ pub(super) struct Executor<C> {
     ids: IdAllocator,
     /// Separate, because a prepared id that is held for long blocks the confirmation of later ones.
     prepared_ids: IdAllocator,
+    abandoned_writes: AbandonedWrites,
     homes: HomeSelector,
     direct_attempts: DirectAttempts,
     retry_policy: RetryPolicy,
@@ -118,9 +121,11 @@ impl<C> Executor<C> {
             completions: VecDeque::new(),
             rejection: None,
             requests: RequestTable::new(),
-            max_request_count: settings.max_pending_requests.min(MAX_REQUEST_COUNT - 1),
+            // The other half is for the status queries of abandoned writes.
+            max_request_count: settings.max_pending_requests.min(MAX_REQUEST_COUNT / 2),
             ids: IdAllocator::new(ClientId(rng.random())),
             prepared_ids: IdAllocator::new(ClientId(rng.random())),
+            abandoned_writes: AbandonedWrites::default(),
             homes: HomeSelector::new(),
             retry_policy: RetryPolicy::new(rng.random(), now),
             direct_attempts: DirectAttempts::new(rng.random(), settings.uses_direct_attempts),
@@ -144,7 +149,7 @@ impl<C> Executor<C> {
     #[inline]
     pub fn submit_request(&mut self, submission: Submission, continuation: C) {
         let Submission { kind, session, body, partition, id } = submission;
-        let slot = self.requests.insert(kind, session, body, continuation);
+        let slot = self.requests.insert(kind, session, body, Some(continuation));
         let request = &mut self.requests[slot];
         (request.partition, request.id) = (partition, id);
         if self.requests.get_request_count() > self.max_request_count && kind != Kind::RestoreCheck
@@ -152,6 +157,9 @@ impl<C> Executor<C> {
             let limit = self.max_request_count;
             let message = format!("the client is at its limit of {limit} pending requests");
             return self.fail_request(slot, ErrorCode::Overloaded, message);
+        }
+        if !self.abandoned_writes.is_empty() && matches!(kind, Kind::Write | Kind::PreparedWrite) {
+            return self.dispatch_ordered_write(slot);
         }
         self.dispatch_request(slot);
     }
@@ -190,6 +198,7 @@ impl<C> Executor<C> {
                 self.abandon_request(slot, error.clone());
             }
         }
+        self.abandoned_writes = AbandonedWrites::default();
         self.lost_roles.clear();
         self.backlogs.clear();
         self.router.reset();
@@ -217,6 +226,9 @@ impl<C> Executor<C> {
                 self.handle_request_timeout(slot);
             }
         }
+        if self.abandoned_writes.has_resumed_waiters() {
+            self.resume_waiters();
+        }
         if !self.backlogs.is_empty() {
             self.dispatch_backlogs();
         }
@@ -239,7 +251,10 @@ impl<C> Executor<C> {
     }
 
     pub fn get_deadline(&self) -> Timestamp {
-        if self.needs_resend_pass || !self.completions.is_empty() {
+        if self.needs_resend_pass
+            || !self.completions.is_empty()
+            || self.abandoned_writes.has_resumed_waiters()
+        {
             return self.now;
         }
         let mut deadline = self.router.links.get_deadline(self.now);
@@ -315,7 +330,16 @@ impl<C> Executor<C> {
         match (request.kind, request.id) {
             (Kind::Write, Some(id)) => self.ids.release_id(id),
             (Kind::PreparedWrite, Some(id)) => self.prepared_ids.release_id(id),
+            (Kind::Status, Some(id)) => {
+                let has_timed_out = self.now >= request.session.cutoff;
+                self.abandoned_writes.handle_status(slot, id, &answer, has_timed_out);
+            }
             _ => {}
+        }
+        if let Answer::Failed(Error { code: ErrorCode::OutcomeUnknown, .. }) = answer
+            && let Some(id) = request.id.filter(|_| request.may_commit())
+        {
+            self.abandoned_writes.insert_write(id, &request.body, self.now);
         }
         let completion =
             Completion { answer, attempt_count: request.attempt_count, transaction_id: request.id };

@@ -1,0 +1,18 @@
+# A write that had timed out overwrote a later one
+
+**Found by** a model tester of the clients. During an outage of 6 s, the `put` of a cart ended with `outcome_unknown`. The same client then
+repeated it, as the manual advised, and put a second cart. 0.4 s after that was acknowledged, the first cart was back.
+
+**Cause.** The kernel went on retransmitting the request on the closed connection, and the new connection overtook it. A request's timeout counts
+from its arrival, so the server executed it.
+
+**Fix.** The client remembers the rows of each write that ends with `outcome_unknown`. A later write of one of them first settles that id with a status
+query (`executor/abandoned.rs`), so it does not matter where the copy is delayed. Two additions do not wait for each other: one unavailable home would
+otherwise block a hot row. Client sockets also close with `SO_LINGER` 0, which protects the writes of other processes from the kernel's retransmissions.
+A copy can still wait in a paused server, so the manual asks for a key where another process sends the next write.
+
+Refusing ids below `confirmed_sequence` at the home was rejected: it misses a later write with another home or generation.
+
+**Tests.** `machine` `abandoned_writes` and `closed_client_socket_resets_its_connection`, which failed before the fix.
+
+**Cost.** One status query before the first write of such a row. While the earlier write's home is unavailable, that write fails with a retryable error.
