@@ -80,23 +80,38 @@ impl Archiver {
         limits: Option<&VersionLimits>,
     ) -> Result<ArchiveSummary, BackupError> {
         let mut summary = ArchiveSummary::default();
-        loop {
-            let (mut lines, mut rows) = (Vec::new(), Vec::new());
-            while lines.len() < FILE_BYTES
-                && let Some(mut page) = scan.read_rows().await?
-            {
-                page.retain(|row| limits.is_none_or(|limits| limits.is_unchanged(row)));
-                write_row_lines(&mut lines, &self.table, &page);
-                rows.append(&mut page);
+        let (mut lines, mut rows) = (Vec::new(), Vec::new());
+        while let Some(mut page) = scan.read_rows().await? {
+            page.retain(|row| limits.is_none_or(|limits| limits.is_unchanged(row)));
+            for row in page {
+                let line_offset = lines.len();
+                write_row_lines(&mut lines, &self.table, std::slice::from_ref(&row));
+                if lines.len() > FILE_BYTES {
+                    self.move_rows(&rows, &lines[..line_offset], &mut summary).await?;
+                    lines.drain(..line_offset);
+                    rows.clear();
+                }
+                rows.push(row);
             }
-            if rows.is_empty() {
-                return Ok(summary);
-            }
-            self.directory.write_file(&lines).map_err(BackupError::Output)?;
+        }
+        self.move_rows(&rows, &lines, &mut summary).await?;
+        Ok(summary)
+    }
+
+    /// Saves the `lines` of `rows` as one file, and then deletes the rows.
+    async fn move_rows(
+        &mut self,
+        rows: &[TableRow],
+        lines: &[u8],
+        summary: &mut ArchiveSummary,
+    ) -> Result<(), BackupError> {
+        if !rows.is_empty() {
+            self.directory.write_file(lines).map_err(BackupError::Output)?;
             summary.file_count += 1;
             summary.archived_count += rows.len() as u64;
-            summary.deleted_count += self.delete_rows(&rows).await?;
+            summary.deleted_count += self.delete_rows(rows).await?;
         }
+        Ok(())
     }
 
     /// Deletes those of `rows` that are unchanged, and returns their number.

@@ -1,7 +1,7 @@
 //! Table scans and `archive`.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::Value;
@@ -51,12 +51,17 @@ async fn scan_numbers(client: &Client, conditions: &[Condition<'_>]) -> Vec<i64>
     numbers
 }
 
-/// Returns the last archived status of each order.
-fn read_archive(directory: &Path) -> BTreeMap<i64, String> {
+fn list_archive_files(directory: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> =
         directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
     paths.sort();
+    paths
+}
+
+/// Returns the last archived status of each order.
+fn read_archive(directory: &Path) -> BTreeMap<i64, String> {
+    let paths = list_archive_files(directory);
     let text: String = paths.iter().map(|path| std::fs::read_to_string(path).unwrap()).collect();
     let rows = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["row"].take());
     rows.map(|row| (row["number"].as_i64().unwrap(), row["status"].as_str().unwrap().into()))
@@ -165,8 +170,8 @@ async fn killed_archive_loses_no_row_and_its_files_can_be_imported() {
     assert!(read_archive(directory.path()).into_keys().eq(0..5000));
     assert!(scan_numbers(&client, &[]).await.into_iter().eq(5000..6000));
 
-    for entry in directory.path().read_dir().unwrap() {
-        run_on_cluster(&cluster, &["import", entry.unwrap().path().to_str().unwrap()]).await;
+    for path in list_archive_files(directory.path()) {
+        run_on_cluster(&cluster, &["import", path.to_str().unwrap()]).await;
     }
     assert_eq!(run_on_cluster(&cluster, &["scan-table", TABLE]).await.lines().count(), 6000);
 }
@@ -189,4 +194,24 @@ async fn archive_keeps_the_rows_that_are_young_or_have_changed() {
     let summary = archiver.archive_rows(scan, Some(&limits)).await.unwrap();
     assert_eq!((summary.archived_count, summary.deleted_count), (99, 98));
     assert_eq!(scan_numbers(&client, &[]).await, [1, 2]);
+}
+
+#[tokio::test]
+async fn archive_files_stay_within_their_size_limit() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let client = cluster.connect().await;
+    // JSON takes six bytes for each of these characters.
+    let padding = "\u{1}".repeat(500_000);
+    for number in 0..12 {
+        let mut order = create_order(number, "paid");
+        order.update((TABLE, &number.to_string(), &number.to_string())).set("padding", &*padding);
+        client.execute(&order).await.unwrap();
+    }
+    let (path, condition) = (directory.path().to_str().unwrap(), r#"{"exists": true}"#);
+    run_on_cluster(&cluster, &["archive", TABLE, "--output-directory", path, "--if", condition])
+        .await;
+    assert!(read_archive(directory.path()).into_keys().eq(0..12));
+    for path in list_archive_files(directory.path()) {
+        assert!(path.metadata().unwrap().len() <= 32 << 20, "{path:?}");
+    }
 }
