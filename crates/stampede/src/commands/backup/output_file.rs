@@ -26,6 +26,7 @@ pub(super) fn open_stream(path: &Path) -> anyhow::Result<Option<File>> {
 pub(super) struct OutputFile {
     temporary_file: NamedTempFile,
     path: PathBuf,
+    may_overwrite: bool,
 }
 
 impl OutputFile {
@@ -34,11 +35,7 @@ impl OutputFile {
         let name = path.display();
         // A symbolic link is followed, not replaced.
         let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-        if let Ok(metadata) = path.metadata() {
-            ensure!(metadata.is_file(), "--output {name} is not a regular file");
-            let is_replaceable = may_overwrite || metadata.len() == 0;
-            ensure!(is_replaceable, "--output {name} exists; pass --overwrite to replace it");
-        }
+        check_replaceable(&path, may_overwrite)?;
         let directory = path.parent().unwrap_or(&path);
         remove_abandoned_files(directory);
         let temporary_file =
@@ -46,7 +43,7 @@ impl OutputFile {
                 .tempfile_in(directory)
                 .and_then(|file| file.as_file().lock().map(|()| file))
                 .with_context(|| format!("cannot create --output {name}"))?;
-        Ok(Self { temporary_file, path })
+        Ok(Self { temporary_file, path, may_overwrite })
     }
 
     pub fn open_handle(&self) -> std::io::Result<File> {
@@ -54,14 +51,28 @@ impl OutputFile {
     }
 
     pub fn commit(self) -> anyhow::Result<()> {
-        let Self { temporary_file, path } = self;
+        let Self { temporary_file, path, may_overwrite } = self;
         let commit_steps = || {
             temporary_file.as_file().sync_all()?;
-            temporary_file.persist(&path)?;
-            File::open(path.parent().unwrap_or(&path))?.sync_all()
+            let is_present = path.symlink_metadata().is_ok();
+            check_replaceable(&path, may_overwrite)?;
+            if may_overwrite || is_present {
+                temporary_file.persist(&path)?;
+            } else {
+                temporary_file.persist_noclobber(&path)?;
+            }
+            anyhow::Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
         };
         commit_steps().with_context(|| format!("cannot save {}", path.display()))
     }
+}
+
+fn check_replaceable(path: &Path, may_overwrite: bool) -> anyhow::Result<()> {
+    let (Ok(metadata), name) = (path.metadata(), path.display()) else { return Ok(()) };
+    ensure!(metadata.is_file(), "--output {name} is not a regular file");
+    let is_replaceable = may_overwrite || metadata.len() == 0;
+    ensure!(is_replaceable, "--output {name} exists; pass --overwrite to replace it");
+    Ok(())
 }
 
 /// Removes the incomplete files that killed commands have left in `directory`, where it may.
@@ -107,5 +118,19 @@ mod tests {
         OutputFile::create(&directory.path().join("second"), false).unwrap();
         assert_eq!(paths.map(|path| path.exists()), [false, true]);
         running.commit().unwrap();
+    }
+
+    #[test]
+    fn file_that_appears_during_the_command_is_replaced_only_if_allowed() {
+        for (content, may_overwrite) in [("rows", false), ("rows", true), ("", false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let path = directory.path().join("backup");
+            let output = OutputFile::create(&path, may_overwrite).unwrap();
+            output.open_handle().unwrap().write_all(b"new").unwrap();
+            std::fs::write(&path, content).unwrap();
+            let is_replaced = may_overwrite || content.is_empty();
+            assert_eq!(output.commit().is_ok(), is_replaced);
+            assert_eq!(std::fs::read(&path).unwrap() == b"new", is_replaced);
+        }
     }
 }
