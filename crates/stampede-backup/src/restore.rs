@@ -25,6 +25,7 @@ use crate::cluster::{
 use crate::file::get_unix_time;
 use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
 
+/// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
 const PART_BYTES: usize = 128 << 10;
 const PARTITION_CONCURRENCY: usize = 64;
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -73,6 +74,8 @@ pub async fn restore_backup(
     if backup_count != cluster_count {
         return Err(BackupError::PartitionCountMismatch { backup_count, cluster_count });
     }
+    // Only this settles the intents, and a backup that does not load must change nothing.
+    backup.count_rows(report).await?;
     let (restore_id, ref restored_partitions) =
         close_remaining_partitions(client, backup, report).await?;
 
@@ -221,10 +224,10 @@ fn encode_image(snapshot: &Snapshot, cut: LogPosition) -> Image {
     let index = choose_first_index(cut.index, get_unix_time(), &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
     for record in snapshot.iterate_records(index) {
+        let record_offset = part.len();
         record.write(&mut part);
-        if part.len() >= PART_BYTES {
-            parts.push(part.clone());
-            part.clear();
+        if part.len() > PART_BYTES && record_offset > 0 {
+            parts.push(part.drain(..record_offset).collect());
         }
     }
     parts.push(part);

@@ -12,7 +12,7 @@ use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
-    iterate_operations, split_group, validate_operations, validate_row,
+    iterate_operations, split_group, validate_logged_operations, validate_row,
 };
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
@@ -161,7 +161,7 @@ impl Snapshot {
                 let accesses = match body {
                     IntentBody::Accesses(accesses) => accesses,
                     IntentBody::Operations(operations) => {
-                        validate_operations(operations)?;
+                        validate_logged_operations(operations)?;
                         &self.execute_intent(
                             &select_operations(operations, tables),
                             index,
@@ -293,5 +293,38 @@ fn is_valid_log_record(record: LogRecord) -> bool {
             AccessRecord::iterate(Intent::decode_accesses(payload)).all(is_valid_access)
         }
         _ => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::{Comparison, Row, Transaction};
+
+    use super::*;
+
+    #[test]
+    fn committed_intent_applies_although_its_conditions_are_now_false() {
+        let (mut transaction, row_key) = (Transaction::new(), ("accounts", "ada"));
+        transaction.check(("$keys", "expired")).if_exists(true);
+        transaction.put(row_key, &Row::new()).if_version(7);
+        transaction.insert(row_key, &Row::new().with("refunds", 1));
+        transaction.update(row_key).add("refunds", 1).if_field("refunds", Comparison::Gt, 5);
+        let (participant, home, index) = (PartitionId(0), PartitionId(1), 5);
+        let attempt = AttemptId { issuer: 1, number: 1 };
+        let (mut group, mut value) = (Vec::new(), Vec::new());
+        stampede_protocol::frame::encode(&mut group, &(home, attempt.issuer, attempt.number));
+        stampede_protocol::frame::encode(
+            &mut value,
+            &([0_u8; 8], None::<u64>, transaction.as_bytes()),
+        );
+        let mutation =
+            Mutation { space: Space::Intents, group: &group, sort_key: &[], value: Some(&value) };
+        let mut snapshot = Snapshot::new(participant, index + 1, 0);
+        snapshot.apply_record(VersionedMutation { version: index, mutation }).unwrap();
+
+        let committed = [CommittedIntent { participant, index, home, attempt }].into();
+        snapshot.settle_intents(&committed, &[]).unwrap();
+        let rows: Vec<_> = snapshot.iterate_rows().map(|row| row.unwrap().row).collect();
+        assert_eq!(rows, [Row::new().with("refunds", 2).to_ref().as_bytes()]);
     }
 }

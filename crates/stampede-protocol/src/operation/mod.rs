@@ -15,7 +15,8 @@ pub use builder::{OperationBuilder, RowKey, Transaction};
 pub use condition::{Comparison, Condition};
 pub use scan::{Scan, ScanRef};
 pub use validate::{
-    TransactionSummary, validate_operations, validate_operations_with, validate_row,
+    TransactionSummary, validate_logged_operations, validate_operations, validate_operations_with,
+    validate_row,
 };
 
 use crate::encoding::{

@@ -4,8 +4,12 @@ use super::scan::read_row_version;
 use super::{Change, Condition, Operation, OperationKind, is_reserved_table};
 use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
 use crate::error::{Error, ErrorCode};
+use crate::idempotency::KEY_TABLE;
 use crate::limits::*;
 use crate::value::{ValueRef, read_for_validation};
+
+/// Exceeds the insertion of a key with the longest name and scope.
+const MAX_KEY_INSERT_BYTES: usize = 2 * MAX_KEY_BYTES + 256;
 
 /// What validation learns about a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +61,7 @@ pub fn validate_operations_with(
             .ok_or_else(|| attribute_error(create_malformed_error("operation")))?;
         if select(&operation) {
             validate_operation(&operation).map_err(attribute_error)?;
+            check_reserved_table(&operation).map_err(attribute_error)?;
         }
         summary.operation_count += 1;
         summary.can_write |= operation.kind.is_write();
@@ -64,9 +69,33 @@ pub fn validate_operations_with(
     Ok(summary)
 }
 
+/// Checks the encoding of the `operations` of a stored intent. Earlier releases logged any operation
+/// on a reserved table.
+pub fn validate_logged_operations(operations: &[u8]) -> Result<(), Error> {
+    validate_operations_with(operations, |_| false)?;
+    super::iterate_operations(operations).try_for_each(|operation| validate_operation(&operation))
+}
+
+/// On a reserved table, admits only reading an idempotency key, inserting it, and renewing it.
+#[inline]
+fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
+    let is_key_operation = || match operation.kind {
+        OperationKind::Get => true,
+        OperationKind::Insert => operation.ttl_ms.is_some(),
+        OperationKind::Update => operation.ttl_ms.is_some() && operation.body.is_empty(),
+        _ => false,
+    };
+    if !is_reserved_table(operation.table)
+        || operation.table == KEY_TABLE.as_bytes() && is_key_operation()
+    {
+        return Ok(());
+    }
+    Err(create_name_error("table", operation.table, "is reserved: its name begins with '$'"))
+}
+
 /// Returns whether `operations` is one small operation on a reserved table.
 fn is_key_insert(mut operations: &[u8]) -> bool {
-    operations.len() <= 2 * MAX_KEY_BYTES
+    operations.len() <= MAX_KEY_INSERT_BYTES
         && Operation::read(&mut operations)
             .is_some_and(|operation| is_reserved_table(operation.table))
         && operations.is_empty()

@@ -80,3 +80,41 @@ fn invalid_arguments_name_their_operation() {
         assert_eq!((error.operation_index, &*error.message), (Some(1), expected_message));
     }
 }
+
+#[test]
+fn reserved_tables_take_only_the_operations_of_idempotency_keys() {
+    type Build = fn(&mut Transaction);
+    const ROW: (&str, &str) = ("$keys", "payment");
+    let cases: [(Build, bool); _] = [
+        (|t| t.get(ROW), true),
+        (|t| _ = t.insert(ROW, &Row::new()).set_ttl_ms(1000), true),
+        (|t| _ = t.update(ROW).set_ttl_ms(1000).if_version(7), true),
+        (|t| _ = t.insert(ROW, &Row::new()), false),
+        (|t| _ = t.update(ROW).set_ttl_ms(1000).remove("error"), false),
+        (|t| _ = t.put(ROW, &Row::new()).set_ttl_ms(1000), false),
+        (|t| _ = t.check(ROW).if_exists(true), false),
+        (|t| _ = t.delete(ROW), false),
+        (|t| t.scan(ROW.0, ROW.1, &Scan::new()), false),
+        (|t| _ = t.insert(("$k", ""), &Row::new()).set_ttl_ms(1000), false),
+        (|t| t.get(("$k", "")), false),
+    ];
+    for (index, (build, is_valid)) in cases.into_iter().enumerate() {
+        let mut transaction = Transaction::new();
+        build(&mut transaction);
+        let expected = if is_valid { Ok(()) } else { Err(ErrorCode::InvalidRequest) };
+        assert_eq!(
+            transaction.validate().map(drop).map_err(|error| error.code),
+            expected,
+            "{index}"
+        );
+    }
+}
+
+#[test]
+fn longest_idempotency_key_does_not_count_as_an_operation() {
+    let (mut transaction, name) = (Transaction::new(), vec![1; MAX_KEY_BYTES]);
+    (0..MAX_OPERATION_COUNT).for_each(|_| transaction.get(KEY));
+    let row = Row::new().with("digest", vec![0_u8; 16]);
+    transaction.insert(("$keys", &name, &name), &row).set_ttl_ms(MAX_TTL_MS);
+    transaction.validate().unwrap();
+}

@@ -147,12 +147,14 @@ impl<'a> Access<'a> {
     }
 
     /// Tests the conditions of `operation` on `current`, and strengthens the mode and the field
-    /// claims so that they keep their results. Calls `examine_row` before it traverses the row.
+    /// claims so that they keep their results. Calls `examine_row` before it traverses the row. With
+    /// `is_decided`, a false condition is no error.
     #[inline(always)]
     pub(super) fn check_conditions(
         &mut self,
         operation: &Operation<'a>,
         current: Option<VersionedRow>,
+        is_decided: bool,
         mut examine_row: impl FnMut() -> Result<(), Error>,
     ) -> Result<(), Error> {
         let row = current.map(|current| current.row).unwrap_or_default();
@@ -176,7 +178,7 @@ impl<'a> Access<'a> {
                     condition.evaluate(current)
                 }
             };
-            if !is_true {
+            if !is_true && !is_decided {
                 return Err(operation.create_condition_error(&condition));
             }
         }

@@ -51,8 +51,8 @@ pub(crate) struct Source<'a> {
     pub write_version: LogIndex,
     /// The partition's clock.
     pub clock_ms: u64,
-    /// Whether the operations belong to a logged intent. Its locks have kept its rows from expiring,
-    /// and it must not fail.
+    /// Whether the operations belong to a logged intent. Its locks have kept its rows from expiring.
+    /// Its conditions and limits were decided when it was logged, so they only yield its locks.
     pub is_intent: bool,
     /// Whether the execution stops as soon as it [is large](Execution::is_large).
     pub is_budget_exhausted: bool,
@@ -258,10 +258,9 @@ impl<'a> Execution<'a> {
         self.select_row(key, hash);
         let access = &mut self.accesses[self.current_index];
         let mut key_row = Vec::new();
-        let record = source
-            .rows
-            .get_with_hash(key, hash)
-            .or_else(|| source.keys.find_row(key, &mut key_row));
+        // No lock protects a packed key, so an intent must not depend on one.
+        let record = (source.rows.get_with_hash(key, hash))
+            .or_else(|| source.keys.find_row(key, &mut key_row).filter(|_| !source.is_intent));
         access.stored_length = record.map_or(0, |record| record.value.len() as u32);
         let mut stored = record.map(|record| (decode_row(record.value), record.version));
         if stored.take_if(|(row, _)| source.is_overdue(row)).is_some() {
@@ -287,10 +286,10 @@ impl<'a> Execution<'a> {
             self.examined_bytes += row.as_bytes().len();
             source.check_examined_bytes(self.examined_bytes)
         };
-        if operation.kind == OperationKind::Insert && current.is_some() {
+        if operation.kind == OperationKind::Insert && current.is_some() && !source.is_intent {
             return operation.check_conditions(current);
         }
-        access.check_conditions(operation, current, &mut examine_row)?;
+        access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
         let expiry_ms = operation.ttl_ms.map(|ttl_ms| source.clock_ms + ttl_ms);
         let change = match operation.kind {
             OperationKind::Update => {

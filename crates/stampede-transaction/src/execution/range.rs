@@ -64,6 +64,9 @@ impl<'input> RangeOperation<'_, 'input> {
         });
         let rows = merged.filter_map(|(sort_key, row)| Some((sort_key, row?)));
         if operation.kind == OperationKind::CheckRange {
+            if source.is_intent {
+                return Ok(());
+            }
             return scan.check_rows(rows.map(|(sort_key, row)| (sort_key, row.version)));
         }
         match write_scan_result(results, scan.limit, rows) {

@@ -428,3 +428,24 @@ async fn server_refuses_restore_requests_that_would_break_a_partition() {
     assert_eq!(send_part(1, end).await, Err(ErrorCode::InvalidRequest));
     assert_eq!(read_counter(&client, "key").await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn backup_with_the_largest_stored_reply_is_restored() {
+    let start_cluster = || TestCluster::start_with(|options| options.partition_count = 1);
+    let (source, directory) = (start_cluster().await, tempfile::tempdir().unwrap());
+    let (client, path) = (source.connect().await, get_path(directory.path(), "backup"));
+    let mut load = Transaction::new();
+    load.put(("files", "large"), &Row::new().with("content", vec![1_u8; (1 << 20) - 100]));
+    load.put(("files", "small"), &Row::new().with("content", vec![1_u8; 100 << 10]));
+    client.execute(&load).await.unwrap();
+    let mut reads = Transaction::new();
+    (0..8).for_each(|_| reads.get(("files", "large")));
+    reads.delete(("files", "large"));
+    client.execute(&reads).await.unwrap();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    let expected = export_lines(&source, &[]).await;
+    drop((client, source));
+    let target = start_cluster().await;
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    assert!(export_lines(&target, &[]).await == expected);
+}

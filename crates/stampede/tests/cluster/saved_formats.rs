@@ -1,6 +1,7 @@
 //! A data directory and a backup that an earlier release wrote.
 
 mod crashed_cluster;
+mod false_conditions;
 
 use std::fs;
 
