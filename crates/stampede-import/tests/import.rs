@@ -202,3 +202,72 @@ fn json_lines_errors_name_the_line() {
         assert!(error.starts_with("line 3: ") && error.contains(expected_text), "{error}");
     }
 }
+
+fn read_keys(text: &str) -> Result<String, String> {
+    let rows = read_csv(text, CsvOptions::default())?;
+    Ok(Vec::from_iter(rows.into_iter().map(|(key, _)| key)).join(" "))
+}
+
+#[test]
+fn only_headers_and_titles_are_skipped() {
+    for text in [
+        "sku,tags\na,winter\nb,metal|sku|gift\n",
+        "sku\ttags\na\tmetal, sku, gift\nb\tleather, winter, shoe\n",
+        "sku,kind\na,name\nb,sku\n",
+        "sku,kind\na,\"sku\"\nb,name\n",
+        "Sorted by,SKU\nsku,name,n\na,Boots,12\nb,Hat,7\n",
+        "sku,n\na,12\nSKU,N\nb,7\n",
+        "sku,n\na,12\nsku,n,\nb,7,\n",
+        "Stock report,\nsku,n\na,12\nStock report,\nsku,n\nb,7\n",
+        "\"name\", \"sku\"\n\"Boots, red\", \"a\"\n  \n \"Hat\",\t\"b\" \n ",
+        "sku\na\nb\n",
+    ] {
+        assert_eq!(read_keys(text).as_deref(), Ok("a b"), "{text}");
+    }
+}
+
+#[test]
+fn ambiguous_headers_titles_and_totals_are_errors() {
+    for (text, expected_start) in [
+        ("Report,sorted by,SKU\nsku,name,n\n1,Boots,12\n", "line 2: this may be a header"),
+        ("Report,sorted by,sku\nsku,name,n\n1,Boots,12\n", "line 2: this may be a header"),
+        ("Report,by,SKU\nMade,by,Ann\nsku,name,n\n1,Boots,12\n", "line 3: this may be a header"),
+        (
+            "sku,name,color\na,Boots,red\nsku,color,name\nb,blue,Hat\n",
+            "line 3: this may be a header",
+        ),
+        ("sku,name\na,Boots\nname,sku\nHat,b\n", "line 3: this may be a header"),
+        ("sku,2026\na,1\nsku,2027\nb,2\n", "line 3: this may be a header"),
+        ("sku\na\nmetal|sku|gift\n", "line 3: this may be a header"),
+        ("sku,tags\na,winter\nb,metal,sku\n", "line 3: \"sku\" is in column 3"),
+        ("May,\nsku,n\na,12\nJune,\nsku,n\nb,7\n", "line 4: this may be the title"),
+        ("name,sku,n\nBoots,a,12\nTotal,1,12\n", "line 3: the last record, \"Total\""),
+        ("sku,n\na,3\nb,-$1.00\n", "line 3: \"-$1.00\" in column"),
+        ("sku,n\na,3\nb,($1.00)\n", "line 3: \"($1.00)\" in column"),
+        ("sku,n\na,3\nb,\" $1.00 \"\n", "line 3: \"$1.00\" in column"),
+    ] {
+        let result = read_keys(text);
+        assert!(
+            result.as_ref().is_err_and(|error| error.starts_with(expected_start)),
+            "{text}{result:?}"
+        );
+    }
+}
+
+#[test]
+fn exponents_and_quoted_padding_are_kept() {
+    use DecimalSeparator::{Comma, Point};
+    let cases: [(&str, _, Value); _] = [
+        ("1e-05", Some(Point), 0.000_01.into()),
+        ("1,5E+03", Some(Comma), 1500.0.into()),
+        ("12E3", Some(Point), "12E3".into()),
+        ("\" 12 \"", None, " 12 ".into()),
+        ("\" true\"", None, " true".into()),
+        (" 12 ", None, 12.into()),
+    ];
+    for (cell, decimal_separator, expected) in cases {
+        let options = CsvOptions { decimal_separator, ..CsvOptions::default() };
+        let rows = read_csv(format!("sku;n\na;{cell}\n"), options).unwrap();
+        assert_eq!(rows[0].1, Row::new().with("n", expected));
+    }
+}

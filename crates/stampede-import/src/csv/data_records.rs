@@ -2,10 +2,11 @@
 
 use std::io::{Chain, Cursor, Read};
 
-use stampede_protocol::quote_bytes;
-
 use super::CsvOptions;
-use super::header::{HEADER_SEARCH_BYTES, find_column, find_header};
+use super::header::{
+    HEADER_SEARCH_BYTES, HEADER_SEARCH_RECORD_COUNT, check_columns, create_ambiguity_error,
+    find_column, find_header,
+};
 use super::notice::NoticeCounter;
 use super::records::{Record, RecordReader};
 use crate::ImportError;
@@ -15,8 +16,13 @@ pub(super) struct DataRecordReader<R> {
     records: RecordReader<Chain<Cursor<Vec<u8>>, R>>,
     pub delimiter: u8,
     pub header: Record,
-    /// The number of columns up to the last one with a name.
-    column_count: usize,
+    /// The records above the header.
+    titles: Vec<Record>,
+    /// The name of the key column as the user spelled it.
+    key_column: String,
+    row_count: usize,
+    /// The line of the last record, if it has the empty cells of the last title.
+    possible_title_line: Option<u64>,
     pub key_index: usize,
     pub sort_key_index: Option<usize>,
     pub skipped_titles: NoticeCounter,
@@ -30,19 +36,21 @@ impl<R: Read> DataRecordReader<R> {
         input.by_ref().take(HEADER_SEARCH_BYTES).read_to_end(&mut head)?;
         let (delimiter, header) = find_header(&head, options)?;
         let mut records = RecordReader::new(Cursor::new(head).chain(input), delimiter);
-        let mut skipped_titles = NoticeCounter::default();
+        let (mut titles, mut skipped_titles) = (Vec::new(), NoticeCounter::default());
         while let Some(title) = records.read_record()?.filter(|record| record.line < header.line) {
             skipped_titles.add_occurrence(title.line, || {
                 format!("skipped, because the header is on line {}", header.line)
             });
+            titles.push(title);
         }
-        let named_cells =
-            header.iterate_trimmed_cells().enumerate().filter(|(_, name)| !name.is_empty());
         let sort_key_column = options.sort_key_column.as_deref();
         Ok(Self {
             records,
             delimiter,
-            column_count: named_cells.last().map_or(0, |(index, _)| index + 1),
+            titles,
+            key_column: options.key_column.clone(),
+            row_count: 0,
+            possible_title_line: None,
             key_index: find_column(&header, &options.key_column)?,
             sort_key_index: sort_key_column.map(|name| find_column(&header, name)).transpose()?,
             header,
@@ -51,44 +59,87 @@ impl<R: Read> DataRecordReader<R> {
         })
     }
 
-    /// Skips repetitions of the header, as in concatenated files.
+    /// Skips repetitions of the header and its titles, as in concatenated files.
     pub fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
         while let Some(record) = self.records.read_record()? {
-            if !self.is_header(&record) {
+            let possible_title_line = self.possible_title_line.take();
+            if is_repetition(&record, &self.header) {
+                if let Some(line) = possible_title_line {
+                    let advice = "delete it, or delete that header if this is a row";
+                    let message = format!("this may be the title of the header below it; {advice}");
+                    return Err(ImportError::at_line(line, message));
+                }
+                self.skipped_headers.add_occurrence(record.line, || {
+                    "skipped, because it repeats the header".into()
+                });
+            } else if self.titles.iter().any(|title| is_repetition(&record, title)) {
+                self.skipped_headers
+                    .add_occurrence(record.line, || "skipped, because it repeats a title".into());
+            } else if self.is_possible_header(&record) {
+                return Err(create_ambiguity_error(&self.header, &record));
+            } else {
+                self.row_count += 1;
+                self.possible_title_line = self.is_possible_title(&record).then_some(record.line);
                 return self.check_shape(&record).map(|()| Some(record));
             }
-            self.skipped_headers
-                .add_occurrence(record.line, || "skipped, because it repeats the header".into());
         }
         Ok(None)
     }
 
-    /// The byte order mark of a concatenated file precedes the quote of its first name.
-    fn is_header(&self, record: &Record) -> bool {
-        let cells = record
-            .iterate_trimmed_cells()
-            .map(|cell| cell.strip_prefix('\u{feff}').map_or(cell, |name| name.trim_matches('"')));
-        cells.eq(self.header.iterate_trimmed_cells())
+    /// Returns whether `record` names the key column where a row is unlikely to.
+    fn is_possible_header(&self, record: &Record) -> bool {
+        let header = &self.header;
+        let is_key_name = |&(index, cell): &(usize, &str)| {
+            let is_escaped = record.is_quoted(index) && !header.is_quoted(self.key_index);
+            is_same_name(cell, &self.key_column) && !is_escaped
+        };
+        let has_name = |name| record.iterate_trimmed_cells().any(|cell| is_same_name(cell, name));
+        let Some((index, name)) = record.iterate_filled_cells().find(is_key_name) else {
+            return header.iterate_filled_cells().all(|(_, name)| has_name(name));
+        };
+        let is_better_match = name == self.key_column && name != header.get_cell(self.key_index);
+        index == self.key_index
+            || self.row_count == 0
+            || is_better_match && self.row_count < HEADER_SEARCH_RECORD_COUNT
+            || header.iterate_filled_cells().filter(|(_, name)| has_name(name)).nth(1).is_some()
+    }
+
+    fn is_possible_title(&self, record: &Record) -> bool {
+        let list_columns =
+            |record: &Record| Vec::from_iter(record.iterate_filled_cells().map(|(index, _)| index));
+        self.titles.last().map(list_columns).is_some_and(|columns| {
+            columns == list_columns(record) && columns != list_columns(&self.header)
+        })
     }
 
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {
-        let cell_count = record.iterate_trimmed_cells().count();
-        let unnamed_cell = record.iterate_trimmed_cells().enumerate().find(|(index, cell)| {
-            !cell.is_empty() && self.header.get_cell(*index).trim().is_empty()
-        });
-        let message = if let Some(index) = record.find_malformed_cell() {
+        if let Some(index) = record.find_malformed_cell() {
             let advice = "quote the whole cell, and double each quote inside it";
-            format!("column {} has text after its closing quote; {advice}", index + 1)
-        } else if cell_count < self.column_count {
-            format!("the header has {} columns, the record only {cell_count}", self.column_count)
-        } else if let Some((index, cell)) = unnamed_cell {
-            let cell = quote_bytes(cell.as_bytes());
-            format!("{cell} is in column {}, which has no name in the header", index + 1)
-        } else if record.get_cell(self.key_index).trim().is_empty() {
-            format!("the key column {:?} is empty", self.header.get_cell(self.key_index))
-        } else {
-            return Ok(());
-        };
-        Err(ImportError::at_line(record.line, message))
+            let message =
+                format!("column {} has text after its closing quote; {advice}", index + 1);
+            return Err(ImportError::at_line(record.line, message));
+        }
+        check_columns(&self.header, record)?;
+        if record.get_cell(self.key_index).trim().is_empty() {
+            let message =
+                format!("the key column {:?} is empty", self.header.get_cell(self.key_index));
+            return Err(ImportError::at_line(record.line, message));
+        }
+        Ok(())
     }
+}
+
+fn is_repetition(record: &Record, original: &Record) -> bool {
+    let is_in = |other: &Record, (index, cell)| is_same_name(cell, other.get_cell(index).trim());
+    record.iterate_filled_cells().all(|cell| is_in(original, cell))
+        && original.iterate_filled_cells().all(|cell| is_in(record, cell))
+}
+
+/// Ignores case. The byte order mark of a concatenated file precedes the quote of its first name.
+fn is_same_name(left: &str, right: &str) -> bool {
+    let [left, right] = [left, right].map(|cell| {
+        let name = cell.strip_prefix('\u{feff}').map_or(cell, |name| name.trim_matches('"'));
+        name.chars().flat_map(char::to_lowercase)
+    });
+    left.eq(right)
 }

@@ -38,12 +38,12 @@ impl ColumnProfile {
         }
     }
 
-    /// Adds a trimmed cell that has content.
-    pub fn add_cell(&mut self, cell: &str, line: u64) {
-        let name = &self.name;
-        let quote_cell = || quote_bytes(cell.as_bytes());
+    /// Adds a cell that has content. Any white space around `text` was in quotes.
+    pub fn add_cell(&mut self, text: &str, line: u64) {
+        let (name, cell) = (&self.name, text.trim());
+        let quote_cell = || quote_bytes(text.as_bytes());
         let describe_widening = || format!("{} makes column {name:?} a string", quote_cell());
-        let number = self.format.parse_number(cell);
+        let number = self.format.parse_number(text);
         if number.is_some_and(|number| !number.is_exact_as_float()) {
             self.long_numbers.add_occurrence(line, || match self.explicit_type {
                 Some(_) => format!("{} in column {name:?} is rounded to a float", quote_cell()),
@@ -54,7 +54,7 @@ impl ColumnProfile {
             _ if is_code(cell) => self.strings.add_occurrence(line, describe_widening),
             Some(Number::Integer(_)) => self.integer_count += 1,
             Some(Number::Float { .. }) => self.float_count += 1,
-            None if parse_boolean(cell).is_some() => {
+            None if parse_boolean(text).is_some() => {
                 self.booleans.add_occurrence(line, describe_widening);
             }
             None if self.strings.get_count() == 0

@@ -111,7 +111,9 @@ impl NumberFormat {
         let normalized;
         let text = match self {
             Self::Explicit(separator) => {
-                normalized = separator.normalize_number(cell)?;
+                let (mantissa, exponent) =
+                    cell.split_at(cell.find(['e', 'E']).unwrap_or(cell.len()));
+                normalized = separator.normalize_number(mantissa)? + exponent;
                 &normalized
             }
             Self::PlainWithSemicolons
@@ -146,6 +148,7 @@ impl NumberFormat {
 
 /// Returns whether `cell` is an amount like `$4.25`, which should not silently become text.
 pub(super) fn has_unit(cell: &str) -> bool {
+    let cell = cell.trim_matches(['-', '−', '(', ')']);
     let number = cell.trim_matches(UNIT_SYMBOLS);
     let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
     number.len() < cell.len()

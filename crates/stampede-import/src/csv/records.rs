@@ -33,11 +33,21 @@ impl Record {
         (0..self.cells.len()).map(|index| self.get_untrimmed_cell(index).trim())
     }
 
+    /// Iterates over the indexes and the trimmed text of the cells that have content.
+    pub fn iterate_filled_cells(&self) -> impl DoubleEndedIterator<Item = (usize, &str)> {
+        let cells =
+            (0..self.cells.len()).map(|index| (index, self.get_untrimmed_cell(index).trim()));
+        cells.filter(|(_, cell)| !cell.is_empty())
+    }
+
+    pub fn is_quoted(&self, index: usize) -> bool {
+        self.cells.get(index).is_some_and(|cell| cell.quoting == Quoting::Quoted)
+    }
+
     /// Returns the cell at `index`. Surrounding white space is content only inside quotes.
     pub fn get_cell(&self, index: usize) -> &str {
-        let is_quoted = self.cells.get(index).is_some_and(|cell| cell.quoting == Quoting::Quoted);
         let text = self.get_untrimmed_cell(index);
-        if is_quoted { text } else { text.trim() }
+        if self.is_quoted(index) { text } else { text.trim() }
     }
 
     /// Returns the cell at `index`, or an empty one beyond the last.
@@ -72,6 +82,7 @@ pub(super) struct RecordReader<R> {
     /// A final line break ends the last cell, unless its quote is not closed.
     input: BufReader<Chain<R, &'static [u8]>>,
     parser: csv_core::Reader,
+    delimiter: u8,
     lines: LineCounter,
     /// The current record as the file spells it.
     source: Vec<u8>,
@@ -83,6 +94,7 @@ impl<R: Read> RecordReader<R> {
         Self {
             input: BufReader::with_capacity(READ_BUFFER_BYTES, input.chain(&b"\n"[..])),
             parser: ReaderBuilder::new().delimiter(delimiter).build(),
+            delimiter,
             lines: LineCounter::default(),
             source: Vec::new(),
             parser_output: vec![0; 4 << 10],
@@ -127,9 +139,30 @@ impl<R: Read> RecordReader<R> {
         }
     }
 
+    /// Consumes the spaces and tabs at the start of a cell, and appends them to `text` unless a quote
+    /// follows. The parser would take that quote for content.
+    fn read_indentation(&mut self, text: &mut Vec<u8>) -> Result<(), ImportError> {
+        let start = self.source.len();
+        while let Some(&byte @ (b' ' | b'\t')) = self.input.fill_buf()?.first()
+            && byte != self.delimiter
+            && self.source.len() as u64 <= MAX_RECORD_BYTES
+        {
+            self.source.push(byte);
+            self.lines.count_line_breaks(&[byte]);
+            self.input.consume(1);
+        }
+        if self.source.len() > start && !self.input.fill_buf()?.starts_with(b"\"") {
+            // One byte starts the parser's unquoted cell.
+            self.parser.read_field(&self.source[start..=start], &mut self.parser_output);
+            text.extend_from_slice(&self.source[start..]);
+        }
+        Ok(())
+    }
+
     /// Appends the next cell to `text`. Returns it, and whether it is the last of its record.
     fn read_cell(&mut self, text: &mut Vec<u8>, line: u64) -> Result<(Cell, bool), ImportError> {
         let text_start = text.len();
+        self.read_indentation(text)?;
         let source_start = self.source.len();
         let is_last = loop {
             let input = self.input.fill_buf()?;

@@ -56,6 +56,8 @@ impl CsvSchema {
         }
         if let Some(record) = last_record {
             reject_total(record.get_cell(records.key_index), record.line)?;
+            let first_cell = record.iterate_filled_cells().next();
+            first_cell.map_or(Ok(()), |(_, cell)| reject_total(cell, record.line))?;
         }
 
         let mut notices = Vec::from_iter(records.skipped_titles.0);
@@ -92,7 +94,7 @@ impl Column {
         let untrimmed_cell = record.get_untrimmed_cell(self.index);
         let cell = untrimmed_cell.trim();
         if !self.is_key && !cell.is_empty() {
-            self.profile.add_cell(cell, record.line);
+            self.profile.add_cell(record.get_cell(self.index), record.line);
         }
         if record.get_cell(self.index).len() < untrimmed_cell.len() {
             self.trimmed_cells.add_occurrence(record.line, || {
