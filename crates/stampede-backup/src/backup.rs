@@ -10,9 +10,9 @@ use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::file::{BackupInfo, Index, PartitionImage, read_index, read_range};
+use crate::file::{BackupInfo, Index, PartitionImage, read_index, read_range, verify_checksum};
 use crate::{BackupError, ReportProgress};
 
 /// The total size of the partitions that are loaded at once, unless one is larger.
@@ -23,6 +23,8 @@ pub struct Backup {
     file: File,
     index: Index,
     committed_intents: BTreeSet<CommittedIntent>,
+    /// The hash of each partition's verified bytes, which each later read must match.
+    image_hashes: Vec<u64>,
 }
 
 /// The result of processing one partition, which keeps its share of the memory budget.
@@ -36,14 +38,18 @@ impl Backup {
     /// Verifies the checksum of `file`, decodes every record, and collects the commit decisions.
     pub fn open(file: File, report: ReportProgress) -> Result<Arc<Self>, BackupError> {
         let index = read_index(&file, report)?;
-        let mut backup = Self { file, index, committed_intents: BTreeSet::new() };
+        let mut backup =
+            Self { file, index, committed_intents: BTreeSet::new(), image_hashes: Vec::new() };
         for partition in backup.iterate_partitions() {
             report("reading", partition.0.into(), backup.index.images.len() as u64);
-            let decisions = backup.load_spaces(partition, &[Space::Decisions])?;
+            let (decisions, hash) = backup.load_spaces(partition, &[Space::Decisions])?;
             let intents = (decisions.list_committed_intents())
                 .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
             backup.committed_intents.extend(intents);
+            backup.image_hashes.push(hash);
         }
+        // The file may have changed between the first verification and the hashing.
+        verify_checksum(&backup.file, report)?;
         Ok(Arc::new(backup))
     }
 
@@ -101,7 +107,11 @@ impl Backup {
         let tasks = reservations.map(move |(partition, _memory_permit)| {
             let (backup, convert, tables) = (Arc::clone(self), convert.clone(), tables.to_vec());
             tokio::task::spawn_blocking(move || {
-                let mut snapshot = backup.load_spaces(partition, &Space::ALL)?;
+                let (mut snapshot, hash) = backup.load_spaces(partition, &Space::ALL)?;
+                if hash != backup.image_hashes[usize::from(partition.0)] {
+                    let cause = "its bytes have changed since they were verified";
+                    return Err(BackupError::from_bad_record(partition, cause));
+                }
                 (snapshot.settle_intents(&backup.committed_intents, &tables))
                     .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
                 Ok(Loaded { partition, value: convert(partition, &snapshot)?, _memory_permit })
@@ -116,16 +126,18 @@ impl Backup {
         &self.index.images[usize::from(partition.0)]
     }
 
+    /// Also returns a hash of all bytes of the partition.
     fn load_spaces(
         &self,
         partition: PartitionId,
         spaces: &[Space],
-    ) -> Result<Snapshot, BackupError> {
+    ) -> Result<(Snapshot, u64), BackupError> {
         let image = self.get_image(partition);
         let mut snapshot = Snapshot::new(partition, image.position.index, rand::random());
-        let mut buffer = Vec::new();
+        let (mut buffer, mut hash) = (Vec::new(), 0);
         for chunk in &image.chunks {
             read_range(&self.file, chunk.clone(), &mut buffer)?;
+            hash = xxh3_64_with_seed(&buffer, hash);
             for record in VersionedMutation::iterate(&buffer) {
                 let record =
                     record.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
@@ -135,6 +147,6 @@ impl Backup {
                 }
             }
         }
-        Ok(snapshot)
+        Ok((snapshot, hash))
     }
 }

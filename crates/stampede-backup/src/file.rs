@@ -160,10 +160,7 @@ pub(crate) fn read_index(file: &File, report: ReportProgress) -> Result<Index, B
     if length < MAGIC.len() as u64 || read_array(file, 0)? != *MAGIC {
         return Err(BackupError::NotABackup);
     }
-    if length < HEADER_BYTES + FOOTER_BYTES || !has_valid_checksum(file, length, report)? {
-        let reason = format!("its {length} bytes fail the checksum, so it is truncated or altered");
-        return Err(BackupError::Damaged(reason));
-    }
+    verify_checksum(file, report)?;
     let found = u32::from_le_bytes(read_array(file, MAGIC.len() as u64)?);
     if !(1..=FORMAT_VERSION).contains(&found) {
         return Err(BackupError::UnsupportedVersion { found, supported: FORMAT_VERSION });
@@ -179,6 +176,15 @@ pub(crate) fn read_index(file: &File, report: ReportProgress) -> Result<Index, B
     };
     (decode(&bytes).ok().filter(is_consistent))
         .ok_or_else(|| BackupError::Damaged("its index is malformed".to_owned()))
+}
+
+pub(crate) fn verify_checksum(file: &File, report: ReportProgress) -> Result<(), BackupError> {
+    let length = file.metadata()?.len();
+    if length < HEADER_BYTES + FOOTER_BYTES || !has_valid_checksum(file, length, report)? {
+        let reason = format!("its {length} bytes fail the checksum, so it is truncated or altered");
+        return Err(BackupError::Damaged(reason));
+    }
+    Ok(())
 }
 
 fn has_valid_checksum(file: &File, length: u64, report: ReportProgress) -> io::Result<bool> {

@@ -449,3 +449,19 @@ async fn backup_with_the_largest_stored_reply_is_restored() {
     run_on_cluster(&target, &["restore", "--input", &path]).await;
     assert!(export_lines(&target, &[]).await == expected);
 }
+
+#[tokio::test]
+async fn damage_after_the_verification_of_a_backup_is_reported() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (path, mut put) = (get_path(directory.path(), "backup"), Transaction::new());
+    put.put(("accounts", "ada"), &Row::new().with("note", "1000 units"));
+    cluster.connect().await.execute(&put).await.unwrap();
+    run_on_cluster(&cluster, &["backup", "--output", &path]).await;
+    let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    let mut content = std::fs::read(&path).unwrap();
+    let offset = content.windows(10).position(|window| window == b"1000 units").unwrap();
+    content[offset] = b'9';
+    std::fs::write(&path, content).unwrap();
+    let error = backup.count_rows(&|_, _, _| ()).await.unwrap_err();
+    assert!(error.to_string().contains("damaged"), "{error}");
+}
