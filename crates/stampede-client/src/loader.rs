@@ -171,6 +171,20 @@ async fn execute_batch(client: &Client, batch: &Transaction) -> Result<Duration,
             Err(failure) if failure.is_retryable() && start.elapsed() < BATCH_TIMEOUT => {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
+            // The rows that a batch replaces count toward a limit, and only the server knows their size.
+            Err(failure)
+                if failure.error.code == ErrorCode::LimitExceeded
+                    && batch.get_operation_count() > 1 =>
+            {
+                let mut halves = [Transaction::new(), Transaction::new()];
+                for (index, operation) in batch.iterate().enumerate() {
+                    halves[2 * index / batch.get_operation_count()].push(&operation);
+                }
+                for half in &halves {
+                    Box::pin(execute_batch(client, half)).await?;
+                }
+                return Ok(start.elapsed());
+            }
             Err(failure) => return Err(failure.error),
         }
     }

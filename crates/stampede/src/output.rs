@@ -6,7 +6,8 @@ use std::io::{self, Write};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
-/// The reader of standard output has exited, as `head` does. It ends a subcommand without an error.
+/// The reader of standard output has exited, as `head` does. It ends a subcommand that only prints
+/// rows, without an error.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub struct OutputClosed;
@@ -19,9 +20,13 @@ pub fn convert_output_error(error: io::Error) -> anyhow::Error {
     }
 }
 
-/// Prints one line. Unlike `println!`, it does not panic if the write fails.
+/// Prints one line. Unlike `println!`, it does not panic if the write fails. A closed output is no error,
+/// so that the subcommand still does its work, and its exit code reports that.
 pub fn print_line(line: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{line}").map_err(convert_output_error)
+    match writeln!(io::stdout(), "{line}").map_err(convert_output_error) {
+        Err(error) if error.is::<OutputClosed>() => Ok(()),
+        result => result,
+    }
 }
 
 /// Prints `value` as one line of JSON.

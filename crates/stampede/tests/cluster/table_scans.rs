@@ -215,3 +215,35 @@ async fn archive_files_stay_within_their_size_limit() {
         assert!(path.metadata().unwrap().len() <= 32 << 20, "{path:?}");
     }
 }
+
+#[tokio::test]
+async fn loader_replaces_more_rows_than_one_transaction_may_examine() {
+    let cluster = TestCluster::start_with(|options| options.partition_count = 1).await;
+    let client = cluster.connect().await;
+    for (padding_length, offset) in [(1_000_000, 0), (0, 100)] {
+        let mut loader = Loader::new(client.clone()).await.unwrap();
+        for number in 0..36 {
+            let row = Row::new().with("number", offset + number);
+            let mut put = Transaction::new();
+            put.put((TABLE, &number.to_string()), &row.with("padding", vec![0_u8; padding_length]));
+            loader.add(&put).await.unwrap();
+        }
+        loader.finish().await.unwrap();
+    }
+    assert!(scan_numbers(&client, &[]).await.into_iter().eq(100..136));
+}
+
+#[tokio::test]
+async fn archive_continues_after_its_output_is_closed() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (client, addresses) = (cluster.connect().await, cluster.get_addresses().join(","));
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["archive", TABLE, "--if", r#"{"exists": true}"#, "--interval", "1"]);
+    command.args(["--cluster", &addresses, "--output-directory"]).arg(directory.path());
+    let _child = command.stdout(std::io::pipe().unwrap().1).kill_on_drop(true).spawn().unwrap();
+    for number in 0..2 {
+        client.execute(&create_order(number, "paid")).await.unwrap();
+        wait_until("the row is archived", async || scan_numbers(&client, &[]).await.is_empty())
+            .await;
+    }
+}

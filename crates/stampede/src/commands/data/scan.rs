@@ -1,13 +1,14 @@
 //! `stampede scan`.
 
 use std::ffi::OsString;
+use std::io::Write;
 
 use clap::Args;
 use stampede_client::{OperationResult, Scan, ScanPage, Transaction};
 use stampede_json::{JsonBytes, JsonResult, RowView, decode_cursor, encode_cursor};
 
 use super::RequestArguments;
-use crate::output::{print_json, print_line};
+use crate::output::{convert_output_error, print_json};
 
 /// The arguments of `scan`.
 #[derive(Args)]
@@ -100,5 +101,8 @@ fn print_rows(page: &ScanPage) -> anyhow::Result<()> {
             serde_json::to_string(&RowView(scanned.row.to_ref()))?
         ));
     }
-    if lines.is_empty() { Ok(()) } else { print_line(lines.join("\n")) }
+    if lines.is_empty() {
+        return Ok(());
+    }
+    writeln!(std::io::stdout(), "{}", lines.join("\n")).map_err(convert_output_error)
 }
