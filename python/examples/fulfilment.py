@@ -37,7 +37,7 @@ def ship_paid_orders(client: Client) -> None:
             for order in client.scan_table("orders", conditions=[{"field": "state", "eq": "paid"}]):
                 ship_order(client, order.key, order.sort_key)
         for change in page.changes:
-            if change.row and change.row["state"] == "paid":
+            if change.row and change.row.get("state") == "paid":
                 ship_order(client, change.key, change.sort_key)
         page = client.read_feed(FEED, page.cursor)
 

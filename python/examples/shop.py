@@ -4,18 +4,21 @@ Run it against a cluster, such as one from `stampede local`:
 
     STAMPEDE_CLUSTER=127.0.0.1:7400 python shop.py
 
-| Table  | Key     | Sort key | Row                                                    |
-|--------|---------|----------|--------------------------------------------------------|
-| stock  | sku     |          | price, and the units that are available, held and sold |
-| carts  | shopper |          | one field per sku, with its quantity                   |
-| orders | shopper | order id | items, total, state                                    |
-| leases | shopper | order id | empty; it expires when the time to pay is over         |
-| holds  | sku     | order id | the shopper, so that a sku's holds can be listed       |
+| Table    | Key     | Sort key | Row                                                    |
+|----------|---------|----------|--------------------------------------------------------|
+| stock    | sku     |          | price, and the units that are available, held and sold |
+| carts    | shopper |          | one field per sku, with its quantity                   |
+| orders   | shopper | order id | items, total, state                                    |
+| receipts | shopper | order id | the payment id; it outlasts the order's archiving      |
+| leases   | shopper | order id | empty; it expires when the time to pay is over         |
+| holds    | sku     | order id | the shopper, so that a sku's holds can be listed       |
 
 Expiry only deletes a row. So the lease is the row that expires, and the hold stays until a
-transaction pays the order or, if the lease is gone, returns its units.
+transaction pays the order or, if the lease is gone and the order is still reserved, returns its
+units.
 """
 
+import contextlib
 import multiprocessing
 import os
 import time
@@ -24,6 +27,15 @@ from collections.abc import Iterator
 
 import stampede
 from stampede import Client, ConditionFailedError, InteractiveTransaction, Row, Transaction
+
+RECEIPT_SECONDS = 30 * 86_400
+"""No request of an order is repeated after this time."""
+
+
+def validate_quantity(quantity: object) -> None:
+    """Raise unless `quantity` is positive. A negative one passes every guard, and creates stock."""
+    if not isinstance(quantity, int) or quantity < 1:
+        raise ValueError(f"quantity must be an integer >= 1, not {quantity!r}")
 
 
 class SoldOutError(Exception):
@@ -48,21 +60,24 @@ class Shop:
 
     def add_to_cart(self, shopper: str, sku: str, quantity: int) -> None:
         """Add units to a cart, without holding them."""
-        self.client.execute(Transaction().update("carts", shopper, add={sku: quantity}))
+        validate_quantity(quantity)
+        addition = Transaction().update("carts", shopper, add={sku: quantity})
+        self.client.execute(addition, until_settled=True)
 
     def reserve_cart(self, shopper: str, order_id: str) -> None:
         """Turn the cart into an order whose units are held until it is paid or expires."""
 
         def reserve(transaction: InteractiveTransaction) -> None:
-            # The order's row makes a repeat harmless. An idempotency key would also repeat an
+            # The receipt makes a repeat harmless. An idempotency key would also repeat an
             # earlier "sold out", when units may have come back.
-            if transaction.get("orders", shopper, order_id) is not None:
+            if transaction.get("receipts", shopper, order_id) is not None:
                 return
             items = transaction.get("carts", shopper)
             if not items:
                 raise ValueError(f"the cart of {shopper} is empty")
             total = 0
             for sku, quantity in items.items():
+                validate_quantity(quantity)
                 # The stock row is hot, so it is not read in the transaction, where every other
                 # sale would invalidate it. Conditions check the two fields that matter.
                 price = self.browse_product(sku)["price"]
@@ -83,6 +98,7 @@ class Shop:
                 transaction.insert("holds", sku, order_id, row={"shopper": shopper})
             order = {"items": items, "total": total, "state": "reserved"}
             transaction.insert("orders", shopper, order_id, row=order)
+            transaction.insert("receipts", shopper, order_id, row={}, ttl=RECEIPT_SECONDS)
             transaction.insert("leases", shopper, order_id, row={}, ttl=self.hold_seconds)
             transaction.delete("carts", shopper)
 
@@ -96,14 +112,19 @@ class Shop:
                     raise
 
     def pay_order(self, shopper: str, order_id: str, payment_id: str) -> bool:
-        """Sell the held units. Return False if the order has expired."""
-        payment = self._close_order(shopper, order_id, state="paid", destination="sold")
-        payment.delete("leases", shopper, order_id, conditions=[{"exists": True}])
-        try:
-            self.client.execute(payment, idempotency_key=payment_id, until_settled=True)
-        except ConditionFailedError:
-            return False
-        return True
+        """Sell the held units. Return False if the order has expired or has another payment."""
+        if payment := self._close_order(shopper, order_id, state="paid", destination="sold"):
+            payment.delete("leases", shopper, order_id, conditions=[{"exists": True}])
+            row = {"payment_id": payment_id}
+            payment.put("receipts", shopper, order_id, row=row, ttl=RECEIPT_SECONDS)
+            with contextlib.suppress(ConditionFailedError):
+                self.client.execute(payment, idempotency_key=payment_id, until_settled=True)
+                return True
+        # This may be a repeat after the order was archived, or after its idempotency key expired.
+        receipt = self.client.get("receipts", shopper, order_id)
+        if receipt is None:
+            raise KeyError(f"{shopper} has no order {order_id}")
+        return receipt.get("payment_id") == payment_id
 
     def expire_holds(self, sku: str) -> int:
         """Return the units of each order of `sku` whose lease has expired. Return their count."""
@@ -111,6 +132,8 @@ class Shop:
         for hold in self._iterate_holds(sku):
             shopper, order_id = hold.row["shopper"], hold.sort_key.decode()
             expiry = self._close_order(shopper, order_id, state="expired", destination="available")
+            if expiry is None:
+                continue
             expiry.check("leases", shopper, order_id, conditions=[{"exists": False}])
             try:
                 self.client.execute(expiry)
@@ -126,11 +149,14 @@ class Shop:
 
     def _close_order(
         self, shopper: str, order_id: str, state: str, destination: str
-    ) -> Transaction:
-        """Return a transaction that moves an order's held units to the field `destination`."""
+    ) -> Transaction | None:
+        """Return a transaction that moves an order's held units to the field `destination`.
+
+        Return None if the order is absent, as it is once it has been archived.
+        """
         order = self.client.get("orders", shopper, order_id)
         if order is None:
-            raise KeyError(f"{shopper} has no order {order_id}")
+            return None
         is_reserved: stampede.Condition = {"field": "state", "eq": "reserved"}
         transaction = Transaction()
         transaction.update(

@@ -11,7 +11,6 @@ use stampede_client::{
     AttemptEnd, ClientOptions, Commit, Failure, OperationResult, PreparedTransaction, ScanPace,
     Segment, StatusQuery, TableQuery, Transaction, TransactionHandle,
 };
-use tokio::runtime::Builder;
 
 use crate::feed::export_feed_page;
 use crate::operations::{Operations, create_ended_error};
@@ -48,11 +47,13 @@ impl Client {
         settings.timeout = convert_seconds("timeout", timeout)?.unwrap_or(settings.timeout);
         settings.key_retention =
             convert_seconds("key_retention", key_retention)?.unwrap_or(settings.key_retention);
-        let mut builder =
-            if has_thread { Builder::new_multi_thread() } else { Builder::new_current_thread() };
-        let runtime = builder.worker_threads(1).thread_name("stampede").enable_all().build()?;
-        let client = runtime.block_on(async { stampede_client::Client::new(options) });
-        Ok(Self { client: client.map_err(create_exception)?, runtime: Runtime::new(runtime) })
+        let runtime = Runtime::new(has_thread)?;
+        let open_runtime = runtime.get_open_runtime()?;
+        let _context = open_runtime.enter();
+        Ok(Self {
+            client: stampede_client::Client::new(options).map_err(create_exception)?,
+            runtime,
+        })
     }
 
     fn close(&self) {
@@ -146,6 +147,15 @@ impl Client {
 
     fn begin(&self, py: Python, options: &Options) -> PyResult<Handle> {
         Handle::new(py, self.runtime.clone(), self.client.begin(options.0.clone()))
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        // The last clone would wake the runtime, whose lock a thread of the parent may have held.
+        if self.runtime.is_inherited() {
+            std::mem::forget(self.client.clone());
+        }
     }
 }
 

@@ -5,9 +5,11 @@
 
 mod client;
 mod feed;
+mod idle_thread;
 mod operations;
 mod options;
 mod outcome;
+mod process;
 mod request;
 mod table_scan;
 mod value;
@@ -21,7 +23,14 @@ mod _native {
     #[pymodule_export]
     use crate::options::{Options, ResendPolicy};
     #[pymodule_export]
+    use crate::process::get_process_identity;
+    #[pymodule_export]
     use crate::request::{CompletionQueue, Request};
+
+    #[pymodule_init]
+    fn initialize_module(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {
+        Ok(crate::process::register_fork_handler()?)
+    }
 
     /// Return a unique idempotency key that carries its time, so that a status query needs no `age`.
     #[pyo3::pyfunction]

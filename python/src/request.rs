@@ -10,8 +10,11 @@ use std::time::Duration;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use stampede_client::{Error, ErrorCode, Failure};
+use tokio::runtime::Builder;
 
+use crate::idle_thread::IdleThread;
 use crate::outcome::create_exception;
+use crate::process::{ProcessIdentity, get_process_identity};
 
 /// How often a blocked thread lets Python run its signal handlers.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,28 +33,46 @@ pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub struct Runtime {
     /// `None` once the client is closed.
     runtime: Mutex<Option<Arc<tokio::runtime::Runtime>>>,
-    process_id: u32,
+    /// Only an open blocking client has one.
+    idle_thread: Mutex<Option<Arc<IdleThread>>>,
+    process: ProcessIdentity,
 }
 
 impl Runtime {
-    pub fn new(runtime: tokio::runtime::Runtime) -> Arc<Self> {
-        Arc::new(Self {
-            runtime: Mutex::new(Some(Arc::new(runtime))),
-            process_id: std::process::id(),
-        })
+    pub fn new(has_thread: bool) -> std::io::Result<Arc<Self>> {
+        let mut builder =
+            if has_thread { Builder::new_multi_thread() } else { Builder::new_current_thread() };
+        let runtime =
+            Arc::new(builder.worker_threads(1).thread_name("stampede").enable_all().build()?);
+        let idle_thread =
+            (!has_thread).then(|| IdleThread::spawn_thread(runtime.clone())).transpose()?;
+        Ok(Arc::new(Self {
+            runtime: Mutex::new(Some(runtime)),
+            idle_thread: Mutex::new(idle_thread),
+            process: get_process_identity(),
+        }))
+    }
+
+    /// Returns whether an ancestor of this process created the runtime.
+    pub fn is_inherited(&self) -> bool {
+        self.process != get_process_identity()
     }
 
     /// Requests that are running end with `outcome_unknown`.
     pub fn close(&self) {
-        if self.process_id == std::process::id()
-            && let Some(runtime) = lock_mutex(&self.runtime).take().and_then(Arc::into_inner)
-        {
+        if self.is_inherited() {
+            return;
+        }
+        if let Some(idle_thread) = lock_mutex(&self.idle_thread).take() {
+            idle_thread.stop_thread();
+        }
+        if let Some(runtime) = lock_mutex(&self.runtime).take().and_then(Arc::into_inner) {
             runtime.shutdown_background();
         }
     }
 
     pub fn get_open_runtime(&self) -> PyResult<Arc<tokio::runtime::Runtime>> {
-        if self.process_id != std::process::id() {
+        if self.is_inherited() {
             return Err(PyRuntimeError::new_err("the transaction was started before a fork"));
         }
         lock_mutex(&self.runtime)
@@ -78,7 +99,10 @@ impl Drop for Runtime {
     fn drop(&mut self) {
         self.close();
         // A forked process does not have the thread, and shares the descriptors with its parent.
-        std::mem::forget(std::mem::take(&mut self.runtime));
+        std::mem::forget((
+            std::mem::take(&mut self.runtime),
+            std::mem::take(&mut self.idle_thread),
+        ));
     }
 }
 
@@ -134,6 +158,7 @@ impl Request {
     /// Sends the request and blocks the calling thread until it ends.
     fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let (runtime, mut future) = (self.runtime.get_open_runtime()?, self.take_future()?);
+        lock_mutex(&self.runtime.idle_thread).iter().for_each(|thread| thread.yield_runtime());
         loop {
             let wait = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };
             if let Ok(outcome) = py.detach(|| runtime.block_on(wait)) {

@@ -62,20 +62,20 @@ class BaseClient:
             self._needs_thread,
         )
         # A forked process cannot use the thread and the sockets of its parent.
-        self._clients_by_process = {os.getpid(): self._create_client()}
+        self._clients_by_process = {_native.get_process_identity(): self._create_client()}
         self._is_closed = False
 
     @property
     def _client(self) -> _native.Client:
         if self._is_closed:
             raise RuntimeError("the client is closed")
-        clients, process_id = self._clients_by_process, os.getpid()
-        return clients.get(process_id) or clients.setdefault(process_id, self._create_client())
+        clients, process = self._clients_by_process, _native.get_process_identity()
+        return clients.get(process) or clients.setdefault(process, self._create_client())
 
     def close(self) -> None:
         """Close this process's connections. Running requests raise `OutcomeUnknownError`."""
         self._is_closed = True
-        if client := self._clients_by_process.get(os.getpid()):
+        if client := self._clients_by_process.get(_native.get_process_identity()):
             client.close()
 
 

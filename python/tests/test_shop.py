@@ -50,3 +50,27 @@ def test_overload_and_a_changed_price_are_not_reported_as_sold_out(client, table
     shop.reserve_cart(table, "1")
     assert client.get("orders", table, "1")["total"] == 30
     assert client.get("stock", table)["available"] == 999
+
+
+def test_negative_quantity_creates_no_stock(client, table):
+    shop = runpy.run_path(str(EXAMPLE))["Shop"](client)
+    shop.add_product(table, price=30, quantity=1)
+    with pytest.raises(ValueError, match="quantity"):
+        shop.add_to_cart(table, table, -5)
+    client.execute(stampede.Transaction().put("carts", table, row={table: -5}))
+    with pytest.raises(ValueError, match="quantity"):
+        shop.reserve_cart(table, "1")
+    assert client.get("stock", table)["available"] == 1
+
+
+def test_repeats_after_archiving_have_no_effect_and_the_same_answer(client, table):
+    shop = runpy.run_path(str(EXAMPLE))["Shop"](client)
+    shop.add_product(table, price=30, quantity=10)
+    for _ in range(2):
+        shop.add_to_cart(table, table, 1)
+        shop.reserve_cart(table, "1")
+        assert shop.pay_order(table, "1", f"{table}-payment")
+        client.execute(stampede.Transaction().delete("orders", table, "1"))
+        assert shop.pay_order(table, "1", f"{table}-payment")
+        assert not shop.pay_order(table, "1", f"{table}-other-payment")
+    assert client.get("stock", table) == {"price": 30, "available": 9, "held": 0, "sold": 1}

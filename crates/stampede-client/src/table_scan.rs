@@ -29,6 +29,8 @@ const PAGE_DURATION: Duration = Duration::from_millis(250);
 const MAX_PAGE_CONCURRENCY: usize = 16;
 /// How long a scan waits for one partition that is unavailable or overloaded.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(20);
+/// How much of that remains after the first failure, which a pause of this process may have caused.
+const MIN_RETRY_PERIOD: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -335,11 +337,28 @@ impl Backoff {
 
     /// Waits for the next attempt. Returns `error` if it is final or the deadline has passed.
     async fn wait_or_fail(&mut self, error: Error) -> Result<(), Error> {
+        if self.delay == MIN_RETRY_DELAY {
+            self.deadline = self.deadline.max(Instant::now() + MIN_RETRY_PERIOD);
+        }
         if !error.code.is_retryable() || Instant::now() >= self.deadline {
             return Err(error);
         }
         sleep(self.delay).await;
         self.delay = MAX_RETRY_DELAY.min(2 * self.delay);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn first_failure_is_retried_after_a_pause_of_any_length() {
+        let mut backoff = Backoff { deadline: Instant::now(), ..Backoff::new() };
+        let error = Error::new(ErrorCode::Timeout, "injected");
+        assert_eq!(backoff.wait_or_fail(error.clone()).await, Ok(()));
+        backoff.deadline = Instant::now();
+        assert_eq!(backoff.wait_or_fail(error.clone()).await, Err(error));
     }
 }

@@ -2,11 +2,17 @@
 //!
 //! Expiry only deletes a row, so a hold is two rows: a lease with `ttl_ms`, and a record of the units,
 //! which stays. Payment needs the lease, and returning the units needs its absence. Each deletes the
-//! record, so exactly one of them happens, however many processes try.
+//! record, and the return also needs it, so exactly one of them happens, however many processes try.
+//! Payment leaves a receipt, by which a repeated request is recognized.
 
 use std::time::Duration;
 
-use stampede_client::{Client, Comparison, ErrorCode, Failure, Row, Scan, Transaction};
+use stampede_client::{Client, Comparison, Error, ErrorCode, Failure, Row, Scan, Transaction};
+
+/// The label of an operation that fails if its request has committed before.
+const REPEAT_LABEL: &str = "repeat";
+/// No request is repeated after this time.
+const RECEIPT_TTL: Duration = Duration::from_secs(30 * 86_400);
 
 /// Takes `quantity` units of `sku` for `duration`. Returns false if too few are available.
 pub async fn hold_units(
@@ -15,13 +21,19 @@ pub async fn hold_units(
     quantity: i64,
     duration: Duration,
 ) -> Result<bool, Failure> {
+    if quantity < 1 {
+        let message = format!("quantity must be at least 1, not {quantity}");
+        return Err(Error::new(ErrorCode::InvalidRequest, message).into());
+    }
     let mut hold = Transaction::new();
+    hold.check(("receipts", sku, hold_id)).if_exists(false).set_label(REPEAT_LABEL);
+    hold.insert(("holds", sku, hold_id), &Row::new().with("quantity", quantity))
+        .set_label(REPEAT_LABEL);
     hold.update(("stock", sku)).add("available", -quantity).if_field(
         "available",
         Comparison::Gte,
         quantity,
     );
-    hold.insert(("holds", sku, hold_id), &Row::new().with("quantity", quantity));
     hold.put(("leases", sku, hold_id), &Row::new()).set_ttl(duration);
     try_commit(client, &hold).await
 }
@@ -29,6 +41,10 @@ pub async fn hold_units(
 /// Turns a hold into a sale. Returns false if it has expired.
 pub async fn pay_hold(client: &Client, (sku, hold_id): (&str, &str)) -> Result<bool, Failure> {
     let mut payment = Transaction::new();
+    payment
+        .insert(("receipts", sku, hold_id), &Row::new())
+        .set_ttl(RECEIPT_TTL)
+        .set_label(REPEAT_LABEL);
     payment.delete(("leases", sku, hold_id)).if_exists(true);
     payment.delete(("holds", sku, hold_id));
     try_commit(client, &payment).await
@@ -58,10 +74,12 @@ pub async fn release_expired_holds(client: &Client, sku: &str) -> Result<i64, Fa
     }
 }
 
-/// Returns whether the conditions of `transaction` held.
+/// Returns whether the conditions of `transaction` held, now or in the request that it repeats.
 async fn try_commit(client: &Client, transaction: &Transaction) -> Result<bool, Failure> {
     match client.execute(transaction).await {
-        Err(failure) if failure.error.code == ErrorCode::ConditionFailed => Ok(false),
+        Err(failure) if failure.error.code == ErrorCode::ConditionFailed => {
+            Ok(failure.label.as_deref() == Some(REPEAT_LABEL))
+        }
         result => result.map(|_| true),
     }
 }

@@ -38,3 +38,20 @@ async fn expired_hold_returns_its_units_once() {
     assert!(!hold_units(&client, ("sku", "next"), 4, long).await.unwrap());
     assert!(hold_units(&client, ("sku", "next"), 3, long).await.unwrap());
 }
+
+#[tokio::test]
+async fn repeats_and_negative_quantities_change_no_stock() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let mut restock = Transaction::new();
+    restock.put(("stock", "sku"), &Row::new().with("available", 6));
+    client.execute(&restock).await.unwrap();
+    let duration = Duration::from_secs(3600);
+    for _ in 0..2 {
+        assert_eq!(hold_units(&client, ("sku", "ada"), 1, duration).await, Ok(true));
+        assert_eq!(hold_units(&client, ("sku", "ada"), 1, duration).await, Ok(true));
+        assert_eq!(pay_hold(&client, ("sku", "ada")).await, Ok(true));
+    }
+    assert!(hold_units(&client, ("sku", "bob"), -1, duration).await.is_err());
+    assert_eq!(client.get(("stock", "sku")).await, Ok(Some(Row::new().with("available", 5))));
+}
