@@ -9,6 +9,7 @@ use stampede_client::{Error, ErrorCode, Failure};
 use stampede_json::TransactionResponse;
 
 use crate::budget::Charge;
+use crate::transactions::STATUS_PATH;
 
 pub(crate) fn create_json_response(status: StatusCode, body: &impl Serialize) -> Response {
     create_response(status, encode_json(body).into())
@@ -50,12 +51,19 @@ impl AsRef<[u8]> for ChargedBytes {
 pub(crate) struct ApiError {
     status: StatusCode,
     failure: Box<Failure>,
+    is_status_query: bool,
 }
 
 impl ApiError {
     /// Creates an `invalid_request` with a more specific `status` than 400.
     pub fn from_status(status: StatusCode, message: String) -> Self {
         Self { status, ..Error::new(ErrorCode::InvalidRequest, message).into() }
+    }
+
+    /// Attributes the error to a request for `path`. A failed status query is reported as unknown,
+    /// because `aborted` would be read as the outcome of the queried transaction.
+    pub fn with_path(self, path: &str) -> Self {
+        Self { is_status_query: path.starts_with(STATUS_PATH), ..self }
     }
 }
 
@@ -80,13 +88,13 @@ impl From<Failure> for ApiError {
             }
             OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         };
-        Self { status, failure: Box::new(failure) }
+        Self { status, failure: Box::new(failure), is_status_query: false }
     }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let body = TransactionResponse::from_failure(&self.failure);
+        let body = if self.is_status_query { TransactionResponse::from_query_error(&self.failure.error) } else { TransactionResponse::from_failure(&self.failure) };
         let mut response = create_json_response(self.status, &body);
         let (name, value) = match self.failure.error.code {
             ErrorCode::Unauthenticated => (WWW_AUTHENTICATE, "Bearer"),

@@ -129,10 +129,10 @@ fn describe_errors(operation: &mut Operation) {
 
 async fn reject_path(uri: Uri) -> ApiError {
     let path = quote_bytes(uri.path().as_bytes());
-    ApiError::from_status(StatusCode::NOT_FOUND, format!("no endpoint {path}; see /openapi.json"))
+    ApiError::from_status(StatusCode::NOT_FOUND, format!("no endpoint {path}; see /openapi.json")).with_path(uri.path())
 }
 
 async fn reject_method(method: Method, uri: Uri) -> ApiError {
     let message = format!("{} does not take {method}", quote_bytes(uri.path().as_bytes()));
-    ApiError::from_status(StatusCode::METHOD_NOT_ALLOWED, message)
+    ApiError::from_status(StatusCode::METHOD_NOT_ALLOWED, message).with_path(uri.path())
 }

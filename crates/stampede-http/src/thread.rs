@@ -149,7 +149,8 @@ impl Session {
         let (dispatcher, account, refusal) = (&dispatcher, &account, &refusal);
         let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
-                return Ok::<_, Infallible>(ApiError::from(error.clone()).into_response());
+                let error = ApiError::from(error.clone()).with_path(request.uri().path());
+return Ok::<_, Infallible>(error.into_response());
             }
             account.connection.end_wait();
             let response = dispatcher.handle_request(request, account).await;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
 use stampede_client::{Commit, Error, ErrorCode, Transaction, TransactionOptions};
@@ -16,6 +16,7 @@ use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
+pub(crate) const STATUS_PATH: &str = "/v1/transactions/status";
 /// The copies of the results while a response is built: encoded, decoded and as JSON.
 const RESULT_COPY_COUNT: usize = 3;
 
@@ -102,10 +103,10 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), E
 /// Settle the outcome of a transaction
 ///
 /// A transaction that has not committed is cancelled, so the answer stays true. Requires a
-/// read-write token.
+/// read-write token. The `status` of a failed query is `unknown`.
 #[utoipa::path(
     post,
-    path = "/v1/transactions/status",
+    path = STATUS_PATH,
     request_body = StatusRequest,
     security(("token" = [])),
     responses(
@@ -115,11 +116,15 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), E
 )]
 pub(crate) async fn query_status(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
-    body: JsonBody,
+    caller: Result<Caller, ApiError>,
+    request: Request,
 ) -> Result<Response, ApiError> {
-    access.require_level(AccessLevel::ReadWrite)?;
-    let (request, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-    let status = request.query_status(&gateway.client).await?;
-    Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
+    let run_query = async {
+        caller?.0.require_level(AccessLevel::ReadWrite)?;
+        let body = JsonBody::from_request(request, &gateway).await?;
+        let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
+        let status = query.query_status(&gateway.client).await?;
+        Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
+    };
+    run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))
 }

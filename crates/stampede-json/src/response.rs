@@ -106,6 +106,11 @@ impl<'a> TransactionResponse<'a> {
         }
     }
 
+    /// Creates the response of a failed status query, whose `status` is that of the queried transaction.
+    pub fn from_query_error(error: &'a Error) -> Self {
+        Self { error: Some(error.into()), ..Self::new(Status::Unknown) }
+    }
+
     /// Creates the response of a failed transaction.
     pub fn from_failure(failure: &'a Failure) -> Self {
         let error = JsonError { label: failure.label.as_deref(), ..(&failure.error).into() };

@@ -109,6 +109,15 @@ async fn exit_codes_separate_the_outcomes() {
 }
 
 #[tokio::test]
+async fn failed_status_query_prints_an_unknown_status() {
+    let cluster = TestCluster::start().await;
+    let invalid = run_line(&cluster, "transaction-status --transaction-id 7 --json").await;
+    assert_eq!(invalid.stdout.parse::<Value>().unwrap()["status"], "unknown");
+    let status = run_line(&cluster, "transaction-status --idempotency-key -a --age-ms 0").await;
+    assert!(status.into_stdout().starts_with("aborted"));
+}
+
+#[tokio::test]
 async fn import_keeps_the_last_row_of_each_key_and_checks_a_file_first() {
     let cluster = TestCluster::start().await;
     let directory = tempfile::tempdir().unwrap();

@@ -116,14 +116,12 @@ impl RequestArguments {
             _ = print_json(&TransactionResponse { idempotency_key, ..response });
         }
         let Failure { error, label, .. } = failure;
-        let context = match (error.code, idempotency_key, error.operation_index, label) {
-            (ErrorCode::OutcomeUnknown, Some(name), ..) => {
-                let scope = key.and_then(IdempotencyKey::get_scope).map(String::from_utf8_lossy);
-                let scope =
-                    scope.map(|scope| format!(" --key-scope {scope:?}")).unwrap_or_default();
-                format!(
-                    "settle it with `stampede transaction-status --idempotency-key {name:?}{scope}`"
-                )
+        let context = match (error.code, key, error.operation_index, label) {
+            (ErrorCode::OutcomeUnknown, Some(key), ..) => {
+                match transaction_status::format_command(key, &self.cluster) {
+                    Some(command) => format!("settle it with `{command}`"),
+                    None => "settle it by sending it again under the same key".to_owned(),
+                }
             }
             (.., Some(index), Some(label)) => format!("operation {index} ({label})"),
             (.., Some(index), None) => format!("operation {index}"),

@@ -1,10 +1,11 @@
 //! `stampede transaction-status`.
 
 use clap::{ArgGroup, Args};
-use stampede_client::Status;
+use stampede_client::{IdempotencyKey, Status};
 use stampede_json::{StatusRequest, TransactionResponse};
 
 use super::RequestArguments;
+use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `transaction-status`.
@@ -12,7 +13,7 @@ use crate::output::{print_json, print_line};
 #[command(group(ArgGroup::new("subject").required(true)))]
 pub struct Arguments {
     /// The key with which the transaction was sent
-    #[arg(long, value_name = "KEY", group = "subject")]
+    #[arg(long, value_name = "KEY", group = "subject", allow_hyphen_values = true)]
     idempotency_key: Option<String>,
     /// The id that a client gave the transaction
     #[arg(long, value_name = "ID", group = "subject")]
@@ -21,7 +22,7 @@ pub struct Arguments {
     #[arg(long, value_name = "MS")]
     age_ms: Option<u64>,
     /// The `key_scope` of the transaction, if it had one
-    #[arg(long, value_name = "KEY", requires = "idempotency_key")]
+    #[arg(long, value_name = "KEY", requires = "idempotency_key", allow_hyphen_values = true)]
     key_scope: Option<String>,
     /// The retention with which the key was sent, if known
     #[arg(long, value_name = "MS", requires = "idempotency_key")]
@@ -43,8 +44,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         key_retention_ms,
         timeout_ms: request.timeout_ms,
     };
-    let status =
-        body.query_status(&client).await.map_err(|error| request.report_failure(error, None))?;
+    let status = body.query_status(&client).await.inspect_err(|error| {
+        if request.json {
+            // The exit code reports the failure even if standard output is closed.
+            _ = print_json(&TransactionResponse::from_query_error(error));
+        }
+    })?;
     match &status {
         _ if request.json => print_json(&TransactionResponse::from_status(&status)),
         Status::Committed => print_line("committed"),
@@ -53,6 +58,46 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Status::Expired { covered_period: Some(period) } => {
             let seconds = period.as_secs();
             print_line(format!("expired (aborted, if first sent in the last {seconds} s)"))
+        }
+    }
+}
+
+/// Returns the shell command that settles `key` in `cluster`, or `None` if an argument has a NUL byte.
+pub(super) fn format_command(key: &IdempotencyKey, cluster: &ClusterArguments) -> Option<String> {
+    let flags = [
+        ("--idempotency-key", Some(String::from_utf8_lossy(key.get_name()))),
+        ("--key-scope", key.get_scope().map(String::from_utf8_lossy)),
+        ("--key-retention-ms", key.get_retention().map(|time| time.as_millis().to_string().into())),
+        ("--cluster", Some(cluster.cluster.join(",").into())),
+        ("--ca-file", cluster.ca_file.as_ref().map(|path| path.to_string_lossy())),
+        ("--token-file", cluster.token_file.as_ref().map(|path| path.to_string_lossy())),
+    ];
+    let flags = flags.iter().filter_map(|(flag, value)| Some([*flag, value.as_deref()?]));
+    shlex::try_join(["stampede", "transaction-status"].into_iter().chain(flags.flatten())).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn shell_passes_the_key_and_the_cluster_of_a_printed_command_unchanged() {
+        let cluster =
+            ClusterArguments { cluster: vec!["[::1]:7".into()], ca_file: None, token_file: None };
+        for text in ["สมศักดิ์", "ke$ha", "it's \"a\\b\"\n*"] {
+            let key =
+                IdempotencyKey::new(text).with_scope(text).with_retention(Duration::from_secs(3));
+            let command = format_command(&key, &cluster).unwrap();
+            let script = format!("printf '%s|' {command}");
+            let output = Command::new("sh").args(["-c", &script]).output().unwrap();
+            let expected = format!(
+                "stampede|transaction-status|--idempotency-key|{text}|--key-scope|{text}|\
+                 --key-retention-ms|3000|--cluster|[::1]:7|"
+            );
+            assert_eq!(String::from_utf8(output.stdout).unwrap(), expected);
         }
     }
 }

@@ -133,6 +133,26 @@ async fn lost_quorum_never_looks_like_an_outcome() {
 }
 
 #[tokio::test]
+async fn failed_status_query_reports_an_unknown_outcome() {
+    let cluster = TestCluster::start().await;
+    let http = HttpClient::connect(&cluster, 0).await;
+    let mistyped_path = format!("{STATUS}/");
+    for (method, path, body, expected_code, expected_text) in [
+        ("POST", STATUS, json!({}), 400, "exactly one of"),
+        ("POST", STATUS, json!({"transaction_id": "7"}), 400, "\"7\""),
+        ("POST", STATUS, json!({"idempotency_key": ""}), 400, "0 bytes"),
+        ("PUT", STATUS, json!({}), 405, "does not take PUT"),
+        ("POST", &mistyped_path, json!({}), 404, "no endpoint"),
+    ] {
+        let (code, response) = http.send(method, path, body.to_string()).await;
+        assert_eq!((code, &response["status"]), (expected_code, &json!("unknown")), "{response}");
+        let error = &response["error"];
+        assert_eq!((&error["code"], &error["retryable"]), (&json!("invalid_request"), &json!(false)));
+        assert!(error["message"].as_str().unwrap().contains(expected_text), "{response}");
+    }
+}
+
+#[tokio::test]
 async fn bad_input_is_named_and_changes_nothing() {
     const INVALID: (u16, &str) = (400, "invalid_request");
     const EXCEEDED: (u16, &str) = (413, "limit_exceeded");
@@ -168,9 +188,6 @@ async fn bad_input_is_named_and_changes_nothing() {
         (TRANSACTIONS, json!({"operations": vec![&get; 4097]}).to_string(), EXCEEDED, "4096"),
         (TRANSACTIONS, json!({"operations": vec![&get; 9]}).to_string(), EXCEEDED, "8388608"),
         (TRANSACTIONS, " ".repeat(33 << 20), EXCEEDED, "body of 34603008 bytes"),
-        (STATUS, "{}".to_owned(), INVALID, "exactly one of"),
-        (STATUS, json!({"transaction_id": "7"}).to_string(), INVALID, "\"7\""),
-        (STATUS, json!({"idempotency_key": ""}).to_string(), INVALID, "0 bytes"),
         ("/v1/transaction", "{}".to_owned(), (404, INVALID.1), "no endpoint"),
         ("/v1/cluster", "{}".to_owned(), (405, INVALID.1), "does not take POST"),
     ] {
