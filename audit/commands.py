@@ -20,7 +20,7 @@ from audit.record import Json, Observation
 
 FIRST_TIMEOUT = 0.02
 MAX_TIMEOUT = 300
-MAX_IMPORTED_ROW_COUNT = 5000
+IMPORTED_ROW_COUNT = 5000
 
 
 def run_with_interruptions(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:
@@ -101,10 +101,7 @@ def repeat_export(injector: Injector) -> None:
 def repeat_import_and_archive(injector: Injector) -> None:
     """Import, scan and archive a new table, with interruptions, while a client updates its rows."""
     cluster, table = injector.cluster, f"imported-{time.time()}"
-    # An import of more rows than the cluster has would expire the earlier idempotency keys.
-    partitions = retry_request(lambda: cluster.get_json("/v1/cluster"))["partitions"]
-    row_count = sum(partition["row_count"] for partition in partitions) // 2
-    keys = [str(index) for index in range(min(row_count + 1, MAX_IMPORTED_ROW_COUNT))]
+    keys = [str(index) for index in range(IMPORTED_ROW_COUNT)]
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(1) as executor:
         input_path, output_directory = Path(directory, "rows.jsonl"), Path(directory, "archive")
         lines = (json.dumps({"table": table, "key": key, "row": {"count": 0}}) for key in keys)

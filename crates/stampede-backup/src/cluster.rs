@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use stampede_client::{CallResponse, Client, Target};
+use stampede_protocol::admin::ServerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{ClientGeneration, PartitionId};
+use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::transaction::TransactionRequest;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +19,7 @@ use crate::error::{create_response_error, create_unavailable_error};
 pub(crate) const REQUEST_CONCURRENCY: usize = 512;
 /// A recovered or restored partition answers `expired` for the unknown ids of the current client
 /// generation and the next.
-const UNCERTAIN_GENERATION_COUNT: u32 = 2;
+pub(crate) const UNCERTAIN_GENERATION_COUNT: u32 = 2;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(60);
 const GENERATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each server that reaches the planner learns the client generation within a second.
@@ -110,6 +111,26 @@ pub(crate) async fn wait_for_generation(
         Ok(fetch_client_generation(client, target).await? >= generation)
     })
     .await
+}
+
+/// Raises the client generation of `servers`, none of which needs the planner for that. Returns the
+/// highest generation that any of them has afterward.
+pub(crate) async fn advance_server_generations(
+    client: &Client,
+    servers: &[ServerId],
+    generation: ClientGeneration,
+) -> Result<ClientGeneration, Error> {
+    let body = &RequestBody::Server(ServerRequest::AdvanceClientGeneration(generation));
+    let advance_server = |server| async move {
+        match call_until_admitted(client, Target::Server(server), body, None).await?.decode() {
+            ResponseBody::Pong(generation) => Ok(generation.unwrap_or_default()),
+            body => Err(create_response_error(&body)),
+        }
+    };
+    let generations = stream::iter(servers.to_vec()).map(advance_server);
+    (generations.buffer_unordered(REQUEST_CONCURRENCY))
+        .try_fold(generation, |highest, generation| async move { Ok(highest.max(generation)) })
+        .await
 }
 
 /// Moves clients on to ids whose outcomes are definite, after a recovery or a restore.

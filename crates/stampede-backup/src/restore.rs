@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
-use stampede_core::Settings;
 use stampede_core::transaction::Snapshot;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -19,11 +18,11 @@ use stampede_protocol::transaction::TransactionRequest;
 
 use crate::backup::Loaded;
 use crate::cluster::{
-    REQUEST_CONCURRENCY, call_primaries, call_replica, end_uncertain_generations, inspect_replica,
-    wait_for_generation,
+    REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_primaries, call_replica,
+    end_uncertain_generations, fetch_client_generation, inspect_replica, wait_for_generation,
 };
 use crate::file::get_unix_time;
-use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
+use crate::{Backup, BackupError, ReportProgress, choose_first_index};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
 const PART_BYTES: usize = 128 << 10;
@@ -31,8 +30,6 @@ const PARTITION_CONCURRENCY: usize = 64;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
-/// Bounds the effect of a wrong wall clock. It is about 30 years.
-const MAX_ELAPSED_GENERATION_COUNT: u64 = 1 << 24;
 
 /// Identifies one restore, which may take several commands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -79,8 +76,11 @@ pub async fn restore_backup(
     let (restore_id, ref restored_partitions) =
         close_remaining_partitions(client, backup, report).await?;
 
-    // The source cluster has issued ids since the cut, and their outcomes are lost.
-    let generation = estimate_source_generation(&info);
+    // The outcomes of the source's ids since the cut are lost, and so are those of this cluster's own.
+    let ClientGeneration(own_generation) =
+        fetch_client_generation(client, Target::AnyServer).await?;
+    let generation = (info.client_generation.skip_lost_generations(rand::random()))
+        .max(ClientGeneration(own_generation.saturating_add(UNCERTAIN_GENERATION_COUNT)));
     client.advance_client_generation(generation).await?;
     let wait_for_partition =
         |partition| wait_for_generation(client, Target::Primary(partition), generation);
@@ -210,14 +210,6 @@ async fn inspect_partition(
         Err(error) if error.code == ErrorCode::Cancelled => Ok((0, None)),
         Err(error) => Err(error),
     }
-}
-
-/// Returns the client generation that the source cluster has now, if it is still running.
-fn estimate_source_generation(info: &BackupInfo) -> ClientGeneration {
-    let elapsed = get_unix_time().saturating_sub(Duration::from_millis(info.created_unix_ms));
-    let elapsed_count = elapsed.as_secs() / Settings::default().client_generation_period.as_secs();
-    let added_count = elapsed_count.min(MAX_ELAPSED_GENERATION_COUNT) as u32 + 1;
-    ClientGeneration(info.client_generation.0.saturating_add(added_count))
 }
 
 fn encode_image(snapshot: &Snapshot, cut: LogPosition) -> Image {

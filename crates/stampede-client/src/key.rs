@@ -59,6 +59,11 @@ impl IdempotencyKey {
         Self { retention: retention.into(), ..self }
     }
 
+    /// Returns the age of a key that carries its time, if the clocks agree.
+    pub(crate) fn estimate_age(&self, now: SystemTime) -> Option<Duration> {
+        Some(self.compute_max_age(now)?.saturating_sub(MAX_CLOCK_SKEW))
+    }
+
     /// Returns an upper bound on the age of a key that carries its time.
     pub(crate) fn compute_max_age(&self, now: SystemTime) -> Option<Duration> {
         let uuid = Uuid::try_parse_ascii(self.name.last_chunk::<{ Hyphenated::LENGTH }>()?).ok()?;

@@ -94,7 +94,11 @@ impl From<Failure> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let body = if self.is_status_query { TransactionResponse::from_query_error(&self.failure.error) } else { TransactionResponse::from_failure(&self.failure) };
+        let body = if self.is_status_query {
+            TransactionResponse::from_query_error(&self.failure.error)
+        } else {
+            TransactionResponse::from_failure(&self.failure)
+        };
         let mut response = create_json_response(self.status, &body);
         let (name, value) = match self.failure.error.code {
             ErrorCode::Unauthenticated => (WWW_AUTHENTICATE, "Bearer"),

@@ -129,7 +129,8 @@ fn describe_errors(operation: &mut Operation) {
 
 async fn reject_path(uri: Uri) -> ApiError {
     let path = quote_bytes(uri.path().as_bytes());
-    ApiError::from_status(StatusCode::NOT_FOUND, format!("no endpoint {path}; see /openapi.json")).with_path(uri.path())
+    ApiError::from_status(StatusCode::NOT_FOUND, format!("no endpoint {path}; see /openapi.json"))
+        .with_path(uri.path())
 }
 
 async fn reject_method(method: Method, uri: Uri) -> ApiError {

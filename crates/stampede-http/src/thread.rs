@@ -150,7 +150,7 @@ impl Session {
         let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
                 let error = ApiError::from(error.clone()).with_path(request.uri().path());
-return Ok::<_, Infallible>(error.into_response());
+                return Ok::<_, Infallible>(error.into_response());
             }
             account.connection.end_wait();
             let response = dispatcher.handle_request(request, account).await;

@@ -26,6 +26,8 @@ pub enum ServerRequest {
     GetReport,
     /// Asks for the plan that this process has accepted, to complete an interrupted `init`.
     GetPlan,
+    /// Raises the server's client generation, also without the planner. Answered by a `Pong`.
+    AdvanceClientGeneration(ClientGeneration),
 }
 
 /// The answer to a [`ServerRequest`].
@@ -91,7 +93,9 @@ impl ServerRequest {
     /// Returns the lowest access level that allows the request.
     pub fn get_required_access(&self) -> AccessLevel {
         match self {
-            Self::Initialize(_) | Self::GetPlan => AccessLevel::Admin,
+            Self::Initialize(_) | Self::GetPlan | Self::AdvanceClientGeneration(_) => {
+                AccessLevel::Admin
+            }
             Self::GetReport => AccessLevel::ReadOnly,
         }
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::LogIndex;
+
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
 /// How long a key is kept unless its request says otherwise.
@@ -36,4 +38,28 @@ impl KeyHorizon {
             .flatten()
             .fold(unexpired_period, Duration::min)
     }
+}
+
+/// What a partition knows about one key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyReport<'a> {
+    /// The key's row, unless it is absent or has been deleted.
+    #[serde(borrow)]
+    pub row: Option<KeyRow<'a>>,
+    /// How far back the partition has every key.
+    pub horizon: KeyHorizon,
+    /// The time since `init`, if it is recorded. An older request went to another cluster.
+    pub cluster_age: Option<Duration>,
+}
+
+/// The stored row of a key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyRow<'a> {
+    /// The version of the row.
+    pub version: LogIndex,
+    /// The remaining lifetime, or 0 if the row is overdue.
+    pub ttl_ms: u64,
+    /// The encoded row.
+    #[serde(with = "serde_bytes")]
+    pub fields: &'a [u8],
 }

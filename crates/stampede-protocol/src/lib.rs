@@ -15,6 +15,7 @@ pub mod error;
 pub mod feed;
 pub mod forwarding;
 pub mod frame;
+mod generation;
 pub mod handshake;
 pub mod id;
 pub mod idempotency;

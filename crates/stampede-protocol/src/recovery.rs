@@ -93,7 +93,7 @@ pub struct ReplicaStatus {
     pub last: LogPosition,
     /// The last entry that the replica knows to be committed.
     pub committed: LogPosition,
-    /// The number of rows.
+    /// The number of rows, or 0 if all of them are idempotency keys.
     pub row_count: u64,
     /// The number of prepared transactions whose outcome the replica has not applied.
     pub intent_count: u64,

@@ -55,6 +55,9 @@ pub enum TransactionRequest<'a> {
     /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
     /// They are committed, and leave without a replication round if possible (R21).
     ReserveUnconfirmed(#[serde(borrow)] Reserve<'a>),
+    /// An encoded `get` of an idempotency key's row. Answered by [`TransactionResponse::Committed`],
+    /// whose results are an encoded [`KeyReport`](crate::idempotency::KeyReport).
+    InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// A transaction to run.

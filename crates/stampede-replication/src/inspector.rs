@@ -78,7 +78,11 @@ impl<'a> ReplicaInspector<'a> {
             last: copy.log.get_last_position(),
             committed: copy.log.get_commit_position(),
             intent_count: copy.state.count_records(Space::Intents) as u64,
-            row_count: copy.state.get_store(Space::Rows).get_record_count() as u64,
+            row_count: if copy.state.has_user_rows() {
+                copy.state.count_records(Space::Rows) as u64
+            } else {
+                0
+            },
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
         }

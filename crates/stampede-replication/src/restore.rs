@@ -24,6 +24,12 @@ pub fn get_restore_stream_id(state: &PartitionState) -> Option<u64> {
     record?.value.try_into().ok().map(u64::from_le_bytes)
 }
 
+/// Returns the log index of the last restore of the partition, or 0.
+pub fn get_restore_index(state: &PartitionState) -> LogIndex {
+    let record = state.get_store(Space::Metadata).get(Key { group: RESTORE_GROUP, sort_key: &[] });
+    record.map_or(0, |record| record.version)
+}
+
 /// Takes one step of a restore on the serving primary `replica`. The caller has checked that the
 /// partition is empty and that the records are valid. After the last step the replica is a candidate.
 pub fn apply_restore_request(

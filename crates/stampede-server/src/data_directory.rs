@@ -86,6 +86,8 @@ pub(crate) fn load_workers(
     (info, incarnation): (&ServerInfo, Incarnation),
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
+    let has_format_3_segments = recovery.has_format_3_segments();
+    let read_unix_time = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
     let create_worker = |worker_index| {
         let options = WorkerOptions {
             settings: options.settings.clone(),
@@ -95,7 +97,9 @@ pub(crate) fn load_workers(
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
         };
-        Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)
+        let mut worker = Worker::new(options, Timestamp(0)).map_err(ServerError::ClusterRecord)?;
+        worker.set_history_sources(read_unix_time, has_format_3_segments);
+        Ok::<_, ServerError>(worker)
     };
     loop {
         let mut workers =

@@ -25,6 +25,7 @@ mod writer;
 use stampede_protocol::comparison::Digest;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::{LogIndex, TransactionId};
+use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 use stampede_store::{Key, Record, Store};
@@ -114,6 +115,11 @@ impl PartitionState {
         !self.get_store(Space::Expiry).is_empty()
             || self.get_keys().get_key_count() > 0
             || accesses.any(|access| access.get_expiry_ms().is_some())
+    }
+
+    /// Returns whether any row is not an idempotency key. A status query alone adds such a key.
+    pub fn has_user_rows(&self) -> bool {
+        self.get_store(Space::Rows).iterate().any(|record| !is_key_group(record.key.group))
     }
 
     /// Returns the number of records in `space`.

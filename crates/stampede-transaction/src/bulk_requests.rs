@@ -11,8 +11,7 @@ use stampede_protocol::transaction::TransactionResponse;
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::expiry::log_clock;
-use crate::key_history::KEY_HISTORY_GROUP;
+use crate::key_coverage;
 use crate::records::write_metadata;
 use crate::service::AWAITING_RESTORE_GROUP;
 use crate::table_scan::PageReader;
@@ -64,7 +63,7 @@ pub(crate) fn set_awaiting_restore(
     is_awaiting: bool,
 ) -> Result<(), Error> {
     let state = context.primary.get_state();
-    if is_awaiting && state.count_records(Space::Rows) + state.count_records(Space::Intents) > 0 {
+    if is_awaiting && (state.has_user_rows() || state.count_records(Space::Intents) > 0) {
         return Err(Error::new(ErrorCode::InvalidRequest, "the partition is not empty"));
     }
     if std::mem::replace(&mut context.service.is_awaiting_restore, is_awaiting) != is_awaiting {
@@ -76,11 +75,7 @@ pub(crate) fn set_awaiting_restore(
 }
 
 pub(crate) fn record_key_loss(context: &mut Context, caller: Caller) {
-    let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
-    history.record_loss(clock_ms);
-    write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
-    // A successor's clock would otherwise start before the loss.
-    log_clock(context);
+    key_coverage::record_loss(context);
     context.primary.finish_entry();
     hold_result(context, caller, Ok(Vec::new()));
 }

@@ -28,7 +28,7 @@ use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
     Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, interactive,
-    outcomes,
+    key_coverage, outcomes,
 };
 
 /// A snapshot of tables needs a marker too. Its reader cannot use up those that backups need.
@@ -126,7 +126,7 @@ impl Engine {
     /// asks about those intents and repeats its decisions. The partition is open at once.
     pub fn attach_partition(&mut self, partition: ServingPartition) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
-        expiry::record_recovery(&mut context);
+        key_coverage::record_history_start(&mut context);
         context.finish_entry();
         participant.recover_intents(&mut context);
         coordinator.attach_home(&mut context);
@@ -195,6 +195,9 @@ impl Engine {
                         TransactionResponse::Committed { results },
                     );
                     Ok(())
+                }
+                TransactionRequest::InspectKey(get) => {
+                    key_coverage::inspect_key(context, caller, get)
                 }
                 TransactionRequest::ScanTable(ref scan) => {
                     bulk_requests::handle_table_scan(context, caller, scan)

@@ -12,6 +12,7 @@ use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::execution::Access;
+use crate::key_coverage::watch_covered_period;
 use crate::key_history::KEY_HISTORY_GROUP;
 use crate::records::{delete_record, write_metadata};
 use crate::service::Timer;
@@ -30,6 +31,9 @@ const MAX_SWEEP_ROW_COUNT: usize = 256;
 /// this many is overdue, the next sweep follows at once.
 const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
 const KEY_SWEEP_PERIOD: Duration = Duration::from_secs(4);
+/// An overdue key stays this long, for a status query that was sent in time but delayed. The age that
+/// such a query states omits the delay.
+const KEY_GRACE_PERIOD_MS: u64 = 60_000;
 
 /// Logs the clock if that is due for a row that expires at `expiry_ms`, and sets the timer for that row.
 pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
@@ -56,14 +60,6 @@ pub(crate) fn record_expiring_row(context: &mut Context, key: Key, expiry_ms: u6
         context.service.advance_timer(Timer::KeyExpiry, context.now + KEY_SWEEP_PERIOD);
     }
     watch_expiry(context, expiry_ms);
-}
-
-/// Adds the time of a restore or forced recovery that no earlier primary has seen to the open entry.
-pub(crate) fn record_recovery(context: &mut Context) {
-    let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
-    if history.record_recovery(context.primary.get_recovery_index(), clock_ms) {
-        write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
-    }
 }
 
 /// Adds the clock to the open entry, if a row or an intent may depend on it.
@@ -99,6 +95,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if let Some((expiry_ms, _)) = first_row {
         watch_expiry(context, expiry_ms);
     }
+    watch_covered_period(context);
     if overdue_rows.len() == MAX_SWEEP_ROW_COUNT {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
     }
@@ -118,10 +115,11 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.service.expiry.key_cursor =
         keys.get(MAX_SWEEP_ROW_COUNT - 1).map(PackedKey::get_fingerprint);
     let visited_count = keys.len();
-    for key in keys.extract_if(.., |key| key.get_expiry_ms() <= clock_ms) {
+    let get_deletion_ms = |key: &PackedKey| key.get_expiry_ms() + KEY_GRACE_PERIOD_MS;
+    for key in keys.extract_if(.., |key| get_deletion_ms(key) <= clock_ms) {
         delete_record(&mut context.primary, Space::Rows, key.to_record().key);
     }
-    if let Some(expiry_ms) = keys.iter().map(PackedKey::get_expiry_ms).min() {
+    if let Some(expiry_ms) = keys.iter().map(get_deletion_ms).min() {
         watch_expiry(context, expiry_ms);
     }
     let overdue_count = visited_count - keys.len();

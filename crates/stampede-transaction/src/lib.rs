@@ -25,6 +25,7 @@ mod hash_index;
 mod hot_rows;
 mod interactive;
 mod job;
+mod key_coverage;
 mod key_history;
 mod marker;
 mod marks;

@@ -4,6 +4,8 @@
 //! is a path between any two primaries: through a responsive peer of the sender, and through the
 //! backups of the receiver. See `journal/partial-partitions.md`.
 
+use std::time::Duration;
+
 use stampede_base::Turn;
 use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route, RoutingTable, ServerInfo};
@@ -23,6 +25,10 @@ pub struct ClusterView {
     pub routing: RoutingTable,
     /// The newest known client generation.
     pub client_generation: Option<ClientGeneration>,
+    /// The host's wall clock. It only measures the age of the cluster, which includes downtime.
+    pub read_unix_time: Option<fn() -> Duration>,
+    /// Whether the log has segments of directory format 3, which did not record lost idempotency keys.
+    pub has_format_3_segments: bool,
     /// The peers that are at their memory or disk limit.
     pub limits: PeerLimits,
     /// The routes that the other workers of this server have yet to learn.
@@ -37,6 +43,8 @@ impl ClusterView {
             info,
             cluster: None,
             client_generation: None,
+            read_unix_time: None,
+            has_format_3_segments: false,
             limits: PeerLimits::default(),
             published_routes: Vec::new(),
         }

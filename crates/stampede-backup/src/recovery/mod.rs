@@ -12,14 +12,15 @@ use serde::Serialize;
 use stampede_client::{Client, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::routing::RoutingTable;
 use tokio::time::Instant;
 
 pub use self::plan::{Continuation, PartitionPlan, Remedy, plan_partition};
 use crate::cluster::{
-    REQUEST_CONCURRENCY, call_replica, end_uncertain_generations, inspect_replica, wait_until,
+    REQUEST_CONCURRENCY, advance_server_generations, call_replica, end_uncertain_generations,
+    inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
 use crate::file::get_unix_time;
@@ -117,6 +118,10 @@ pub async fn force_recovery(
     plans: &[&PartitionPlan],
     report: ReportProgress<'_>,
 ) -> Result<(), BackupError> {
+    let is_lossy = plans.iter().any(|plan| plan.remedy == Remedy::AcceptDataLoss);
+    if is_lossy {
+        skip_lost_generations(client).await?;
+    }
     let mut recoveries = stream::iter(plans)
         .map(|&plan| async move {
             let result = recover_partition(client, plan).await;
@@ -128,9 +133,22 @@ pub async fn force_recovery(
         recovered_count += 1;
         report("recovering", recovered_count, plans.len() as u64);
     }
-    // Without the planner, the uncertain generations end by themselves once it is back.
-    end_uncertain_generations(client).await.ok();
+    if is_lossy {
+        // Without the planner, the uncertain generations end by themselves once it is back.
+        end_uncertain_generations(client).await.ok();
+    }
     Ok(())
+}
+
+/// Moves the reachable servers past every client generation that the lost copies may have seen. The
+/// survivors' own generation can be as old as their disks.
+async fn skip_lost_generations(client: &Client) -> Result<(), Error> {
+    let all_servers = client.get_routing().await?.servers.into_keys();
+    let reachable = inspect_replicas(client, PartitionId::SYSTEM, all_servers).await;
+    let servers = Vec::from_iter(reachable.into_keys());
+    let highest = advance_server_generations(client, &servers, ClientGeneration::default()).await?;
+    let generation = highest.skip_lost_generations(rand::random());
+    advance_server_generations(client, &servers, generation).await.map(drop)
 }
 
 async fn recover_partition(client: &Client, plan: &PartitionPlan) -> Result<(), Error> {

@@ -95,8 +95,7 @@ impl<T> ClientMachine<T> {
     }
 
     pub(super) fn submit_key_query(&mut self, token: T, query: Box<KeyQuery>) {
-        let partition_count = self.get_partition_count();
-        let submission = query.create_submission(&mut self.buffer, partition_count);
+        let submission = query.create_submission(&mut self.buffer);
         self.executor.submit_request(submission, Continuation::KeyQuery(token, query));
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::{KEY_TABLE, KeyHorizon};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KEY_TABLE, KeyHorizon};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
@@ -50,9 +50,18 @@ impl KeyClaim {
         Ok(Self { key: key.clone(), digest, retention })
     }
 
-    /// Returns the partition key of the key's row.
-    pub fn get_partition_key(&self) -> &[u8] {
-        self.get_row_key().key
+    pub fn get_key(&self) -> &IdempotencyKey {
+        &self.key
+    }
+
+    /// Returns the lifetime of the row that this request writes. The cancellation of a status query
+    /// must outlast delayed requests, whatever their retention.
+    pub fn get_row_lifetime(&self) -> Duration {
+        if self.digest.is_some() {
+            self.retention
+        } else {
+            self.retention.max(DEFAULT_KEY_RETENTION)
+        }
     }
 
     /// Returns the period for which a partition with `horizon` would have this key.
@@ -60,7 +69,7 @@ impl KeyClaim {
         horizon.get_covered_period(self.key.retention).min(self.retention)
     }
 
-    fn get_row_key(&self) -> RowKey<'_> {
+    pub fn get_row_key(&self) -> RowKey<'_> {
         match &self.key.scope {
             Some(scope) => (KEY_TABLE, scope, &self.key.name).into(),
             None => (KEY_TABLE, &self.key.name).into(),
@@ -78,10 +87,10 @@ impl KeyClaim {
             encode(&mut encoded_error, error);
             row.set(ERROR_FIELD, encoded_error);
         }
-        transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
+        transaction.insert(self.get_row_key(), &row).set_ttl(self.get_row_lifetime());
     }
 
-    fn interpret_row(&self, row: RowRef) -> Verdict {
+    pub fn interpret_row(&self, row: RowRef) -> Verdict {
         let get_bytes = |field| row.get_field(field).and_then(ValueRef::as_bytes);
         let key = quote_bytes(&self.key.name);
         let has_other_operations =
@@ -190,10 +199,6 @@ impl Settlement {
             failure.error = Error::new(Conflict, "the idempotency key expired during the request");
         }
         Ok(Self::new(claim, failure, expects_row))
-    }
-
-    pub fn get_claim(&self) -> &KeyClaim {
-        &self.claim
     }
 
     /// Returns the transaction to run next.

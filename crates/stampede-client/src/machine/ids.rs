@@ -35,10 +35,14 @@ impl IdAllocator {
         *self = Self::new(ClientId(self.client.0.wrapping_add(1)));
     }
 
-    /// Issues the next id of `home`. `generation` must not decrease between calls.
+    /// Issues the next id of `home`.
     #[inline]
     pub fn issue_id(&mut self, generation: ClientGeneration, home: PartitionId) -> TransactionId {
         let index = usize::from(home.0);
+        // The sequence numbers of an earlier generation would repeat.
+        if self.windows.get(index).is_some_and(|window| generation < window.generation) {
+            self.change_client();
+        }
         if index >= self.windows.len() {
             self.windows.resize_with(index + 1, Window::default);
         }
@@ -132,6 +136,13 @@ mod tests {
         assert_eq!(allocator.get_confirmed_sequence(last_id), 1);
         ids[1..].iter().for_each(|&id| allocator.release_id(id));
         assert_eq!(allocator.get_confirmed_sequence(last_id), last_id.sequence);
+    }
+
+    #[test]
+    fn no_id_repeats_when_the_generation_decreases() {
+        let mut allocator = IdAllocator::new(ClientId(1));
+        let ids = [1, 2, 1, 2].map(|number| allocator.issue_id(ClientGeneration(number), HOME));
+        assert_eq!(std::collections::BTreeSet::from(ids).len(), ids.len());
     }
 
     #[test]

@@ -1,60 +1,82 @@
 //! A status query by idempotency key.
 //!
 //! The query settles the key. Unless the key's row records a commit, an older row that did may have
-//! expired or been lost. So the query then asks the partition how far back it has every key, and
+//! expired or been lost. So the partition also reports how far back it has every key, and the query
 //! answers `aborted` only for a transaction that was sent within that period.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use stampede_protocol::Transaction;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
-use stampede_protocol::id::PartitionId;
-use stampede_protocol::idempotency::KeyHorizon;
+use stampede_protocol::id::LogIndex;
+use stampede_protocol::idempotency::KeyReport;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::{RowRef, Transaction};
 
 use super::executor::Submission;
-use super::idempotency::{KeyClaim, Settlement, Verdict, create_unsettled_error};
+use super::idempotency::{KeyClaim, Verdict, create_unsettled_error};
 use super::requests::{Kind, Session};
 use crate::outcome::{Commit, Failure, Status};
 
 /// The rates of two machines' clocks differ by less than one part in this many.
 const CLOCK_RATE_DIVISOR: u32 = 1000;
 
+/// The next request of a [`KeyQuery`]. An inspection follows each write.
+enum Step {
+    Inspect,
+    /// Inserts the key's row with this error.
+    Cancel(Error),
+    /// Gives the failure with this version the lifetime of a cancellation.
+    Renew(LogIndex),
+}
+
 pub(super) struct KeyQuery {
-    settlement: Settlement,
+    claim: KeyClaim,
     session: Session,
     started_at: Timestamp,
-    /// The age of the transaction at `started_at`, if known.
-    age: Option<Duration>,
-    /// The error that the key's row records, once it is settled.
-    recorded_error: Option<Error>,
+    /// An upper bound on the age of the transaction at `started_at`, if known.
+    max_age: Option<Duration>,
+    /// The age that the key's UUID shows at `started_at`, without a margin for clock skew.
+    uuid_age: Option<Duration>,
+    step: Step,
 }
 
 fn create_cancellation() -> Error {
     Error::new(ErrorCode::Cancelled, "a status query settled the key first")
 }
 
+/// Returns the error of a cancellation that replaces the overdue row of a commit.
+fn create_late_cancellation() -> Error {
+    Error::new(ErrorCode::Cancelled, "a status query closed the key after its commit had expired")
+}
+
 impl KeyQuery {
-    pub fn new(claim: KeyClaim, age: Option<Duration>, session: Session, now: Timestamp) -> Self {
-        let settlement = Settlement::new(claim, create_cancellation().into(), true);
-        let session = session.to_settling();
-        Self { settlement, session, started_at: now, age, recorded_error: None }
+    pub fn new(
+        claim: KeyClaim,
+        max_age: Option<Duration>,
+        session: Session,
+        now: Timestamp,
+        wall_clock: SystemTime,
+    ) -> Self {
+        let (session, uuid_age) = (session.to_settling(), claim.get_key().estimate_age(wall_clock));
+        Self { claim, session, started_at: now, max_age, uuid_age, step: Step::Inspect }
     }
 
     /// Returns the next request, whose operations overwrite `buffer`.
-    pub fn create_submission<'a>(
-        &self,
-        buffer: &'a mut Transaction,
-        partition_count: u16,
-    ) -> Submission<'a> {
-        if self.recorded_error.is_none() {
-            *buffer = self.settlement.create_transaction();
-            return Submission::from_transaction(buffer, self.session);
+    pub fn create_submission<'a>(&self, buffer: &'a mut Transaction) -> Submission<'a> {
+        buffer.clear();
+        let (row_key, lifetime) = (self.claim.get_row_key(), self.claim.get_row_lifetime());
+        match &self.step {
+            Step::Inspect => {
+                buffer.get(row_key);
+                return Submission::new(Kind::KeyHorizon, self.session, buffer.as_bytes());
+            }
+            Step::Cancel(error) => self.claim.append_insert(buffer, Some(error)),
+            Step::Renew(version) => {
+                _ = buffer.update(row_key).if_version(*version).set_ttl(lifetime)
+            }
         }
-        let partition =
-            PartitionId::from_key(self.settlement.get_claim().get_partition_key(), partition_count);
-        Submission::new(Kind::KeyHorizon, self.session, &[]).with_partition(partition)
+        Submission::from_transaction(buffer, self.session)
     }
 
     /// Takes the result of the last request. Returns `None` if another one is needed.
@@ -63,25 +85,58 @@ impl KeyQuery {
         result: Result<Commit, Failure>,
         now: Timestamp,
     ) -> Result<Option<Status>, Error> {
-        let Some(error) = self.recorded_error.take() else {
-            self.recorded_error = match self.settlement.handle_result(result) {
-                None => None,
-                Some(Verdict::Committed) => return Ok(Some(Status::Committed)),
-                Some(Verdict::Unknown(error)) => return Err(error),
-                Some(Verdict::Aborted(error)) => Some(error),
-                Some(Verdict::Unchanged) => Some(create_cancellation()),
-            };
+        match (std::mem::replace(&mut self.step, Step::Inspect), result) {
+            (_, Err(failure)) if failure.error.code != ErrorCode::ConditionFailed => {
+                Err(create_unsettled_error(failure.error))
+            }
+            (Step::Inspect, Ok(answer)) => {
+                let report = decode(&answer.results)
+                    .map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.to_string()))?;
+                self.handle_report(report, now)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn handle_report(
+        &mut self,
+        report: KeyReport,
+        now: Timestamp,
+    ) -> Result<Option<Status>, Error> {
+        let Some(row) = report.row else {
+            self.step = Step::Cancel(create_cancellation());
             return Ok(None);
         };
-        let answer = result.map_err(|failure| create_unsettled_error(failure.error))?;
-        let horizon: KeyHorizon = decode(&answer.results)
-            .map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.to_string()))?;
-        let period = self.settlement.get_claim().get_covered_period(horizon);
-        let max_age = period - period / CLOCK_RATE_DIVISOR;
-        let covered_period = Some(period);
-        if self.age.is_some_and(|age| age.saturating_add(now - self.started_at) < max_age) {
-            return Ok(Some(Status::Aborted { error, covered_period }));
+        let ttl = Duration::from_millis(row.ttl_ms);
+        self.step = match self.claim.interpret_row(RowRef::from_trusted_bytes(row.fields)) {
+            Verdict::Committed if ttl.is_zero() => Step::Cancel(create_late_cancellation()),
+            Verdict::Committed => return Ok(Some(Status::Committed)),
+            Verdict::Unknown(error) => return Err(error),
+            // A client resends a request for half of its retention.
+            Verdict::Aborted(error) if ttl > self.claim.get_row_lifetime() / 2 => {
+                return Ok(Some(self.compute_status(error, report, now)));
+            }
+            _ if ttl.is_zero() => Step::Cancel(create_cancellation()),
+            _ => Step::Renew(row.version),
+        };
+        Ok(None)
+    }
+
+    /// Returns the status of a key whose row records `error`.
+    fn compute_status(&self, error: Error, report: KeyReport, now: Timestamp) -> Status {
+        let is_within = |age: Option<Duration>, period: Duration| {
+            let max_age = period - period / CLOCK_RATE_DIVISOR;
+            age.is_some_and(|age| age.saturating_add(now - self.started_at) < max_age)
+        };
+        let period = self.claim.get_covered_period(report.horizon);
+        let cluster_age = report.cluster_age.unwrap_or(Duration::MAX);
+        let covered_period = Some(period.min(cluster_age));
+        // With the margin for clock skew, no UUID of a cluster's first minute could be `aborted`.
+        let is_covered = is_within(self.max_age, period)
+            && (is_within(self.max_age, cluster_age) || is_within(self.uuid_age, cluster_age));
+        if is_covered && error != create_late_cancellation() {
+            return Status::Aborted { error, covered_period };
         }
-        Ok(Some(Status::Expired { covered_period }))
+        Status::Expired { covered_period }
     }
 }

@@ -29,7 +29,7 @@ mod router;
 mod workspace;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -211,7 +211,11 @@ impl<T> ClientMachine<T> {
             StatusQuery::Key { key, age } => {
                 match KeyClaim::new(key, None, self.settings.key_retention) {
                     Ok(claim) => {
-                        let query = KeyQuery::new(claim, *age, session, self.executor.now);
+                        let now = self.executor.now;
+                        let unix_time =
+                            Duration::from_micros(now.0.wrapping_add(self.wall_clock_offset_us));
+                        let query =
+                            KeyQuery::new(claim, *age, session, now, UNIX_EPOCH + unix_time);
                         self.submit_key_query(token, Box::new(query));
                     }
                     Err(error) => self.replies.push_back((token, Reply::Status(Err(error)))),

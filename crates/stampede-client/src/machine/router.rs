@@ -30,6 +30,10 @@ const MAX_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const GENERATION_REFRESH_AGE: Duration = Duration::from_secs(10);
 /// The age at which it dates no more ids, because their outcomes would expire early.
 const MAX_GENERATION_AGE: Duration = Duration::from_secs(60);
+/// A server whose generation is further behind is outdated, or a recovery has taken the cluster back.
+const MAX_GENERATION_LAG: u32 = 8;
+/// The client adopts such a generation once its own has been due for a refresh for this long.
+const GENERATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a busy client asks a primary whether its route has changed. So it learns of replaced
 /// backups before the last server that it knows is replaced too. The check shares a request's packet.
@@ -145,11 +149,17 @@ impl Router {
     }
 
     pub fn handle_generation(&mut self, generation: Option<ClientGeneration>, now: Timestamp) {
-        if generation.is_some() {
-            self.generation = self.generation.max(generation);
-            self.generation_refresh_at = now + GENERATION_REFRESH_AGE;
-            self.generation_expires_at = now + MAX_GENERATION_AGE;
+        let Some(generation) = generation else { return };
+        let current = self.generation.unwrap_or(generation);
+        if generation.0.saturating_add(MAX_GENERATION_LAG) >= current.0 {
+            self.generation = Some(current.max(generation));
+        } else if now - self.generation_refresh_at >= GENERATION_CONFIRMATION_TIMEOUT {
+            self.generation = Some(generation);
+        } else {
+            return;
         }
+        self.generation_refresh_at = now + GENERATION_REFRESH_AGE;
+        self.generation_expires_at = now + MAX_GENERATION_AGE;
     }
 
     /// Returns the link to the primary if it can take a request. Otherwise continues the search.

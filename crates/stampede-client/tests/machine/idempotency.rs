@@ -6,7 +6,7 @@ use stampede_client::machine::Reply;
 use stampede_client::{ErrorCode, Status, StatusQuery, Transaction, TransactionOptions};
 use stampede_protocol::VersionedRow;
 use stampede_protocol::frame::encode;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyHorizon};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyHorizon, KeyReport, KeyRow};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::write_get_result;
 use stampede_protocol::transaction::TransactionRequest;
@@ -30,17 +30,24 @@ pub fn answer_key_read(harness: &mut Harness, writer: Option<&Received>) {
     harness.commit(&read, &results);
 }
 
-fn answer_horizon_request(harness: &mut Harness, time_since_recovery: Option<Duration>) {
+/// Answers the next request, an inspection of the key, with the row that `writer` inserted.
+fn answer_inspection(
+    harness: &mut Harness,
+    writer: Option<&Received>,
+    time_since_recovery: Option<Duration>,
+) {
     let (request, mut results) = (harness.take_request(), Vec::new());
-    assert!(matches!(request.get_body(), TransactionRequest::GetKeyHorizon));
-    encode(
-        &mut results,
-        &KeyHorizon {
-            unexpired_period: DEFAULT_KEY_RETENTION,
-            time_since_recovery,
-            time_since_key_loss: None,
-        },
-    );
+    assert!(matches!(request.get_body(), TransactionRequest::InspectKey(_)));
+    let row = writer.and_then(|writer| {
+        let insert = iterate_operations(writer.get_execute().operations).last()?;
+        Some(KeyRow { version: 1, ttl_ms: insert.ttl_ms?, fields: insert.get_row()?.as_bytes() })
+    });
+    let horizon = KeyHorizon {
+        unexpired_period: DEFAULT_KEY_RETENTION,
+        time_since_recovery,
+        time_since_key_loss: None,
+    };
+    encode(&mut results, &KeyReport { row, horizon, cluster_age: None });
     harness.commit(&request, &results);
 }
 
@@ -93,10 +100,10 @@ fn failed_condition_is_unknown_until_it_is_recorded_under_the_key() {
 fn status_query_cancels_an_unused_key() {
     let mut harness = Harness::new();
     query_key(&mut harness, Some(Duration::from_secs(60)));
-    answer_key_read(&mut harness, None);
+    answer_inspection(&mut harness, None, None);
     let cancellation = harness.take_request();
     harness.commit(&cancellation, &[]);
-    answer_horizon_request(&mut harness, None);
+    answer_inspection(&mut harness, Some(&cancellation), None);
     let Reply::Status(Ok(Status::Aborted { error, covered_period })) = harness.take_reply() else {
         panic!("expected an aborted status");
     };
@@ -122,10 +129,10 @@ fn absent_key_is_expired_unless_its_age_is_within_the_horizon() {
     ] {
         let mut harness = Harness::new();
         query_key(&mut harness, age);
-        answer_key_read(&mut harness, None);
+        answer_inspection(&mut harness, None, None);
         let cancellation = harness.take_request();
         harness.commit(&cancellation, &[]);
-        answer_horizon_request(&mut harness, time_since_recovery);
+        answer_inspection(&mut harness, Some(&cancellation), time_since_recovery);
         let Reply::Status(status) = harness.take_reply() else { panic!("expected a status") };
         assert_eq!(status, Ok(Status::Expired { covered_period: Some(expected_period) }));
     }

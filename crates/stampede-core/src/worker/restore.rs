@@ -2,7 +2,7 @@
 
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::mutation::{Space, VersionedMutation};
+use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use stampede_replication::{Replica, apply_restore_request};
 
@@ -51,10 +51,8 @@ fn check_request(
     environment: &Environment,
 ) -> Result<(), Error> {
     let create_invalid_error = |message: String| Error::new(ErrorCode::InvalidRequest, message);
-    if [Space::Rows, Space::Intents]
-        .iter()
-        .any(|&space| replica.get_state().count_records(space) > 0)
-    {
+    let state = replica.get_state();
+    if state.has_user_rows() || !state.get_intents().is_empty() {
         return Err(create_invalid_error("it is not empty".to_owned()));
     }
     if !replica.get_state().get_decisions().is_empty() {

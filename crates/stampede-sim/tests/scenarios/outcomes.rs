@@ -1,5 +1,7 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
+mod lifetimes;
+
 use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::commit::CommitBody;
@@ -167,7 +169,8 @@ fn committed_keys_are_packed_survive_a_failover_and_are_freed_after_their_retent
     simulation.wait_until_healthy();
     assert_eq!(count_replays(&mut simulation), KEY_COUNT);
     assert_eq!(count_keys(&simulation), [KEY_COUNT; 3]);
-    simulation.run_for(to_millis(70_000));
+    // An overdue key stays for another minute, for delayed status queries.
+    simulation.run_for(to_millis(70_000 + 60_000));
     assert_eq!(count_keys(&simulation), [0; 3]);
     assert_eq!(read_balances(&mut simulation)[0], KEY_COUNT as i64);
 }

@@ -301,10 +301,12 @@ fn client_generation_advances_everywhere_and_survives_a_power_cut_without_the_pl
     options.settings.client_generation_period = Duration::from_secs(1);
     options.worker_counts[5] = 3;
     let mut simulation = Simulation::new(options);
+    let worker = simulation.iterate_workers(simulation.list_servers()[0]).next().unwrap();
+    let first = ClientGeneration::from_cluster(worker.get_identity().cluster.unwrap().id).0;
     simulation.run_for(Duration::from_millis(5500));
     let oldest = list_generations(&simulation).into_iter().min().unwrap();
     assert!(
-        (Some(ClientGeneration(4))..=Some(ClientGeneration(6))).contains(&oldest),
+        (Some(ClientGeneration(first + 3))..=Some(ClientGeneration(first + 5))).contains(&oldest),
         "{oldest:?}"
     );
 

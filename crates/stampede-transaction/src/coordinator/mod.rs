@@ -47,7 +47,9 @@ use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
-use crate::outcomes::{admit_reply, check_id, create_cancelled_error, respond_if_decided};
+use crate::outcomes::{
+    admit_reply, check_generation, check_id, create_cancelled_error, respond_if_decided,
+};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -139,6 +141,7 @@ impl Coordinator {
             {
                 return Ok(());
             }
+            check_generation(context, id)?;
         }
         if context.service.find_held_reservation(reservation).is_none()
             && let Err(error) = check_congestion(context)

@@ -2,17 +2,17 @@
 //!
 //! [`Space::Outcomes`] has one record for each block of sequence numbers of one client. A reply that
 //! says more than "committed" is also kept in [`Space::Replies`] until the client confirms it. Both
-//! are deleted once their client generation is below the floor.
+//! are deleted once they are older than the retention and their client generation is below the floor.
 
 mod reply_expiry;
 
-use std::ops::{Bound, ControlFlow};
+use std::ops::{Bound, ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
-use stampede_protocol::id::{ClientGeneration, TransactionId};
+use stampede_protocol::id::{ClientGeneration, LogIndex, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::PrimaryHandle;
@@ -23,10 +23,13 @@ pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::key_coverage::CREATION_GROUP;
 use crate::marks::Mark;
 use crate::records::{decode_record, delete_record, write_metadata, write_record};
 use crate::service::Timer;
-use crate::service::outcomes::{HORIZON_GROUP, Horizon, Outcomes, Sweep};
+use crate::service::outcomes::{
+    HORIZON_GROUP, Horizon, OUTCOME_AGES_GROUP, OutcomeAges, Outcomes, Sweep,
+};
 
 /// How far the cached client generations of two servers may differ.
 const MAX_GENERATION_SKEW: u32 = 1;
@@ -37,6 +40,9 @@ const SWEEP_STEP_RECORD_COUNT: usize = 256;
 const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// How often a partition compares its floor with the client generation.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(10);
+/// Leaves generations for 30 years.
+const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
+
 /// Responds to `caller`, who may have sent `id` before, if it has an outcome or may have had one.
 /// Returns whether it did.
 pub(crate) fn respond_if_decided(
@@ -45,11 +51,12 @@ pub(crate) fn respond_if_decided(
     id: TransactionId,
     needs_results: bool,
 ) -> bool {
-    let Horizon { floor, lost_below, .. } = context.service.outcomes.horizon;
+    let Outcomes { horizon, min_generation, .. } = context.service.outcomes;
     let outcome = context.primary.get_state().get_outcome(id);
-    if id.generation.0 >= floor && outcome != Outcome::Unrecorded {
+    if outcome != Outcome::Unrecorded {
         respond_with_outcome(context, caller, id, outcome, needs_results);
-    } else if id.generation.0 < floor.max(lost_below) {
+    } else if id.generation.0 < min_generation.max(horizon.lost_below) || is_unreached(context, id)
+    {
         context.record_mark(Mark::ExpiredId);
         // The first copy of the request may still be in the network, and must not commit later.
         record_outcome(context, id, &TransactionResponse::Expired);
@@ -76,7 +83,7 @@ pub(crate) fn record_outcome(
         }
         TransactionResponse::Expired => (Outcome::Expired, false),
     };
-    if id.generation.0 < context.service.outcomes.horizon.floor
+    if id.generation.0 < context.service.outcomes.min_generation
         || !context.primary.open_entry().write_outcome(id, outcome)
     {
         context.primary.finish_entry();
@@ -96,26 +103,40 @@ pub(crate) fn advance_floor(context: &mut Context) {
         return context.service.advance_timer(Timer::Outcomes, context.now + FLOOR_INTERVAL / 10);
     };
     let Context { primary, service, messenger, .. } = context;
-    let Outcomes { horizon, sweep, .. } = &mut service.outcomes;
+    let Outcomes { horizon, min_generation, ages, sweep, .. } = &mut service.outcomes;
     let old_horizon = *horizon;
+    let generation = generation.max(ages.get_newest_generation());
     if horizon.lost_below == u32::MAX {
         messenger.turn.record_mark(Mark::OutcomesMayBeLost);
         horizon.lineage = primary.get_epoch().get_lineage();
         horizon.lost_below = generation.saturating_add(MAX_GENERATION_SKEW + 1);
     }
-    // A sweep visits every record, so the floor advances by several generations at a time.
     let retained_count = messenger.turn.settings.retained_generation_count;
-    let floor = generation.saturating_sub(retained_count);
-    let has_outcomes = !primary.get_state().get_store(Space::Outcomes).is_empty();
-    if floor > horizon.floor + retained_count / 8 && has_outcomes {
-        messenger.turn.record_mark(Mark::OutcomeFloorAdvanced);
-        horizon.floor = floor;
-        *sweep = Some(Box::default());
+    if !primary.get_state().get_store(Space::Outcomes).is_empty()
+        && let Some(floor) = ages.add_sample(generation, primary.get_next_index(), retained_count)
+    {
+        write_metadata(primary, OUTCOME_AGES_GROUP, ages);
+        if floor > 0 {
+            messenger.turn.record_mark(Mark::OutcomeFloorAdvanced);
+            horizon.floor = horizon.floor.max(floor);
+            *sweep = Some(Box::default());
+        }
     }
+    // Older versions started every cluster at generation 1.
+    let first_generation = (messenger.view.cluster)
+        .map(|cluster| ClientGeneration::from_cluster(cluster.id).0)
+        .filter(|&first| first <= generation);
+    // A lost history ends far below `lost_below`, because the command has skipped generations.
+    let lost_history_end = horizon.lost_below.saturating_sub(2 * MAX_GENERATION_SKEW + 1);
+    *min_generation = horizon.floor.max(lost_history_end).max(first_generation.unwrap_or(0));
+    // A restart or an old copy of the system partition may have taken the cached generation back.
+    messenger.view.client_generation = Some(ClientGeneration(generation.max(*min_generation)));
     if (horizon.floor, horizon.lost_below) != (old_horizon.floor, old_horizon.lost_below) {
         write_metadata(primary, HORIZON_GROUP, horizon);
     }
-    sweep.take_if(|sweep| sweep.delete_next_records(primary, horizon.floor));
+    let live_generations =
+        horizon.floor..=ages.get_newest_generation().saturating_add(retained_count);
+    sweep.take_if(|sweep| sweep.delete_next_records(primary, live_generations, ages.expired_index));
     primary.finish_entry();
     let delay = if sweep.is_some() {
         SWEEP_STEP_INTERVAL
@@ -127,12 +148,19 @@ pub(crate) fn advance_floor(context: &mut Context) {
 
 impl Sweep {
     /// Takes one bounded step. Returns whether the sweep is complete.
-    fn delete_next_records(&mut self, primary: &mut PrimaryHandle, floor: u32) -> bool {
+    fn delete_next_records(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        live_generations: RangeInclusive<u32>,
+        expired_index: LogIndex,
+    ) -> bool {
         let space = if self.is_in_replies { Space::Replies } else { Space::Outcomes };
         let (mut expired_keys, mut visited_count) = (Vec::new(), 0);
         let is_complete = primary.get_state().get_store(space).visit(&mut self.cursor, |record| {
             // The group of either kind of record starts with the generation.
-            if decode_record::<u32>(record.key.group) < floor {
+            if record.version < expired_index
+                && !live_generations.contains(&decode_record(record.key.group))
+            {
                 expired_keys.push((record.key.group.to_vec(), record.key.sort_key.to_vec()));
             }
             visited_count += 1;
@@ -160,13 +188,16 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
         Space::Outcomes => has_generation && is_valid_block(value),
         Space::Replies => has_generation && decode::<TransactionResponse>(value).is_ok(),
         Space::Metadata if group == HORIZON_GROUP => {
-            decode(value).is_ok_and(|horizon: Horizon| horizon.floor <= u32::MAX / 2)
+            decode(value).is_ok_and(|horizon: Horizon| horizon.floor <= MAX_RESTORED_GENERATION)
         }
+        Space::Metadata if group == OUTCOME_AGES_GROUP => decode(value)
+            .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
+        Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
         _ => true,
     }
 }
 
-/// Rejects an id that belongs to another partition, or whose record no floor would ever pass.
+/// Rejects an id that belongs to another partition.
 #[inline]
 pub(crate) fn check_id(context: &Context, id: TransactionId) -> Result<(), Error> {
     let partition = context.service.partition;
@@ -175,17 +206,30 @@ pub(crate) fn check_id(context: &Context, id: TransactionId) -> Result<(), Error
             format!("transaction id {id} was sent to partition {partition}, not its home");
         return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
+    Ok(())
+}
+
+/// Returns whether the generation of `id` is far above the cached one. Either the id belongs to another
+/// history, or this server has yet to learn of a skip.
+#[inline]
+fn is_unreached(context: &Context, id: TransactionId) -> bool {
     let retained_count = context.messenger.turn.settings.retained_generation_count;
-    match context.messenger.view.client_generation {
-        Some(current) if id.generation.0 > current.0.saturating_add(retained_count) => {
-            let message = format!(
-                "transaction id {id} has generation {}, but the current one is {current}",
-                id.generation
-            );
-            Err(Error::new(ErrorCode::InvalidRequest, message))
-        }
-        _ => Ok(()),
+    let current = context.messenger.view.client_generation;
+    current.is_some_and(|current| id.generation.0 > current.0.saturating_add(retained_count))
+}
+
+/// Refuses to execute an id whose generation this server has not reached.
+#[inline]
+pub(crate) fn check_generation(context: &Context, id: TransactionId) -> Result<(), Error> {
+    if is_unreached(context, id) {
+        let current = context.messenger.view.client_generation.unwrap_or_default();
+        let message = format!(
+            "transaction id {id} has generation {}, but the current one is {current}",
+            id.generation
+        );
+        return Err(Error::new(ErrorCode::Unavailable, message));
     }
+    Ok(())
 }
 
 #[cold]

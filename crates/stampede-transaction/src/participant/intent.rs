@@ -62,7 +62,7 @@ impl InstalledIntent {
             unanswered_count: 0,
             is_wounded: false,
             is_commit_deferred: false,
-            has_operations: execution.has_large_update(),
+            has_operations: needs_operations(execution),
         };
         context.locks.acquire_locks(execution, requester, Holder::Intent(slot), &mut intent.held);
         let writes = execution.get_accesses().iter().filter(|access| access.is_write());
@@ -223,6 +223,14 @@ fn iterate_written_keys(payload: &[u8]) -> impl Iterator<Item = Key<'_>> {
     accesses.filter(|access| access.kind.is_write()).map(|access| access.key)
 }
 
+/// Returns whether the intent of `execution` holds its operations, which the commit runs again. A
+/// lifetime then starts at the commit, however long the transaction waits in other partitions.
+#[inline]
+fn needs_operations(execution: &Execution) -> bool {
+    execution.has_large_update()
+        || execution.get_accesses().iter().any(|access| access.get_expiry_ms().is_some())
+}
+
 /// Logs the intent of `execution`, which has run the operations of `prepare`. Returns its index.
 #[inline(always)]
 pub(super) fn log_intent(
@@ -233,7 +241,7 @@ pub(super) fn log_intent(
 ) -> LogIndex {
     let index = context.primary.get_next_index();
     context.primary.open_entry().write_intent(|output| {
-        if execution.has_large_update() {
+        if needs_operations(execution) {
             return Intent { header, body: IntentBody::Operations(prepare.operations) }
                 .write_with_id(output, prepare.transaction_id.as_ref());
         }

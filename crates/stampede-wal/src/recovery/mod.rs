@@ -82,6 +82,11 @@ impl<F: FileSystem> Recovery<F> {
         self.cluster_record.as_deref()
     }
 
+    /// Returns whether the log still has segments of directory format 3.
+    pub fn has_format_3_segments(&self) -> bool {
+        self.manifest.sealed_segments.iter().any(|segment| segment.is_version3)
+    }
+
     /// Passes each segment to `consume`, in order. The records in them reach from before the
     /// newest checkpoint of every partition to at least the last batch that was reported durable.
     /// `consume` may hand the segment to other threads, through bounded queues; its buffer is

@@ -80,6 +80,7 @@ async fn rows_are_written_read_and_listed() {
 
 #[tokio::test]
 async fn exit_codes_separate_the_outcomes() {
+    let started_at = std::time::Instant::now();
     let mut cluster = TestCluster::start().await;
     let add = r#"{"operations":[{"op":"update","table":"t","key":"k","add":{"n":1}}]}"#;
     let response = run_with_input(&cluster, "transact --json", add).await.into_json();
@@ -90,7 +91,9 @@ async fn exit_codes_separate_the_outcomes() {
     let query = format!("transaction-status --idempotency-key {key}");
     assert_eq!(run(&query).await.into_stdout(), "committed\n");
     let undated = run("transaction-status --idempotency-key late").await.into_stdout();
-    assert_eq!(undated, "expired (aborted, if first sent in the last 86400 s)\n");
+    let period = undated.strip_prefix("expired (aborted, if first sent in the last ").unwrap();
+    let period_s: u64 = period.strip_suffix(" s)\n").unwrap().parse().unwrap();
+    assert!(period_s <= started_at.elapsed().as_secs(), "{undated}");
     let status =
         run("transaction-status --idempotency-key late --age-ms 5 --json").await.into_json();
     assert_eq!(status["status"], "aborted");

@@ -64,36 +64,68 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
 }
 
 #[tokio::test]
-async fn import_expires_keys_only_if_it_outnumbers_the_existing_rows() {
+async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query() {
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("backup").display().to_string();
+    let (client, key) = (source.connect().await, IdempotencyKey::generate_name());
+    let commit = client.execute_with(&create_increment("charged"), &create_options(&*key)).await;
+    let id = commit.unwrap().transaction_id.unwrap();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    let queries = [StatusQuery::Id(id), StatusQuery::Key { key: key.into(), age: None }];
+
+    let mut later_id = None;
+    for _ in 0..2 {
+        let target = TestCluster::start().await;
+        let client = target.connect().await;
+        for query in queries.clone() {
+            let status = client.get_status(query).await;
+            assert!(matches!(status, Ok(Status::Expired { .. })), "{status:?}");
+        }
+        run_on_cluster(&target, &["restore", "--input", &path]).await;
+        for query in queries.clone() {
+            assert_eq!(client.get_status(query).await, Ok(Status::Committed));
+        }
+        // This id has committed in another restore of the same backup.
+        if let Some(id) = later_id {
+            let status = client.get_status(StatusQuery::Id(id)).await;
+            assert_eq!(status, Ok(Status::Expired { covered_period: None }));
+        }
+        let client = target.connect().await;
+        later_id = client.execute(&create_increment("charged")).await.unwrap().transaction_id;
+    }
+}
+
+#[tokio::test]
+async fn import_of_new_rows_expires_no_key() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("rows.jsonl").display().to_string();
     let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
-    client.execute(&create_increment("charged")).await.unwrap();
-    wait_until("the status counts the row", async || {
-        let status = client.get_cluster_status().await.unwrap();
-        status.partitions[..PARTITION_COUNT.into()].iter().any(|status| status.row_count > 0)
-    })
-    .await;
-    run_on_cluster(&cluster, &["export", "--output", &path]).await;
-    run_on_cluster(&cluster, &["import", &path]).await;
-    let status = get_status(&client, "payment", sent_at).await;
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
-
     let rows = ["a", "b"].map(|key| format!(r#"{{"table":"t","key":"{key}","row":{{}}}}"#));
     std::fs::write(&path, rows.join("\n")).unwrap();
     run_on_cluster(&cluster, &["import", &path]).await;
-    assert_only_later_keys_are_aborted(&client, sent_at).await;
+    let status = get_status(&client, "payment", sent_at).await;
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
 #[tokio::test]
 async fn exported_commit_is_never_reported_as_aborted_by_the_importing_cluster() {
     let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("rows.jsonl").display().to_string();
+    // The target is older than the commit, and has more rows than the export.
+    let mut target = TestCluster::start().await;
+    let target_client = target.connect().await;
+    for key in ["a", "b"] {
+        target_client.execute(&create_increment(key)).await.unwrap();
+    }
+    wait_until("the status counts the rows", async || {
+        let status = target_client.get_cluster_status().await.unwrap();
+        status.partitions[..PARTITION_COUNT.into()].iter().any(|status| status.row_count > 0)
+    })
+    .await;
     let (client, sent_at) = (source.connect().await, Some(Instant::now()));
     client.execute_with(&create_increment("charged"), &create_options("payment")).await.unwrap();
     run_on_cluster(&source, &["export", "--output", &path]).await;
 
-    let mut target = TestCluster::start().await;
     run_on_cluster(&target, &["import", &path]).await;
     target.kill_all();
     target.restart_all_and_wait().await;

@@ -4,7 +4,8 @@ use std::time::Instant;
 
 use serde_json::Value;
 use stampede_backup::recovery::{PartitionPlan, Remedy, plan_recovery};
-use stampede_client::{Client, PartitionId, Status, StatusQuery};
+use stampede_client::{Client, ErrorCode, PartitionId, Status, StatusQuery};
+use stampede_protocol::id::ClientGeneration;
 
 use crate::harness::{
     PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
@@ -45,7 +46,7 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
     let mut cluster = TestCluster::start().await;
     let old_client = cluster.connect().await;
     increment_counters(&old_client).await;
-    // Only an id from before the recovery can have had an outcome that was lost.
+    let sent_at = Instant::now();
     let prepared = old_client.prepare(&create_increment("key-0")).await.unwrap();
     wait_until("no election is in progress", async || {
         let output = run_on_cluster(&cluster, &["recover", "--accept-data-loss"]).await;
@@ -65,17 +66,14 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
     let client = cluster.connect().await;
     increment_counters(&client).await;
 
-    // The answer `expired` is final: the request that it overtook changes no counter.
-    let id = prepared.get_id();
-    assert_eq!(
-        client.get_status(StatusQuery::Id(id)).await,
-        Ok(Status::Expired { covered_period: None })
-    );
-    assert!(prepared.execute(None).await.unwrap_err().is_outcome_unknown());
-    assert_eq!(
-        client.get_status(StatusQuery::Id(id)).await,
-        Ok(Status::Expired { covered_period: None })
-    );
+    // No outcome is lost, so an id and a key from before the recovery have a definite status.
+    let id_query = StatusQuery::Id(prepared.get_id());
+    let key_query = StatusQuery::Key { key: "unsent".into(), age: Some(sent_at.elapsed()) };
+    for query in [id_query, key_query] {
+        let status = client.get_status(query).await;
+        assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+    }
+    assert_eq!(prepared.execute(None).await.unwrap_err().error.code, ErrorCode::Cancelled);
 
     cluster.restart_and_wait(0).await;
     cluster.kill_server(1);
@@ -111,6 +109,40 @@ async fn a_single_stale_copy_continues_only_if_data_loss_is_accepted() {
     cluster.kill_server(0);
     assert_counters(&client, 2).await;
     assert_eq!(read_counter(&client, "lost").await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn ids_from_hours_after_the_surviving_copy_are_expired_and_never_commit() {
+    let mut cluster = TestCluster::start().await;
+    let (client, increment) = (cluster.connect().await, create_increment("counter"));
+    let first_id =
+        client.execute(&create_increment("first")).await.unwrap().transaction_id.unwrap();
+    assert!(cluster.stop_server(0).await.success());
+    let generation = ClientGeneration(first_id.generation.0 + 200);
+    client.advance_client_generation(generation).await.unwrap();
+    let mut client = client;
+    wait_until("a client has the later generation", async || {
+        client = cluster.connect().await;
+        client.prepare(&increment).await.unwrap().get_id().generation >= generation
+    })
+    .await;
+    let lost_id = client.execute(&increment).await.unwrap().transaction_id.unwrap();
+    let prepared = client.prepare(&increment).await.unwrap();
+    let status = client.get_status(StatusQuery::Id(prepared.get_id())).await;
+    assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+    cluster.kill_all();
+    for server in &cluster.get_servers()[1..] {
+        std::fs::remove_dir_all(&server.data_dir).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_server(index).unwrap());
+    wait_for_plan(&cluster, "accept_data_loss", 0).await;
+    run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
+
+    let status = client.get_status(StatusQuery::Id(lost_id)).await;
+    assert_eq!(status, Ok(Status::Expired { covered_period: None }));
+    prepared.execute(None).await.unwrap_err();
+    client.execute(&increment).await.unwrap();
+    assert_eq!(read_counter(&client, "counter").await.unwrap(), 1);
 }
 
 #[tokio::test]

@@ -260,7 +260,8 @@ impl<C> Executor<C> {
             (kind, Some(id)) if kind == Kind::Status || request.history == History::Settling => {
                 TransactionRequest::QueryStatus(id)
             }
-            (Kind::KeyHorizon | Kind::RestoreCheck, _) => TransactionRequest::GetKeyHorizon,
+            (Kind::KeyHorizon, _) => TransactionRequest::InspectKey(operations),
+            (Kind::RestoreCheck, _) => TransactionRequest::GetKeyHorizon,
             (Kind::ReserveUnconfirmed, _) => {
                 TransactionRequest::ReserveUnconfirmed(create_reserve())
             }

@@ -5,11 +5,12 @@
 
 use std::cmp::Reverse;
 
-use stampede_protocol::client::{NOTIFICATION_ID, Response, ResponseBody};
+use stampede_protocol::client::{NOTIFICATION_ID, RequestBody, Response, ResponseBody};
 use stampede_protocol::encoding::read_varint;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::frame::{Frame, FrameError};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
@@ -129,10 +130,7 @@ impl<C> Executor<C> {
                 self.handle_abort(slot, error);
             }
             (_, ResponseBody::Transaction(TransactionResponse::Expired)) => {
-                if self.requests[slot].kind != Kind::Status {
-                    self.router.invalidate_generation();
-                }
-                self.complete_request(slot, Answer::Expired);
+                self.handle_expired_id(slot, link);
             }
             (_, body) => {
                 self.fail_request(
@@ -156,6 +154,21 @@ impl<C> Executor<C> {
         }
         self.retry_policy.record_success();
         self.complete_request(slot, Answer::Success(results.to_vec()));
+    }
+
+    /// Handles an id that can no longer commit, and of which the home may have forgotten a commit.
+    fn handle_expired_id(&mut self, slot: Slot, link: LinkIndex) {
+        let request = &self.requests[slot];
+        if request.kind != Kind::Status {
+            self.router.invalidate_generation();
+            // Another server may not know the generation that the home requires.
+            self.router.links.send_control(link, PartitionId::NONE, RequestBody::Ping, self.now);
+        }
+        if request.kind == Kind::Write && request.history == History::NotExecuted {
+            let message = "the home refused the outdated generation of the transaction id";
+            return self.handle_abort(slot, Error::new(ErrorCode::Unavailable, message));
+        }
+        self.complete_request(slot, Answer::Expired);
     }
 
     /// Handles a logged abort, after which the id can never commit.

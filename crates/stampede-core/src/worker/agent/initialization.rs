@@ -2,17 +2,31 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use stampede_placement::FIRST_CLIENT_GENERATION;
 use stampede_protocol::admin::ClusterPlan;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{Epoch, Incarnation, LogPosition, PartitionId, ServerId};
+use stampede_protocol::id::{
+    ClientGeneration, Epoch, Incarnation, LogPosition, PartitionId, ServerId,
+};
 use stampede_protocol::limits::MAX_PARTITION_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::routing::Route;
 
 use super::{AgentContext, AgentEvent, broadcast_event};
-use crate::Environment;
+use crate::{Environment, Worker};
+
+impl Worker {
+    /// Tells the worker how to date the cluster's creation, and whether its data is being upgraded.
+    pub fn set_history_sources(
+        &mut self,
+        read_unix_time: fn() -> Duration,
+        has_format_3_segments: bool,
+    ) {
+        self.environment.view.read_unix_time = Some(read_unix_time);
+        self.environment.view.has_format_3_segments = has_format_3_segments;
+    }
+}
 
 /// Applies `plan` on every worker, unless it is invalid or is not meant for this process.
 pub(super) fn accept_plan(context: &mut AgentContext<'_>, plan: ClusterPlan) -> Result<(), Error> {
@@ -33,7 +47,10 @@ pub(super) fn apply_plan(
     if environment.view.cluster != Some(plan.cluster) {
         return;
     }
-    environment.view.client_generation.get_or_insert(FIRST_CLIENT_GENERATION);
+    environment
+        .view
+        .client_generation
+        .get_or_insert(ClientGeneration::from_cluster(plan.cluster.id));
     for (info, _) in &plan.servers {
         environment.view.routing.servers.entry(info.id).or_insert_with(|| info.clone());
     }

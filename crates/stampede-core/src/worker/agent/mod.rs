@@ -14,7 +14,7 @@ use std::sync::Arc;
 use stampede_protocol::admin::{ClusterPlan, ServerRequest, ServerResponse};
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::control::{AgentMessage, PartitionReport, Redundancy, TableUpdate};
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 
@@ -56,7 +56,7 @@ pub(crate) enum AgentEvent {
 pub(crate) enum ReporterEvent {
     Request(ClientHandle, u64, ServerRequest),
     Message(ServerId, AgentMessage),
-    Load(u64, Box<WorkerSample>),
+    Load(u64, Box<WorkerSample>, Option<ClientGeneration>),
     Changes(Vec<PartitionReport>, Vec<PartitionId>),
     RequestReport(Urgency),
 }
@@ -126,9 +126,10 @@ impl Agent {
                 table::fence_superseded_primaries(context);
                 let mut sample = self.meter.take_sample(context, &self.commands);
                 sample.report.suspected_servers.clone_from(&self.suspected_servers);
+                let generation = context.environment.view.client_generation;
                 send_to_reporter(
                     context.environment,
-                    ReporterEvent::Load(collection, Box::new(sample)),
+                    ReporterEvent::Load(collection, Box::new(sample), generation),
                 );
             }
             AgentEvent::MoveToWorker(partition, worker_index) => {
@@ -200,10 +201,25 @@ impl Agent {
             ReporterEvent::Request(client, request_id, ServerRequest::GetReport) => {
                 reporter.add_reader(client, request_id, environment);
             }
+            ReporterEvent::Request(
+                client,
+                request_id,
+                ServerRequest::AdvanceClientGeneration(generation),
+            ) => {
+                reporter.advance_generation(generation, environment);
+                let body = ResponseBody::Pong(environment.view.client_generation);
+                environment.outbox.respond(client, PartitionId::NONE, request_id, body);
+            }
             ReporterEvent::Message(sender, message) => {
                 reporter.handle_message(sender, message, environment)
             }
-            ReporterEvent::Load(collection, sample) => {
+            ReporterEvent::Load(collection, sample, generation) => {
+                // A primary raises its worker's generation to the lowest one that it accepts.
+                if let Some(generation) =
+                    generation.filter(|_| generation > environment.view.client_generation)
+                {
+                    reporter.advance_generation(generation, environment);
+                }
                 reporter.add_load(collection, *sample, environment)
             }
             ReporterEvent::Changes(partitions, resigned) => {

@@ -16,7 +16,7 @@ use stampede_protocol::control::{
     TableVersion, WorkerReport,
 };
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
 
@@ -239,6 +239,16 @@ impl Reporter {
         let (partitions, resigned) = std::mem::take(&mut self.changes);
         send_to_planner(environment, PlannerMessage::Changes { partitions, resigned });
         deadline
+    }
+
+    /// Raises the client generation of every worker. The next report raises the planner's.
+    pub fn advance_generation(
+        &mut self,
+        generation: ClientGeneration,
+        environment: &mut Environment,
+    ) {
+        let update = TableUpdate { client_generation: Some(generation), ..TableUpdate::default() };
+        self.adopt_update(update, environment);
     }
 
     fn adopt_update(&mut self, update: TableUpdate, environment: &mut Environment) {

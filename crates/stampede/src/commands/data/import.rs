@@ -79,61 +79,23 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut counts = KeyCounts::default();
     if source.length.is_some() || arguments.dry_run {
         let bar = create_progress_bar("checking", source.length);
-        counts = block_in_place(|| source.read_rows(&bar, Some(KeyCounter::default()), |_| true))
-            .context("no row was written")?;
+        counts =
+            block_in_place(|| source.read_rows(&bar, Some(KeyCounter::default()), |_, _| true))
+                .context("no row was written")?;
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
-        let mut key_expiry =
-            KeyExpiry::new(&client, &source).await.context("no row was written")?;
-        key_expiry
-            .expire_if_outnumbered(counts.row_count.max(1))
-            .await
-            .context("no row was written")?;
-        let mut loader = Loader::new(client).await?;
-        let loaded = load_rows(source, (!is_checked).then(KeyCounter::default), &mut loader).await;
+        let mut loader = Loader::new(client.clone()).await?;
+        let key_counter = (!is_checked).then(KeyCounter::default);
+        let loaded = load_rows(source, key_counter, &client, &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
             format!("stopped after writing at least {} records", loader.get_committed_count())
         })?;
         if !is_checked {
             counts = loaded_counts;
-            key_expiry
-                .expire_if_outnumbered(counts.row_count)
-                .await
-                .context("all rows were written")?;
         }
     }
     print_counts(&arguments, counts)
-}
-
-/// A cluster that gets most of its rows from JSON Lines may be about to replace the one that was
-/// exported. It then has the rows of earlier commits, but not their idempotency keys.
-struct KeyExpiry {
-    client: Client,
-    /// The rows before the import. `None` for CSV, and once the keys have expired.
-    existing_row_count: Option<u64>,
-}
-
-impl KeyExpiry {
-    async fn new(client: &Client, source: &RowSource) -> anyhow::Result<Self> {
-        let mut existing_row_count = None;
-        if source.schema.is_none() {
-            let status = client.get_cluster_status().await?;
-            let partitions =
-                status.partitions.iter().filter(|status| status.id != PartitionId::SYSTEM);
-            existing_row_count = Some(partitions.map(|status| status.row_count).sum());
-        }
-        Ok(Self { client: client.clone(), existing_row_count })
-    }
-
-    /// Makes the earlier keys `expired` if `imported_row_count` exceeds the rows that the cluster had.
-    async fn expire_if_outnumbered(&mut self, imported_row_count: u64) -> anyhow::Result<()> {
-        if self.existing_row_count.take_if(|count| *count < imported_row_count).is_some() {
-            let partitions = (0..self.client.get_partition_count().await?).map(PartitionId);
-            record_key_loss(&self.client, partitions).await?;
-        }
-        Ok(())
-    }
 }
 
 fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> {
@@ -160,22 +122,30 @@ fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> 
 async fn load_rows(
     source: RowSource,
     key_counter: Option<KeyCounter>,
+    client: &Client,
     loader: &mut Loader,
 ) -> anyhow::Result<KeyCounts> {
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
     let parser = spawn_blocking(move || {
-        let mut chunk = Transaction::new();
-        let result = source.read_rows(&parser_bar, key_counter, |put| {
+        let (mut chunk, mut is_export) = (Transaction::new(), false);
+        let result = source.read_rows(&parser_bar, key_counter, |put, has_exported_rows| {
+            is_export = has_exported_rows;
             put.iterate().for_each(|operation| chunk.push(&operation));
             chunk.as_bytes().len() < CHUNK_BYTES
-                || sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
+                || sender.blocking_send((std::mem::take(&mut chunk), is_export)).is_ok()
         });
-        _ = sender.blocking_send(chunk);
+        _ = sender.blocking_send((chunk, is_export));
         result
     });
-    while let Some(chunk) = chunks.recv().await {
+    let mut is_key_loss_recorded = false;
+    while let Some((chunk, is_export)) = chunks.recv().await {
+        // An export has the rows of earlier commits, but not their idempotency keys.
+        if is_export && !std::mem::replace(&mut is_key_loss_recorded, true) {
+            let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+            record_key_loss(client, partitions).await?;
+        }
         loader.add(&chunk).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
@@ -265,13 +235,13 @@ impl RowSource {
         Ok(decode_text(bar.wrap_read(input), self.encoding))
     }
 
-    /// Passes each row to `consume` as a `put`, while it returns `true`. Returns the counts of
-    /// `key_counter`, which are zero without one.
+    /// Passes each row to `consume` as a `put`, with [`RowReader::has_exported_rows`], while it returns
+    /// `true`. Returns the counts of `key_counter`, which are zero without one.
     fn read_rows(
         &self,
         bar: &ProgressBar,
         mut key_counter: Option<KeyCounter>,
-        mut consume: impl FnMut(&Transaction) -> bool,
+        mut consume: impl FnMut(&Transaction, bool) -> bool,
     ) -> anyhow::Result<KeyCounts> {
         let convert_error = |error| self.convert_error(error);
         let input = self.open_text(bar)?;
@@ -281,7 +251,7 @@ impl RowSource {
         };
         let mut put = Transaction::new();
         while let Some(line) = reader.read_row(&mut put).map_err(convert_error)?
-            && consume(&put)
+            && consume(&put, reader.has_exported_rows())
         {
             if let Some((counter, operation)) = key_counter.as_mut().zip(put.iterate().next()) {
                 counter.add_row(&operation, line).context(KEY_FILE_ERROR)?;

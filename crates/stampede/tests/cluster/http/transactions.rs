@@ -1,5 +1,7 @@
 //! Transactions, idempotency keys and bad input.
 
+use std::time::Instant;
+
 use serde_json::{Value, json};
 
 use super::{HttpClient, STATUS, TRANSACTIONS, assert_error};
@@ -65,9 +67,18 @@ async fn values_and_binary_keys_survive_and_scans_page() {
     }
 }
 
+/// Asserts `expected_status`, and that the covered period is the age of a cluster that was created after
+/// `started_at`.
+#[track_caller]
+fn assert_key_status(response: &Value, expected_status: &str, started_at: Instant) {
+    assert_eq!(response["status"], expected_status);
+    let period_ms = u128::from(response["retention_ms"].as_u64().unwrap());
+    assert!((1..=started_at.elapsed().as_millis()).contains(&period_ms), "{response}");
+}
+
 #[tokio::test]
 async fn keys_and_ids_settle_on_any_server() {
-    let cluster = TestCluster::start().await;
+    let (started_at, cluster) = (Instant::now(), TestCluster::start().await);
     let (first, second) =
         (HttpClient::connect(&cluster, 0).await, HttpClient::connect(&cluster, 2).await);
     let create_request = |key: &str, delta: i64| {
@@ -83,13 +94,10 @@ async fn keys_and_ids_settle_on_any_server() {
     assert_eq!(second.post(STATUS, json!({"idempotency_key": "a"})).await, committed);
 
     let (_, aborted) = second.post(STATUS, json!({"idempotency_key": "b", "age_ms": 5})).await;
-    assert_eq!(
-        (&aborted["status"], &aborted["retention_ms"]),
-        (&json!("aborted"), &json!(86_400_000))
-    );
+    assert_key_status(&aborted, "aborted", started_at);
     assert_error(&first.post(TRANSACTIONS, create_request("b", 1)).await, (409, "cancelled"), "");
     let expired = first.post(STATUS, json!({"idempotency_key": "c", "age_ms": 90_000_000})).await;
-    assert_eq!(expired, (200, json!({"status": "expired", "retention_ms": 86_400_000})));
+    assert_key_status(&expired.1, "expired", started_at);
     let results = first.commit(json!([{"op": "get", "table": "t", "key": "k"}])).await;
     assert_eq!(results[0]["row"], json!({"count": 1}));
 
@@ -100,7 +108,7 @@ async fn keys_and_ids_settle_on_any_server() {
 
 #[tokio::test]
 async fn request_can_have_labels_and_key_options() {
-    let cluster = TestCluster::start().await;
+    let (started_at, cluster) = (Instant::now(), TestCluster::start().await);
     let http = HttpClient::connect(&cluster, 0).await;
     let insert =
         json!({"op": "insert", "table": "t", "key": "ada", "row": {}, "label": "duplicate"});
@@ -113,8 +121,7 @@ async fn request_can_have_labels_and_key_options() {
     );
     let create_query = |scope: &str| json!({"idempotency_key": "a", "key_scope": scope, "key_retention_ms": 600_000});
     assert_eq!(http.post(STATUS, create_query("ada")).await.1, json!({"status": "committed"}));
-    let expected = json!({"status": "expired", "retention_ms": 600_000});
-    assert_eq!(http.post(STATUS, create_query("bob")).await.1, expected);
+    assert_key_status(&http.post(STATUS, create_query("bob")).await.1, "expired", started_at);
 }
 
 #[tokio::test]
@@ -147,7 +154,10 @@ async fn failed_status_query_reports_an_unknown_outcome() {
         let (code, response) = http.send(method, path, body.to_string()).await;
         assert_eq!((code, &response["status"]), (expected_code, &json!("unknown")), "{response}");
         let error = &response["error"];
-        assert_eq!((&error["code"], &error["retryable"]), (&json!("invalid_request"), &json!(false)));
+        assert_eq!(
+            (&error["code"], &error["retryable"]),
+            (&json!("invalid_request"), &json!(false))
+        );
         assert!(error["message"].as_str().unwrap().contains(expected_text), "{response}");
     }
 }

@@ -1,0 +1,44 @@
+//! Gives each history of a cluster its own range of client generations.
+//!
+//! A cluster starts at a random generation, and a restore or a lossy recovery skips a random number of
+//! them. So a partition recognizes the ids of another history, whose outcomes it cannot know.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::id::{ClientGeneration, ClusterId};
+
+/// Clusters that started at generation 1 stay below this for 30 years.
+const MIN_FIRST_GENERATION: u32 = 1 << 24;
+/// A lower generation takes four bytes as a varint.
+const MAX_FIRST_GENERATION: u32 = 1 << 28;
+/// A skip takes one to four of this many parts of the remaining generations, so they never run out.
+const SKIP_DIVISOR: u32 = 4096;
+
+impl ClientGeneration {
+    /// Returns the generation at which `cluster` starts.
+    pub fn from_cluster(cluster: ClusterId) -> Self {
+        let range_length = u64::from(MAX_FIRST_GENERATION - MIN_FIRST_GENERATION);
+        Self(MIN_FIRST_GENERATION + (xxh3_64(&cluster.0.to_le_bytes()) % range_length) as u32)
+    }
+
+    /// Returns a generation that a lost history, continuing from this one, takes years to reach.
+    /// Different `seed`s give unrelated results.
+    #[must_use]
+    pub fn skip_lost_generations(self, seed: u64) -> Self {
+        let min_count = (u32::MAX - self.0) / SKIP_DIVISOR;
+        let random_count = xxh3_64(&seed.to_le_bytes()) % u64::from(3 * min_count + 1);
+        Self(self.0 + min_count + random_count as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thousands_of_skips_leave_generations_for_a_century() {
+        let first = ClientGeneration(MAX_FIRST_GENERATION);
+        let last = (0..5000).fold(first, ClientGeneration::skip_lost_generations);
+        assert!(u32::MAX - last.0 > 100 * 366 * 24 * 60, "{last}");
+    }
+}

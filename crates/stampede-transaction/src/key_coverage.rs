@@ -1,0 +1,115 @@
+//! Records the events before which a partition may lack idempotency keys, and reports on one key.
+
+use std::time::Duration;
+
+use stampede_protocol::Operation;
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::ClientGeneration;
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyReport, KeyRow, is_key_group};
+use stampede_protocol::mutation::Space;
+use stampede_protocol::transaction::TransactionResponse;
+use stampede_store::Key;
+
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::execution::decode_row;
+use crate::expiry::{log_clock, watch_expiry};
+use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
+use crate::records::{read_metadata, write_metadata};
+
+/// The group of the metadata record with the Unix time of the partition's first primary, in ms.
+pub(crate) const CREATION_GROUP: &[u8] = b"created";
+/// Exceeds the size of every valid `get`.
+const MAX_INSPECTION_BYTES: usize = 4 << 10;
+
+/// Adds the creation, upgrade, restore or lossy recovery that no earlier primary has recorded to the
+/// open entry.
+pub(crate) fn record_history_start(context: &mut Context) {
+    let (state, view) = (context.primary.get_state(), &context.messenger.view);
+    let is_upgraded = view.has_format_3_segments
+        && read_metadata::<KeyHistory>(state, KEY_HISTORY_GROUP).is_none();
+    if let Some(read_unix_time) = view.read_unix_time
+        && is_new_cluster(context)
+        && read_metadata::<u64>(state, CREATION_GROUP).is_none()
+    {
+        let created_unix_ms = read_unix_time().as_millis() as u64;
+        write_metadata(&mut context.primary, CREATION_GROUP, &created_unix_ms);
+    }
+    let (clock_ms, service) = (context.get_clock_ms(), &mut *context.service);
+    if service.outcomes.has_unrecorded_loss()
+        && service.key_history.record_recovery(context.primary.get_recovery_index(), clock_ms)
+    {
+        write_history(context);
+    } else if is_upgraded {
+        record_loss(context);
+    }
+}
+
+/// Adds to the open entry that keys from before now may be missing.
+pub(crate) fn record_loss(context: &mut Context) {
+    let clock_ms = context.get_clock_ms();
+    context.service.key_history.record_loss(clock_ms);
+    write_history(context);
+}
+
+fn write_history(context: &mut Context) {
+    write_metadata(&mut context.primary, KEY_HISTORY_GROUP, &context.service.key_history);
+    // A successor's clock would otherwise start before the loss.
+    log_clock(context);
+    watch_covered_period(context);
+}
+
+/// Keeps the clock replicated while a loss limits the covered period, which a failover would otherwise
+/// start again in a partition without expiring rows.
+pub(crate) fn watch_covered_period(context: &mut Context) {
+    let clock_ms = context.get_clock_ms();
+    let horizon = context.service.key_history.get_horizon(clock_ms);
+    let remaining = DEFAULT_KEY_RETENTION - horizon.get_covered_period(Some(DEFAULT_KEY_RETENTION));
+    if !remaining.is_zero() {
+        watch_expiry(context, clock_ms + remaining.as_millis() as u64);
+    }
+}
+
+/// Returns whether the cluster is in its first generations. Older versions recorded no creation.
+fn is_new_cluster(context: &Context) -> bool {
+    let view = &context.messenger.view;
+    let retained_count = context.messenger.turn.settings.retained_generation_count;
+    view.cluster.zip(view.client_generation).is_some_and(|(cluster, current)| {
+        let ClientGeneration(first) = ClientGeneration::from_cluster(cluster.id);
+        (first..first + retained_count).contains(&current.0)
+    })
+}
+
+/// Answers with the [`KeyReport`] of the row that the encoded `get` addresses.
+pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> Result<(), Error> {
+    let operation = Operation::read(&mut &*get)
+        .filter(|operation| get.len() <= MAX_INSPECTION_BYTES && is_key_group(operation.group))
+        .ok_or_else(|| {
+            Error::new(ErrorCode::InvalidRequest, "InspectKey takes one get on $keys")
+        })?;
+    let key = Key { group: operation.group, sort_key: operation.sort_key };
+    let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
+    let mut buffer = Vec::new();
+    let record = (state.get_store(Space::Rows).get(key))
+        .or_else(|| state.get_keys().find_row(key, &mut buffer));
+    let row = record.map(|record| {
+        let stored = decode_row(record.value);
+        KeyRow {
+            version: stored.version.unwrap_or(record.version),
+            ttl_ms: stored.expiry_ms.unwrap_or(u64::MAX).saturating_sub(clock_ms),
+            fields: stored.row,
+        }
+    });
+    let cluster_age = read_metadata(state, CREATION_GROUP).map(|created_unix_ms| {
+        let unix_time = context.messenger.view.read_unix_time.map_or(Duration::ZERO, |read| read());
+        // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.
+        let wall_age = unix_time.saturating_sub(Duration::from_millis(created_unix_ms));
+        wall_age.max(Duration::from_millis(clock_ms))
+    });
+    let horizon = context.service.key_history.get_horizon(clock_ms);
+    let results = &mut Vec::new();
+    encode(results, &KeyReport { row, horizon, cluster_age });
+    caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
+    Ok(())
+}

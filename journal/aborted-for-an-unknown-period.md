@@ -1,0 +1,36 @@
+# A cluster said `aborted` about a period that it did not know
+
+Model testers of the clients and of recovery got `aborted` for commits from before `init` or the upgrade from 0.1.0, from
+another restore of the same backup, and from after the surviving copy of a lossy recovery. An id that had been `aborted` could
+also commit after such a recovery, and running clients could not write if the copy was over an hour old.
+
+Each case took the absence of a record as proof, without knowing that the partition's history covers the request.
+
+| Subject | Cause | Fix |
+|---|---|---|
+| Ids of another cluster | Every cluster started at generation 1 | The first generation derives from the cluster id. An unrecorded id below it, or far above the current one, is `expired` |
+| Ids that a restore or recovery lost | The end of the lost history was estimated from the wall clock, or from the survivor's old cache | Both commands first skip a random one to four million generations. That also keeps the cluster ahead of its running clients |
+| A lost abort | Only a resend was tested against the lost generations | No id of those generations commits. A client whose only copy is refused retries under a new id |
+| Keys from before `init` | A new partition claimed 24 hours | It records its creation. `restore` ignores the cancellations that early queries leave |
+| Keys from before the upgrade | Format 3 recorded neither retentions nor recoveries | The first primary records a loss |
+| Keys of an exported cluster | An import expired keys if it outnumbered the existing rows, which is wrong in both directions | It does so if a line has the form of an export |
+
+Skips would have expired every outcome at once, so records are now dated by their log index instead of their id. That also
+keeps the outcome of a prepared or stale id for a full hour after its commit, which two other testers had seen expire within minutes.
+`recover --trust-disks` no longer counts as a loss.
+
+## What was rejected
+
+- The age of a cluster on the partition's clock alone: it omits downtime, so a restart of a young cluster expired the keys in flight.
+- The minute of margin for UUIDs at `init`: no generated key of a cluster's first minute could then be `aborted`.
+- The cluster id in each exported line: exact, but it breaks programs that compare or import exports. So importing a cluster's own
+  export also expires its earlier uncommitted keys, and an export that a script has rewritten beyond recognition does not.
+
+## Tests and cost
+
+`id_of_another_cluster_is_expired_and_its_record_is_deleted`, `outcome_of_an_old_id_is_retained_from_its_commit`, `skip_of_generations_expires_no_outcome`,
+`ids_from_hours_after_the_surviving_copy_are_expired_and_never_commit`, `new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query`,
+`import_of_new_rows_expires_no_key` and `exported_commit_is_never_reported_as_aborted_by_the_importing_cluster`.
+
+An id is three bytes longer in each request and outcome record. Two histories share a generation by chance: for one id, about once in 4 million pairs of
+clusters, and once in 40,000 pairs of restores of one backup. For a day after a loss, an idle partition logs its clock once a minute.

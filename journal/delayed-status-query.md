@@ -1,0 +1,13 @@
+# A delayed status query said `aborted` for a commit
+
+A model tester of the clients paused a server for 5 s while it held an HTTP status query for a committed key with a
+retention of 3 s. The key expired meanwhile. `age_ms` is relative, so the query still looked young, and got `aborted`.
+
+A server cannot measure the time that a request spends in proxies and the network. It now keeps the row of an expired
+commit for another minute. Transactions treat the row as absent, but the new request `InspectKey` reports it, and the query
+answers `expired`. The cancellation that replaces the row records this for later queries.
+
+Adding a minute to `age_ms` would have been simpler, but then no key with a shorter retention could be `aborted`.
+For a longer delay only the caller knows the true age, and the manual tells it to compare that with `retention_ms`.
+
+Test: `query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborted`. The cost is 35 bytes per key for one more minute.
