@@ -62,8 +62,12 @@ fn check_goodput_under_overload(seed: u64, is_direct: bool) -> Result<(), [f64; 
     // A direct attempt sends its operations twice, which lowers the capacity.
     let min_capacity = if is_direct { 1500.0 } else { 1800.0 };
     let maximum = goodputs.into_iter().fold(0.0, f64::max);
+    if goodputs[2] < 0.85 * maximum {
+        return Err(goodputs);
+    }
+    // The maximum is the capacity only in a run without a collapse.
     assert!((min_capacity..2400.0).contains(&maximum), "{goodputs:?}");
-    if goodputs[2] >= 0.85 * maximum { Ok(()) } else { Err(goodputs) }
+    Ok(())
 }
 
 /// An expected failure: see "Known issues" in the README. The collapse occurs in only some runs, so a
