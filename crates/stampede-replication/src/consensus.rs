@@ -100,6 +100,8 @@ impl Consensus {
             self.check_quorum(copy, context);
         } else if self.get_live_primary(context.get_view()).is_some() {
             self.timer.wait_for_primary(context.turn);
+        } else if self.timer.is_vote_unsynced {
+            self.timer.wait_for_votes(&copy.log, context);
         } else {
             self.timer.query_membership(copy, context);
             self.start_pre_vote(copy, context);
@@ -189,13 +191,23 @@ impl Consensus {
         self.schedule_campaign(copy, context.get_view());
     }
 
-    /// Enters the epoch of `candidate`, and asks for the votes.
+    /// Enters the epoch of `candidate`, and asks for the votes. The repetition of an operator's request
+    /// continues its overdue election instead.
     pub fn start_election(
         &mut self,
         candidate: Candidate,
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
+        if let Role::Candidate(running) = &mut self.role
+            && let Some(overdue) = running.overdue_election.take()
+            && matches!(candidate.purpose, Purpose::Recovery(_))
+            && (overdue.purpose, &overdue.kind, overdue.configuration, overdue.last)
+                == (candidate.purpose, &candidate.kind, candidate.configuration, candidate.last)
+        {
+            self.timer.defer_campaign(&copy.log, context);
+            return self.request_votes(*overdue, copy, context);
+        }
         self.start_epoch(candidate.epoch, Some(context.turn.member), copy, context);
         self.request_votes(candidate, copy, context);
     }
@@ -222,7 +234,15 @@ impl Consensus {
             is_granted,
             is_no_state: copy.hard_state.is_no_state,
         });
-        copy.records.send_after_sync(candidate.server, &PeerMessage::Replication(vote), context);
+        let message = PeerMessage::Replication(vote);
+        copy.records.send_after_sync(candidate.server, &message, context);
+        if is_granted && !is_pre_vote {
+            // The replica learns of the sync by receiving its own vote, on whichever worker it then is.
+            self.timer.is_vote_unsynced = true;
+            if candidate.server != context.turn.member.server {
+                copy.records.send_after_sync(context.turn.member.server, &message, context);
+            }
+        }
         // This grant wins the pre-vote, so the vote follows it unasked, as in a handover. That saves
         // the round trip of the request.
         let is_voter = |member| member == candidate || member == context.turn.member;
@@ -241,6 +261,9 @@ impl Consensus {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
+        if voter == context.turn.member && !vote.is_pre_vote && vote.epoch == copy.get_epoch() {
+            self.timer.is_vote_unsynced = false;
+        }
         // A vote of a handover has overtaken the primary's last entries, which this replica would
         // reject in the new epoch. It asks for the vote again if it needs it.
         if vote.is_granted && !vote.is_pre_vote && vote.epoch > copy.get_epoch() {
@@ -254,7 +277,17 @@ impl Consensus {
         // epoch disturbs nobody.
         self.observe_epoch(vote.epoch, copy, context);
         let Role::Candidate(candidate) = &mut self.role else { return };
-        if vote.candidate != context.turn.member || !candidate.record_vote(voter, vote) {
+        if vote.candidate != context.turn.member {
+            return;
+        }
+        // A forced election is won only while the operator still asks for it.
+        if let Some(overdue) = candidate.record_overdue_vote(voter, vote)
+            && overdue.purpose == Purpose::Succession
+            && let Some(configuration) = overdue.find_result(context.turn.member)
+        {
+            return self.become_primary(Purpose::Succession, configuration, copy, context);
+        }
+        if !candidate.record_vote(voter, vote) {
             return;
         }
         if candidate.kind == ElectionKind::PreVote {
@@ -374,7 +407,12 @@ impl Consensus {
             self.request_votes(Candidate::new(ElectionKind::PreVote, copy), copy, context);
         } else {
             context.record_mark(Mark::ReplicaOfLowerLineageFenced);
-            self.step_down(copy, context);
+            if matches!(self.role, Role::Candidate(_)) {
+                // The first candidate of a lineage asks for no pre-vote, and only awaits overdue votes.
+                self.become_candidate(Candidate::new(ElectionKind::PreVote, copy));
+            } else {
+                self.step_down(copy, context);
+            }
         }
     }
 
@@ -386,17 +424,31 @@ impl Consensus {
         context: &mut Context<'_>,
     ) {
         copy.set_hard_state(HardState { epoch, vote, ..copy.hard_state }, context);
+        self.timer.is_vote_unsynced = false;
         self.timer.defer_campaign(&copy.log, context);
     }
 
-    /// Becomes `candidate`. A repeated pre-vote keeps the grants of the earlier one.
     fn request_votes(&mut self, candidate: Candidate, copy: &LocalCopy, context: &mut Context<'_>) {
         candidate.send_vote_requests(copy.get_partition(), context);
+        self.become_candidate(candidate);
+    }
+
+    /// A repeated pre-vote keeps the grants of the earlier one, and the first keeps the election that
+    /// has timed out.
+    fn become_candidate(&mut self, mut candidate: Candidate) {
         let is_repeat = matches!(&self.role, Role::Candidate(running)
             if running.epoch == candidate.epoch && running.kind == candidate.kind);
-        if !is_repeat {
-            self.role = Role::Candidate(Box::new(candidate));
+        if is_repeat {
+            return;
         }
+        let previous_role = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
+        if let Role::Candidate(previous) = previous_role
+            && candidate.kind == ElectionKind::PreVote
+            && !matches!(previous.purpose, Purpose::Restore(_))
+        {
+            candidate.overdue_election = Some(previous);
+        }
+        self.role = Role::Candidate(Box::new(candidate));
     }
 
     fn decide_pre_vote(
@@ -427,6 +479,9 @@ impl Consensus {
                 self.step_down(copy, context);
                 self.timer.deadline = context.turn.now;
             }
+            return PreVoteDecision::Refuse;
+        }
+        if self.timer.is_vote_unsynced {
             return PreVoteDecision::Refuse;
         }
         // The grant may not arrive, and waiting for this candidate would then block every election.

@@ -33,6 +33,9 @@ pub struct Candidate {
     pub predecessor: Option<Member>,
     /// The processes that granted their vote, each with whether it is no-state.
     pub grants: SmallVec<[(Member, bool); 4]>,
+    /// During a pre-vote, the election of the current epoch that has timed out. A voter may take any
+    /// time to sync its vote, so that election can still be won.
+    pub overdue_election: Option<Box<Self>>,
 }
 
 impl Candidate {
@@ -46,6 +49,7 @@ impl Candidate {
             last: copy.log.get_last_position(),
             predecessor: None,
             grants: SmallVec::new(),
+            overdue_election: None,
         }
     }
 
@@ -77,6 +81,16 @@ impl Candidate {
             }
         }
         is_relevant
+    }
+
+    /// Counts `vote` for the overdue election, which a refusal ends. Returns that election if it
+    /// has gained the vote.
+    pub fn record_overdue_vote(&mut self, voter: Member, vote: &Vote) -> Option<&Self> {
+        if !self.overdue_election.as_mut()?.record_vote(voter, vote) {
+            return None;
+        }
+        self.overdue_election.take_if(|_| !vote.is_granted);
+        self.overdue_election.as_deref()
     }
 
     /// Returns whether `voter` has granted this pre-vote, and refuses a repetition because its unasked

@@ -33,6 +33,9 @@ pub struct ElectionTimer {
     pub last_primary_contact: Timestamp,
     /// The number of campaigns since the replica last had a primary.
     campaign_count: u32,
+    /// Whether the replica's vote in the current epoch waits for the disk. The replica then joins no
+    /// other election, whose vote would wait as long and would void this one.
+    pub is_vote_unsynced: bool,
 }
 
 impl ElectionTimer {
@@ -47,7 +50,7 @@ impl ElectionTimer {
             let delay = settings.primary_timeout + QUERY_SPACING * partition.to_index() as u32;
             (now + delay).round_up(TIMER_PERIOD)
         };
-        Self { deadline, last_primary_contact: now, campaign_count: 0 }
+        Self { deadline, last_primary_contact: now, campaign_count: 0, is_vote_unsynced: false }
     }
 
     pub fn has_campaigned(&self) -> bool {

@@ -3,6 +3,7 @@
 mod log_damage;
 
 mod lifetimes;
+mod slow_disk;
 
 use std::time::Duration;
 
