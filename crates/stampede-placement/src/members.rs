@@ -3,6 +3,7 @@
 use stampede_protocol::id::{PartitionId, ServerId};
 
 use crate::cluster::{Cluster, Partition, Server};
+use crate::record::ServerMode;
 
 /// A member whose server runs, but does not answer its primary, is replaced after this many delays.
 const LAG_TIMEOUT_FACTOR: u32 = 12;
@@ -121,6 +122,29 @@ impl<'a> Members<'a> {
                 can_start.then(|| candidates.find(|target| target.has_copy_capacity()))??;
             Some(target.info.id)
         })
+    }
+
+    /// Returns a draining server to replace the member `lost`, if every other running server is a
+    /// member. The partition would otherwise stay at two copies.
+    pub fn choose_draining_target(self, lost: ServerId) -> Option<ServerId> {
+        let now = self.cluster.now;
+        let mut outsiders = self.cluster.servers.values().filter(|server| {
+            !server.is_down(now) && !self.partition.route.replicas.contains(&server.info.id)
+        });
+        if outsiders.clone().any(|server| server.mode == ServerMode::Active)
+            || !self.iterate_others(lost).all(Server::has_copy_capacity)
+        {
+            return None;
+        }
+        let target = outsiders.find(|target| {
+            target.mode == ServerMode::Draining
+                && target.is_available(now)
+                && !target.is_out_of_memory()
+                && target.has_copy_capacity()
+                && self.can_store_copy(target)
+                && self.is_zone_allowed(lost, target)
+        })?;
+        Some(target.info.id)
     }
 
     /// Returns the best server to replace `removed`: its successor, else a light one, and if possible

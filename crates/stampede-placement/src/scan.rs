@@ -207,7 +207,9 @@ fn plan_required_replacement(members: Members) -> Option<PlannedMove> {
         return Some(create_replacement(
             MoveReason::Repair,
             lost,
-            members.choose_required_target(lost)?,
+            members
+                .choose_required_target(lost)
+                .or_else(|| members.choose_draining_target(lost))?,
         ));
     }
     let draining = members.iterate_servers().find(|member| member.mode == ServerMode::Draining)?;

@@ -101,8 +101,12 @@ impl Server {
 
     /// Returns whether it is up, and neither leaving nor avoided.
     pub fn is_usable(&self, now: Timestamp) -> bool {
-        self.mode == ServerMode::Active
-            && self.incarnation.is_some()
+        self.mode == ServerMode::Active && self.is_available(now)
+    }
+
+    /// Like [`Self::is_usable`], even if it is draining.
+    pub fn is_available(&self, now: Timestamp) -> bool {
+        self.incarnation.is_some()
             && !self.is_down(now)
             && self.avoided_until <= now
             && !self.is_stopping()

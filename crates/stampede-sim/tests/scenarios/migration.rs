@@ -1,5 +1,7 @@
 //! Migration: a crash at each step, slow links and large rows.
 
+mod draining_target;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
