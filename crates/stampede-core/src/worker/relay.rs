@@ -62,6 +62,11 @@ impl Partition {
             && creator != environment.turn.member.server
             && !self.replica.is_primary();
         let next_hop = next_hop.or(is_returnable.then_some(creator)).or(last_resort);
+        // No timeout tells a relay that its link has failed, and only a copy watches the members.
+        if !self.replica.has_copy() {
+            let Environment { peers, turn, .. } = environment;
+            route.replicas.iter().for_each(|&server| peers.probe_peer(server, turn.now));
+        }
         let id = self.replica.get_partition();
         if let Some(next_hop) = next_hop {
             environment.outbox.send(Destination::Server(next_hop), id, &message);

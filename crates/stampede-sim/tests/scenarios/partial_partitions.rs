@@ -1,8 +1,9 @@
 //! Links that fail while the servers at both ends stay healthy (P4).
 
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage};
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_sim::{Body, Direction, Node, Options, Simulation, Verdict, WorkloadOptions};
 
 use crate::support::*;
@@ -202,4 +203,32 @@ fn commits_resume_in_time_when_the_proxy_or_its_target_fails() {
             simulation.audit();
         }
     }
+}
+
+/// The relay holds no copy of the partition, so it does not watch the primary.
+#[test]
+fn relay_that_is_cut_off_from_the_primary_turns_to_a_backup() {
+    let options = Options { worker_counts: vec![1; 8], partition_count: 1, ..Options::new(1, 8) };
+    let mut simulation = create_cluster(options);
+    let members = simulation.get_members(HOME);
+    let mut spares = simulation.list_servers();
+    let planner_members = simulation.get_members(PartitionId::SYSTEM);
+    spares.retain(|server| !members.contains(server) && !planner_members.contains(server));
+    let (creator, relay_server) = (spares[0], spares[1]);
+    simulation.run_for(to_millis(15_000));
+    simulation.disconnect(relay_server, members[0]);
+    let delivered_count = intercept(&mut simulation, Verdict::Drop, move |message| {
+        get_commit_body(message).is_some()
+            && message.destination == members[0].into()
+            && message.source != relay_server.into()
+    });
+    let relay = Relay { server: creator, partition: HOME, hop_count: 0 };
+    let attempt = AttemptId { issuer: 1, number: 1 };
+    let inquiry = CommitMessage { marker: 0, attempt, body: CommitBody::Inquire(1) };
+    let message = PeerMessage::Commit(relay, inquiry);
+    for _ in 0..10 {
+        simulation.inject_message((creator, relay_server), HOME, &message);
+        simulation.run_for(to_millis(40));
+    }
+    assert!(delivered_count.get() > 0);
 }
