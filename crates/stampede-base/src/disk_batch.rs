@@ -13,6 +13,8 @@ pub struct DiskBatch {
     pub records: Vec<u8>,
     /// How many bytes of `records` belong to checkpoints.
     pub checkpoint_bytes: usize,
+    /// The size of the worker's uncommitted or unapplied entries, which a checkpoint writes again.
+    pub unstable_bytes: u64,
     /// The partitions whose checkpoint ends in this batch, each with a
     /// [`SyncReport::segment_number`] from before it began. The partition needs no earlier segment.
     pub checkpoints: Vec<(PartitionId, u64)>,

@@ -15,7 +15,7 @@ mod turn;
 pub use byte_queue::ByteQueue;
 pub use disk_batch::{DiskBatch, Record, SyncReport};
 pub use marks::CoverageMarks;
-pub use pressure::{Pressure, Resources};
+pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
 pub use transaction_metrics::{KindLatencies, Trace, TransactionMetrics, TransactionTotals};
 pub use turn::Turn;

@@ -11,8 +11,11 @@ pub struct Pressure {
     pub is_out_of_memory: bool,
     /// Whether the disk has no room for the log of any more data.
     pub is_out_of_disk_space: bool,
-    /// Whether checkpoints must run at full speed for the log to stay within the disk limit.
-    pub is_disk_space_low: bool,
+    /// What the write-ahead log can take.
+    pub log: LogPressure,
+    /// The size of the entries of the worker's replicas that are uncommitted or unapplied. The worker
+    /// measures it.
+    pub unstable_bytes: u64,
     /// How long new requests currently wait before the worker handles them.
     pub queue_delay: Duration,
     /// The recent share of time that the worker was busy, from 0 to 1.
@@ -30,6 +33,51 @@ impl Pressure {
     pub fn get_reached_limit(&self) -> Option<GrowthLimit> {
         let memory = self.is_out_of_memory.then_some(GrowthLimit::Memory);
         memory.or(self.is_out_of_disk_space.then_some(GrowthLimit::Disk))
+    }
+}
+
+/// The flow control of a server's write-ahead log. The default restricts nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogPressure {
+    /// The bytes that the primaries of all workers together may log now.
+    pub credit_bytes: u32,
+    /// Whether followers must drop new entries, because of the backlog or a lack of space.
+    pub is_congested: bool,
+    /// Whether the backlog is so long that checkpoints must not run ahead of their pace.
+    pub has_backlog: bool,
+    /// Whether checkpoints must run at full speed for the log to stay within its bounds.
+    pub is_space_low: bool,
+    /// Whether the running checkpoint cycle needs all remaining space.
+    pub is_space_exhausted: bool,
+}
+
+impl Default for LogPressure {
+    fn default() -> Self {
+        Self::from_bits(u32::MAX.into())
+    }
+}
+
+impl LogPressure {
+    /// Packs the fields, so that threads can share them without a lock.
+    pub fn to_bits(self) -> u64 {
+        u64::from(self.credit_bytes)
+            | u64::from(self.is_congested) << 32
+            | u64::from(self.has_backlog) << 33
+            | u64::from(self.is_space_low) << 34
+            | u64::from(self.is_space_exhausted) << 35
+    }
+
+    /// Inverts [`Self::to_bits`].
+    #[inline]
+    pub fn from_bits(bits: u64) -> Self {
+        let is_set = |index: u32| bits >> index & 1 == 1;
+        Self {
+            credit_bytes: bits as u32,
+            is_congested: is_set(32),
+            has_backlog: is_set(33),
+            is_space_low: is_set(34),
+            is_space_exhausted: is_set(35),
+        }
     }
 }
 

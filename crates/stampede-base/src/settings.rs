@@ -40,11 +40,14 @@ pub struct Settings {
     pub catch_up_batch_bytes: u64,
     /// The uncommitted entries, held outputs or follower lag at which a partition is congested.
     pub congestion_bytes: u64,
+    /// The uncommitted or unapplied entries of a server from which large writes wait for earlier ones.
+    pub max_unstable_bytes: u64,
     /// The lag behind the commit index below which a follower is caught up.
     pub caught_up_bytes: u64,
     /// The log that one partition retains for a follower or an image stream.
     pub max_log_bytes: u64,
-    /// The total log above which a worker retains none for unresponsive followers.
+    /// The total log above which a worker retains none for unresponsive followers. The memory limit
+    /// can lower it.
     pub max_worker_log_bytes: u64,
     /// The round trip to its peers from which a worker lets its followers send its outputs (R17).
     pub min_forwarding_round_trip: Duration,
@@ -95,6 +98,7 @@ impl Default for Settings {
             replication_window_bytes: 2 << 20,
             catch_up_batch_bytes: 256 << 10,
             congestion_bytes: 16 << 20,
+            max_unstable_bytes: 32 << 20,
             caught_up_bytes: 512 << 10,
             max_log_bytes: 128 << 20,
             max_worker_log_bytes: 256 << 20,

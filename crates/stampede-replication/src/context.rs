@@ -11,6 +11,10 @@ use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 use crate::marks::Mark;
 use crate::shared::SharedResources;
 
+/// The logs of a server may take its free memory, between these parts of the memory limit.
+const MIN_LOG_BUDGET_DIVISOR: u64 = 64;
+const MAX_LOG_BUDGET_DIVISOR: u64 = 8;
+
 /// The inputs and outputs of a replica, for one call.
 pub struct Context<'a> {
     /// The time, identity, settings and randomness.
@@ -41,6 +45,15 @@ impl Context<'_> {
     #[inline]
     pub fn get_view(&self) -> View<'_> {
         View { turn: self.turn, peers: self.peers, cluster: self.cluster }
+    }
+
+    /// Returns the memory that this worker's logs may take for followers and image streams.
+    #[inline]
+    pub fn compute_log_budget(&self) -> u64 {
+        let limit_bytes = self.turn.settings.memory_limit_bytes;
+        let free_bytes = limit_bytes.saturating_sub(self.turn.resources.resident_bytes);
+        free_bytes.clamp(limit_bytes / MIN_LOG_BUDGET_DIVISOR, limit_bytes / MAX_LOG_BUDGET_DIVISOR)
+            / u64::from(self.cluster.info.worker_count)
     }
 
     pub(crate) fn record_mark(&mut self, mark: Mark) {

@@ -35,7 +35,7 @@ impl Follower {
     }
 
     /// Adds and writes the entries that the primary on `server` has sent. Returns false if they
-    /// do not continue the log.
+    /// do not continue the log, or if the write-ahead log is congested.
     #[inline]
     pub fn accept_append(
         &mut self,
@@ -49,7 +49,8 @@ impl Follower {
         let previous_index = append.previous.index;
         let is_acceptable = copy.log.has_copy()
             && previous_index >= copy.log.get_commit_index()
-            && copy.log.has_position(append.previous);
+            && copy.log.has_position(append.previous)
+            && (append.entries.is_empty() || !context.turn.pressure.log.is_congested);
         if !is_acceptable {
             return false;
         }

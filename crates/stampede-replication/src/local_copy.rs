@@ -116,6 +116,23 @@ impl LocalCopy {
         self.records.get_checkpoint_segment()
     }
 
+    /// Returns the memory of the entries that only followers and image streams need.
+    pub fn count_evictable_bytes(&self) -> u64 {
+        self.log.count_evictable_bytes()
+    }
+
+    /// Frees at least the older half of those entries, unless the checkpoint needs them. A follower
+    /// that needed them copies an image, and a stream aborts.
+    pub fn evict_entries(&mut self, context: &mut Context<'_>) {
+        if !self.log.is_entry_open() {
+            context.record_mark(Mark::LogTrimmedAheadOfReader);
+            let checkpoint = self.checkpointer.get_image();
+            self.log
+                .evict_entries(checkpoint.map_or(LogIndex::MAX, OutgoingImage::get_index), context);
+            self.sender.wake_streams(context);
+        }
+    }
+
     /// Returns whether the replica has an image stream of any kind.
     pub fn has_image_stream(&self) -> bool {
         self.sender.is_active()

@@ -239,7 +239,10 @@ impl Replica {
                 || copy.sender.has_streams();
             return AppendOutcome::Accepted { disk_batch: copy.records.get_last_batch(), has_work };
         }
-        send_rejection(sender.server, append.round, copy, context);
+        // The primary would resend the entries at once. Without an answer it repeats the round later.
+        if !context.turn.pressure.log.is_congested || append.epoch != copy.get_epoch() {
+            send_rejection(sender.server, append.round, copy, context);
+        }
         AppendOutcome::Rejected
     }
 

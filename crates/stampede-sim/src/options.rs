@@ -53,6 +53,8 @@ pub struct Options {
     pub max_sync_latency: Duration,
     /// The time that each byte adds to a group commit.
     pub disk_byte_cost: Duration,
+    /// The space of every log, as `--disk-limit` sets it. With `None`, the logs get no samples.
+    pub disk_limit_bytes: Option<u64>,
     /// The properties of every link.
     pub network: NetworkOptions,
     /// The network delay that every worker measures from its start. It delays no packet.
@@ -82,6 +84,7 @@ impl Options {
             },
             max_sync_latency: Duration::from_micros(500),
             disk_byte_cost: Duration::ZERO,
+            disk_limit_bytes: None,
             network: NetworkOptions::default(),
             network_delay: Duration::ZERO,
             cpu: CpuOptions {

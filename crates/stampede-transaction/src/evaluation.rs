@@ -5,7 +5,7 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
 use stampede_store::Key;
 
-use crate::admission::check_growth;
+use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
@@ -38,6 +38,10 @@ pub(crate) fn evaluate_operations<'a>(
     requester: &Requester,
     is_reservation: bool,
 ) -> Evaluation {
+    let deferral = find_log_deferral(context, operations);
+    if deferral == Deferral::All {
+        return Evaluation::Deferred;
+    }
     for _ in 0..MAX_EXPIRY_ROUND_COUNT {
         let source = Source {
             rows: context.primary.get_state().get_store(Space::Rows),
@@ -45,7 +49,8 @@ pub(crate) fn evaluate_operations<'a>(
             write_version: context.primary.get_next_index(),
             clock_ms: context.get_clock_ms(),
             is_intent: false,
-            is_budget_exhausted: context.policies.budget.is_exhausted(),
+            is_budget_exhausted: context.policies.budget.is_exhausted()
+                || deferral == Deferral::Large,
         };
         let result = execution.run_operations(&source, operations);
         if source.is_budget_exhausted && execution.is_large() {
@@ -72,7 +77,11 @@ pub(crate) fn evaluate_operations<'a>(
             return error.map_or(blocked, Evaluation::Failed);
         }
         return match result.and_then(|()| check_growth(context, execution)) {
-            Ok(()) => Evaluation::Ready,
+            Ok(()) => {
+                let sizes = execution.get_accesses().iter().map(Access::count_staged_bytes);
+                context.policies.budget.logged_bytes += sizes.sum::<usize>() as u64;
+                Evaluation::Ready
+            }
             Err(error) => Evaluation::Failed(error),
         };
     }

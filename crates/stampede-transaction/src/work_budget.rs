@@ -20,6 +20,8 @@ const LONG_TURN: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct WorkBudget {
     work_bytes: usize,
+    /// The approximate size of the rows that the turn has logged, in executions of any size.
+    pub logged_bytes: u64,
     turn_start: Timestamp,
     paused_until: Timestamp,
     deferred_jobs: VecDeque<Job>,
@@ -38,6 +40,7 @@ impl WorkBudget {
             self.paused_until = now + LONG_TURN;
         }
         self.work_bytes = if now < self.paused_until { TURN_BYTES } else { 0 };
+        self.logged_bytes = 0;
     }
 
     /// Returns whether large executions must wait for a later turn.

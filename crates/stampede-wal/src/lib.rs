@@ -37,7 +37,7 @@ mod space;
 mod watermark;
 mod writer;
 
-pub use batch::{DiskBatch, Record, SyncReport};
+pub use batch::{DiskBatch, LogPressure, Record, SyncReport};
 pub use error::WalError;
 pub use file_system::memory::MemoryFileSystem;
 pub use file_system::os::OsFileSystem;

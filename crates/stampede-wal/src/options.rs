@@ -15,6 +15,8 @@ pub struct LogOptions {
     /// A checkpoint cycle starts when the log has this multiple of the size of the data. A larger
     /// ratio writes less, but takes more disk space and a longer replay.
     pub max_log_ratio: u64,
+    /// The size of the unsynced batches at which primaries stop writing. Followers stop at half of it.
+    pub max_backlog_bytes: u32,
     /// The threads that read and verify segments ahead of a replay. With 0, the caller does that.
     pub reader_thread_count: usize,
 }
@@ -28,6 +30,7 @@ impl LogOptions {
             segment_bytes: 32 << 20,
             min_checkpoint_interval_bytes: 64 << 20,
             max_log_ratio: 4,
+            max_backlog_bytes: 128 << 20,
             reader_thread_count: 0,
         }
     }

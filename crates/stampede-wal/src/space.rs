@@ -9,6 +9,11 @@ use crate::options::LogOptions;
 const MIN_LOG_RATIO: u64 = 3;
 /// An urgent cycle logs its checkpoint, and at most as many other bytes.
 const CYCLE_RATIO: u64 = 2;
+/// A cycle keeps a margin for the turns in progress and for unused ends of segments: this many
+/// segments and this part of the data, but at most this part of the capacity.
+const MARGIN_SEGMENT_COUNT: u64 = 2;
+const MARGIN_DATA_DIVISOR: u64 = 8;
+const MARGIN_CAPACITY_DIVISOR: u64 = 4;
 
 /// What the driver of the log measures.
 #[derive(Clone, Copy, Debug)]
@@ -41,12 +46,24 @@ impl SpaceBudget {
         live_count + self.compute_reserve_count() >= self.compute_capacity_count()
     }
 
-    /// Returns the number of sealed segments at which a log of `live_count` segments starts a cycle.
-    pub(crate) fn compute_cycle_threshold(&self, live_count: u64) -> u64 {
+    /// Returns the space that a log of `used_bytes` does not need to end a cycle, which has written
+    /// `cycle_bytes` of its checkpoints.
+    pub(crate) fn compute_free_bytes(&self, used_bytes: u64, cycle_bytes: u64) -> u64 {
+        let (segment_bytes, data_bytes) = (self.options.segment_bytes, self.sample.data_bytes);
+        let capacity_bytes = self.compute_capacity_count() * segment_bytes;
+        let margin_bytes = (MARGIN_SEGMENT_COUNT * segment_bytes
+            + data_bytes / MARGIN_DATA_DIVISOR)
+            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR);
+        capacity_bytes
+            .saturating_sub(used_bytes + data_bytes.saturating_sub(cycle_bytes) + margin_bytes)
+    }
+
+    /// Returns the number of sealed segments at which the log starts a cycle.
+    pub(crate) fn compute_cycle_threshold(&self, is_space_low: bool) -> u64 {
         let LogOptions { segment_bytes, min_checkpoint_interval_bytes, max_log_ratio, .. } =
             self.options;
         let data_bytes = self.sample.data_bytes;
-        if self.is_space_low(live_count) {
+        if is_space_low {
             return data_bytes / segment_bytes + 1;
         }
         (data_bytes * max_log_ratio)
@@ -65,7 +82,7 @@ impl SpaceBudget {
     /// Overwriting a file is cheaper to sync than filling a new one, and a removal can stall the whole
     /// device while it discards the blocks.
     pub(crate) fn compute_max_file_count(&self, live_count: u64) -> u64 {
-        let peak_count = live_count.max(self.compute_cycle_threshold(0) + 2);
+        let peak_count = live_count.max(self.compute_cycle_threshold(self.is_space_low(0)) + 2);
         (peak_count + 2 * self.compute_reserve_count()).min(self.compute_capacity_count())
     }
 

@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
 use super::checkpoint_pace::CheckpointPace;
+use super::log_eviction::enforce_log_budget;
 use crate::replication::CheckpointStep;
 use crate::{Environment, Replica};
 
@@ -28,6 +30,9 @@ pub struct BackgroundWork {
     /// The replicas that may owe a checkpoint, ordered by the oldest segment that each needs. The
     /// first few write theirs.
     checkpoints: VecDeque<(u64, PartitionId)>,
+    /// The segment in which the replay found the first record of each replica. By this order, a cycle
+    /// that a restart has interrupted frees space before it repeats any checkpoint.
+    pub first_replayed_segments: FxHashMap<PartitionId, u64>,
     checkpoint_pace: CheckpointPace,
     /// The logged bytes that earlier turns have accounted for.
     paced_bytes: usize,
@@ -38,6 +43,7 @@ impl BackgroundWork {
         Self {
             running_fetches: Vec::new(),
             checkpoints: VecDeque::new(),
+            first_replayed_segments: FxHashMap::default(),
             checkpoint_pace: CheckpointPace::new(now),
             paced_bytes: 0,
         }
@@ -57,7 +63,9 @@ impl BackgroundWork {
     }
 
     pub fn queue_checkpoint(&mut self, replica: &Replica) {
-        let element = (replica.get_local_copy().get_checkpoint_segment(), replica.get_partition());
+        let id = replica.get_partition();
+        let replayed_segment = self.first_replayed_segments.get(&id).copied().unwrap_or_default();
+        let element = (replica.get_local_copy().get_checkpoint_segment().max(replayed_segment), id);
         let index = self.checkpoints.partition_point(|other| *other <= element);
         self.checkpoints.insert(index, element);
     }
@@ -69,6 +77,7 @@ impl BackgroundWork {
         environment: &mut Environment,
     ) -> Timestamp {
         self.run_fetches(partitions, environment);
+        enforce_log_budget(partitions, environment);
         let has_images = send_images(partitions, environment);
         let has_checkpoints = self.write_checkpoints(partitions, environment);
         self.paced_bytes = environment.replication.disk.count_logged_bytes();
@@ -96,6 +105,7 @@ impl BackgroundWork {
             })
         });
         while self.running_fetches.len() < environment.turn.settings.max_concurrent_images
+            && !environment.turn.pressure.log.is_space_exhausted
             && let Some(id) = environment.replication.queued_fetches.pop_front()
         {
             if partitions.get_without_flush(id).is_some_and(|p| {

@@ -38,6 +38,8 @@ pub enum ReplayError {
 #[derive(Default)]
 pub struct Replay {
     replicas: FxHashMap<PartitionId, ReplicaReplay>,
+    /// The number of calls of [`Worker::replay`] so far.
+    segment_count: u64,
 }
 
 impl Worker {
@@ -58,7 +60,10 @@ impl Worker {
         for run in runs.flat_map(|run| run.chunks(MAX_REPLAY_RUN_LENGTH)) {
             let id = run[0].partition;
             let partition = self.partitions.get_without_flush(id).expect("the record is owned");
-            let replica_replay = replay.replicas.entry(id).or_default();
+            let replica_replay = replay.replicas.entry(id).or_insert_with(|| {
+                self.background.first_replayed_segments.insert(id, replay.segment_count);
+                ReplicaReplay::default()
+            });
             for record in run {
                 if let Some(Record { body, .. }) = later_records.next() {
                     prefetch_all(&body[..body.len().min(REPLAY_PREFETCH_BYTES)]);
@@ -74,6 +79,9 @@ impl Worker {
                 &mut self.environment.borrow_context(),
             );
         }
+        replay.segment_count += 1;
+        // No turn frees the copies that tombstones and images have replaced.
+        self.environment.replication.discarded_stores.clear();
         Ok(())
     }
 

@@ -13,6 +13,7 @@ mod forwarding;
 mod inbox;
 mod ingress;
 mod lifecycle;
+mod log_eviction;
 mod marks;
 mod metrics;
 mod partition;
@@ -158,7 +159,9 @@ impl Worker {
 
     /// Takes the turn's disk writes.
     fn take_disk_batch(&mut self) -> Option<DiskBatch> {
-        self.environment.replication.disk.take_batch(self.environment.view.routing.routes.len())
+        let replication = &mut self.environment.replication;
+        replication.disk.batch.unstable_bytes = replication.get_unstable_bytes();
+        replication.disk.take_batch(self.environment.view.routing.routes.len())
     }
 
     /// Returns what the server says of itself in a handshake.

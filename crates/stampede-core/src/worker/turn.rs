@@ -103,7 +103,9 @@ impl Worker {
         self.ingress.queue_delay.advance_period(now);
         (self.environment.turn.start_time, self.environment.turn.now) = (now, now);
         let network_delay = self.get_network_delay().max(pressure.network_delay);
-        self.environment.turn.pressure = Pressure { queue_delay, network_delay, ..pressure };
+        let unstable_bytes = self.environment.replication.get_unstable_bytes();
+        self.environment.turn.pressure =
+            Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();

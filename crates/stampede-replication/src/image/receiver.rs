@@ -123,16 +123,17 @@ impl ImageReceiver {
         true
     }
 
-    /// Gives up a fetch whose source has failed. Returns whether a fetch is still running.
+    /// Gives up a fetch whose source has failed, or for which the disk has no space. Returns
+    /// whether a fetch is still running.
     pub fn check_fetch(&mut self, records: &RecordWriter, context: &mut Context<'_>) -> bool {
         let Some(Fetch { origin, stream: Some(stream), image }) = self.fetch.as_deref() else {
             return false;
         };
         let mut timeout = context.turn.settings.image_timeout;
-        let mut is_failed = false;
+        let mut is_failed = context.turn.pressure.log.is_space_exhausted;
         if let Origin::Replica { server, .. } = *origin {
             context.watch_peers([server]);
-            is_failed = context.peers.is_suspected(server);
+            is_failed |= context.peers.is_suspected(server);
             if image.progress.received_bytes == 0 {
                 // A source answers the start at once, so a timeout means that the request was lost.
                 timeout = context.turn.settings.failure_timeout * START_TIMEOUT_FACTOR;

@@ -141,6 +141,7 @@ impl ImageSender {
                 .count_bytes_after(stream.image.get_index())
                 .saturating_sub(log.count_bytes_after(log.get_stable_index()));
             let is_lost = now - stream.last_activity > settings.image_timeout
+                || stream.image.get_index() < log.get_base().index
                 || lag_bytes > settings.max_log_bytes / 2;
             if is_lost {
                 stream.image.abort();

@@ -9,6 +9,8 @@ use super::entry::{Entry, EntryKind};
 
 /// The capacity that the tail of an idle log keeps.
 const MIN_TAIL_BYTES: usize = 4 << 10;
+/// A shorter tail counts toward no budget, which keeps the accounts off the path of small writes.
+const MIN_ACCOUNTED_TAIL_BYTES: usize = 16 << 10;
 
 /// Consecutive entries of one epoch.
 #[derive(Default)]
@@ -161,6 +163,14 @@ impl EntryBuffer {
     #[inline]
     pub fn get_sealed_bytes(&self) -> u64 {
         self.sealed.front().map_or(0, |first| self.tail.start_offset - first.start_offset)
+    }
+
+    /// Returns the memory that counts toward the budget of the worker.
+    #[inline]
+    pub fn count_retained_bytes(&self) -> u64 {
+        let tail_bytes =
+            Some(self.tail.bytes.len()).filter(|&bytes| bytes >= MIN_ACCOUNTED_TAIL_BYTES);
+        self.get_sealed_bytes() + tail_bytes.unwrap_or_default() as u64
     }
 
     /// Returns the highest index that must be trimmed for the sealed segments to fit `max_bytes`.

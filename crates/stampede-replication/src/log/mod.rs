@@ -30,7 +30,9 @@ pub struct ReplicatedLog {
     /// No follower needs the entries up to this index again.
     trim_index: LogIndex,
     /// This log's share of the worker's `log_bytes`.
-    accounted_bytes: u64,
+    accounted_bytes: u32,
+    /// This log's share of the worker's `unstable_bytes`.
+    accounted_unstable_bytes: u32,
     /// The newest committed configuration and all later ones, with their log indexes.
     configurations: Vec<(LogIndex, Configuration)>,
     entries: EntryBuffer,
@@ -53,6 +55,7 @@ impl ReplicatedLog {
             applied_index: 0,
             trim_index: 0,
             accounted_bytes: 0,
+            accounted_unstable_bytes: 0,
             configurations: Vec::new(),
             entries: EntryBuffer::new(segment_bytes),
         }
@@ -247,7 +250,7 @@ impl ReplicatedLog {
     #[inline]
     pub fn is_trim_due(&self) -> bool {
         self.trim_index.min(self.applied_index) > self.get_base().index
-            || self.has_sealed_segments()
+            || self.count_retained_bytes() > 0
             || self.accounted_bytes > 0
     }
 
@@ -262,14 +265,26 @@ impl ReplicatedLog {
             index = index.max(self.find_excess_index(max_bytes));
         }
         self.entries.trim_entries(index.min(self.get_stable_index()));
-        let sealed_bytes = self.get_sealed_bytes();
-        context.shared.log_bytes += sealed_bytes;
-        context.shared.log_bytes -= std::mem::replace(&mut self.accounted_bytes, sealed_bytes);
+        self.account_bytes(self.count_retained_bytes(), context);
+    }
+
+    /// Returns the memory of the entries that only followers and readers need.
+    pub fn count_evictable_bytes(&self) -> u64 {
+        u64::from(self.accounted_bytes - self.accounted_unstable_bytes)
+    }
+
+    /// Forgets at least the older half of the stable entries up to `max_index`, whoever needs them.
+    pub fn evict_entries(&mut self, max_index: LogIndex, context: &mut Context<'_>) {
+        let kept_bytes =
+            self.get_sealed_bytes().saturating_sub(self.count_evictable_bytes().div_ceil(2));
+        let index = if kept_bytes > 0 { self.find_excess_index(kept_bytes) } else { LogIndex::MAX };
+        self.entries.trim_entries(index.min(max_index).min(self.get_stable_index()));
+        self.account_bytes(self.count_retained_bytes(), context);
     }
 
     /// Removes the log from the budget of its worker, before it moves to another.
     pub fn detach_from_worker(&mut self, context: &mut Context<'_>) {
-        context.shared.log_bytes -= std::mem::take(&mut self.accounted_bytes);
+        self.account_bytes(0, context);
     }
 
     /// Frees the room that a past burst has left. A server holds thousands of logs.
@@ -310,6 +325,27 @@ impl ReplicatedLog {
         let obsolete_count = committed.count() - 1;
         self.configurations.drain(..obsolete_count);
         obsolete_count > 0
+    }
+
+    /// Makes `retained_bytes` this log's share of the accounts of its worker.
+    #[inline]
+    fn account_bytes(&mut self, retained_bytes: u64, context: &mut Context<'_>) {
+        if retained_bytes == 0 && self.accounted_bytes == 0 {
+            return;
+        }
+        let update_share = |total: &mut u64, share: &mut u32, byte_count: u64| {
+            *total -= u64::from(*share);
+            *share = byte_count.try_into().unwrap_or(u32::MAX);
+            *total += u64::from(*share);
+        };
+        let unstable_bytes = self.count_bytes_after(self.get_stable_index()).min(retained_bytes);
+        let shared = &mut *context.shared;
+        update_share(&mut shared.log_bytes, &mut self.accounted_bytes, retained_bytes);
+        update_share(
+            &mut shared.unstable_bytes,
+            &mut self.accounted_unstable_bytes,
+            unstable_bytes,
+        );
     }
 
     fn reset_indexes(&mut self, index: LogIndex) {

@@ -141,6 +141,11 @@ impl<'a> PrimaryHandle<'a> {
         self.primary.is_congested
     }
 
+    /// Returns whether the uncommitted entries have at least `byte_count` bytes.
+    pub fn has_uncommitted_bytes(&self, byte_count: u64) -> bool {
+        self.copy.log.has_bytes_after(self.get_commit_index(), byte_count)
+    }
+
     /// Returns whether the entry `index` is uncommitted while a follower is responsive but slow.
     pub fn is_awaiting_slow_follower(&self, index: LogIndex, peers: &FailureDetector) -> bool {
         index > self.get_commit_index()

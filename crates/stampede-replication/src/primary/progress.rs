@@ -360,6 +360,8 @@ impl Progress {
         let unacknowledged_bytes =
             log.count_bytes_after(acknowledged_index) - log.count_bytes_after(self.sent_index);
         let factor = if self.match_index < log.get_commit_index() { 2 } else { 1 };
-        unacknowledged_bytes < factor * settings.replication_window_bytes
+        // Trimmed entries are not counted, although they may still wait in the connection's buffer.
+        acknowledged_index >= log.get_base().index
+            && unacknowledged_bytes < factor * settings.replication_window_bytes
     }
 }

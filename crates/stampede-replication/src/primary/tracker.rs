@@ -138,11 +138,13 @@ impl ProgressTracker {
         }
     }
 
-    /// Computes the last entry that no follower needs again. A worker whose logs exceed their budget
-    /// keeps none for an unresponsive follower.
+    /// Computes the last entry that no follower needs again. A worker whose logs exceed half of their
+    /// budget keeps none for an unresponsive follower.
     #[inline]
     pub fn compute_trim_index(&self, commit_index: LogIndex, context: &Context<'_>) -> LogIndex {
-        let is_over_budget = context.shared.log_bytes > context.turn.settings.max_worker_log_bytes;
+        let max_bytes =
+            context.turn.settings.max_worker_log_bytes.min(context.compute_log_budget() / 2);
+        let is_over_budget = context.shared.log_bytes > max_bytes;
         (self.followers.iter())
             .filter(|follower| !is_over_budget || follower.is_responsive(context.get_view()))
             .map(Progress::get_needed_index)

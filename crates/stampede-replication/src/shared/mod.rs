@@ -48,6 +48,8 @@ pub struct SharedResources {
     pub comparisons: ComparisonQueue,
     /// The total size of the logs of this worker's replicas.
     pub(crate) log_bytes: u64,
+    /// The part of `log_bytes` that is uncommitted or unapplied, and so cannot be trimmed.
+    pub(crate) unstable_bytes: u64,
 }
 
 impl SharedResources {
@@ -66,6 +68,7 @@ impl SharedResources {
             catch_up: CatchUpBudgets::default(),
             comparisons: ComparisonQueue::new(usize::from(seed as u16)),
             log_bytes: 0,
+            unstable_bytes: 0,
         }
     }
 
@@ -86,5 +89,10 @@ impl SharedResources {
     /// Returns the size of the entries that the replicas retain for followers and image streams.
     pub fn get_log_bytes(&self) -> u64 {
         self.log_bytes
+    }
+
+    /// Returns the part of [`Self::get_log_bytes`] that is uncommitted or unapplied.
+    pub fn get_unstable_bytes(&self) -> u64 {
+        self.unstable_bytes
     }
 }

@@ -6,6 +6,8 @@ use stampede_wal::{LogMetrics, WalError};
 
 /// The time between two calls of [`DiskQueue::check_health`](super::DiskQueue::check_health).
 pub(crate) const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The time without a completed write after which the primaries no longer wait for the disk.
+const STALL_THRESHOLD: Duration = Duration::from_millis(500);
 
 /// The state of the log after its last write or maintenance.
 #[derive(Clone, Default)]
@@ -24,6 +26,10 @@ pub(crate) struct DiskStatus {
 impl DiskStatus {
     pub(super) fn has_failure(&self) -> bool {
         self.error.is_some() || self.has_maintenance_failed
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.stall_duration >= STALL_THRESHOLD
     }
 
     pub(super) fn record_write(

@@ -4,9 +4,10 @@
 //! to one backend: the [`DiskRing`] of the worker that asks first, or the write thread. Another thread
 //! does the maintenance.
 //!
-//! A worker never waits for the disk. While the disk is slow or failing, the server only withholds
-//! its acknowledgements and votes, and the other two copies commit. If that lasts too long or the
-//! backlog outgrows its limit, the disk is abandoned and the server stops.
+//! A worker never waits for the disk. While the disk is slow, its [`LogPressure`] limits the writes.
+//! While it is stalled or failing, the server only withholds its acknowledgements and votes, and the
+//! other two copies commit. If that lasts too long or the backlog outgrows its limit, the disk is
+//! abandoned and the server stops.
 
 mod health;
 mod ring;
@@ -21,8 +22,8 @@ use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
 use stampede_wal::{
-    DiskBatch, EncodedBatch, FileSystem, OsFileSystem, SyncReport, WalError, WalWriter,
-    WriteRequest,
+    DiskBatch, EncodedBatch, FileSystem, LogPressure, OsFileSystem, SyncReport, WalError,
+    WalWriter, WriteRequest,
 };
 
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
@@ -83,8 +84,10 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     /// Why the disk was abandoned. No later batch is queued, so none is ever reported durable.
     abandonment: OnceLock<String>,
     status: Mutex<DiskStatus>,
-    /// Whether a checkpoint cycle must end soon for the log to stay within the disk limit.
-    pub is_space_low: AtomicBool,
+    /// The [`LogPressure::to_bits`] of the writer.
+    pressure_bits: AtomicU64,
+    /// Whether writes fail or do not return. It is set until the first write or health check.
+    is_stalled: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
     pub is_out_of_space: AtomicBool,
 }
@@ -101,7 +104,8 @@ impl<F: FileSystem> DiskQueue<F> {
                 .clamp(MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES),
             abandonment: OnceLock::new(),
             status: Mutex::default(),
-            is_space_low: AtomicBool::new(false),
+            pressure_bits: AtomicU64::new(LogPressure::default().to_bits()),
+            is_stalled: AtomicBool::new(true),
             is_out_of_space: AtomicBool::new(false),
         }
     }
@@ -111,7 +115,7 @@ impl<F: FileSystem> DiskQueue<F> {
     pub fn submit(&self, worker_index: u16, batch: EncodedBatch) {
         let mut log = self.lock_log();
         let limit = self.backlog_limit_bytes;
-        if self.get_backlog_bytes() > limit {
+        if self.get_backlog_bytes() > limit && self.is_stalled.load(Ordering::Relaxed) {
             self.abandonment.get_or_init(|| format!("its backlog exceeds {limit} bytes"));
         }
         if self.abandonment.get().is_none() {
@@ -152,10 +156,22 @@ impl<F: FileSystem> DiskQueue<F> {
     /// Abandons the disk if no write has succeeded within `timeout`. Returns the reason if the disk
     /// is abandoned. Call it every [`HEALTH_CHECK_INTERVAL`].
     pub fn check_health(&self, timeout: Duration) -> Result<(), String> {
-        if let Err(reason) = self.lock_status().check_progress(self.get_backlog_bytes(), timeout) {
+        let mut status = self.lock_status();
+        if let Err(reason) = status.check_progress(self.get_backlog_bytes(), timeout) {
             self.abandonment.get_or_init(|| reason);
         }
+        self.is_stalled.store(status.is_stalled(), Ordering::Relaxed);
         self.abandonment.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns what the workers may log now. A stalled disk does not limit the primaries, whose
+    /// followers commit without it.
+    pub fn get_pressure(&self) -> LogPressure {
+        let mut pressure = LogPressure::from_bits(self.pressure_bits.load(Ordering::Relaxed));
+        if self.is_stalled.load(Ordering::Relaxed) {
+            pressure.credit_bytes = u32::MAX;
+        }
+        pressure
     }
 
     pub fn get_backlog_bytes(&self) -> u64 {
@@ -288,7 +304,10 @@ impl<F: FileSystem> DiskQueue<F> {
         if result.is_err() {
             log.delegate_next_write();
         }
-        self.lock_status().record_write(result, duration, log.writer.get_metrics());
+        let mut status = self.lock_status();
+        status.record_write(result, duration, log.writer.get_metrics());
+        self.is_stalled.store(status.is_stalled(), Ordering::Relaxed);
+        drop(status);
         self.send_reports(log, report);
     }
 
@@ -308,12 +327,13 @@ impl<F: FileSystem> DiskQueue<F> {
         self.log.wait().lock().expect("a panic aborts the process")
     }
 
-    /// Publishes the backlog, and wakes the threads that have work.
+    /// Publishes the backlog and the pressure, and wakes the threads that have work.
     fn unlock_log(&self, mut log: MutexGuard<'_, SharedLog<F>>) {
         if !self.uses_rings.load(Ordering::Relaxed) {
             log.delegate_next_write();
         }
         self.backlog_bytes.store(log.writer.get_metrics().pending_bytes, Ordering::Relaxed);
+        self.pressure_bits.store(log.writer.compute_pressure(0).to_bits(), Ordering::Relaxed);
         let has_request = log.delegated_request.is_some();
         let needs_maintenance = log.writer.needs_maintenance();
         drop(log);

@@ -39,7 +39,10 @@ pub(super) fn probe_support(features: DiskFeatures) -> bool {
 
 /// It fails before Linux 5.19, and where a container's policy forbids io_uring.
 fn create_ring() -> io::Result<IoUring> {
-    IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(1)
+    let ring = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(1)?;
+    // A policy can forbid this system call alone.
+    ring.submit()?;
+    Ok(ring)
 }
 
 /// One worker's ring, with at most one write in progress.
@@ -47,6 +50,7 @@ pub(crate) struct DiskRing {
     pub(super) ring: IoUring,
     /// The submitted request. It keeps its buffer and its file alive.
     write: Option<WriteRequest<OsFileSystem>>,
+    has_submission_failed: bool,
 }
 
 impl DiskRing {
@@ -54,7 +58,7 @@ impl DiskRing {
     pub fn new(registry: &Registry) -> io::Result<Self> {
         let ring = create_ring()?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), WAKER_TOKEN, Interest::READABLE)?;
-        Ok(Self { ring, write: None })
+        Ok(Self { ring, write: None, has_submission_failed: false })
     }
 
     pub fn is_writing(&self) -> bool {
@@ -126,8 +130,14 @@ impl DiskRing {
 
     /// Submits the queued write, and waits for `completion_count` completions. After an error, such
     /// as a lack of kernel memory, the write stays queued and the next poll submits it again.
-    fn enter_kernel(&self, completion_count: usize) {
-        self.ring.submit_and_wait(completion_count).ok();
+    fn enter_kernel(&mut self, completion_count: usize) {
+        let error = self.ring.submit_and_wait(completion_count).err();
+        let error = error.filter(|error| error.kind() != ErrorKind::Interrupted);
+        if !std::mem::replace(&mut self.has_submission_failed, error.is_some())
+            && let Some(error) = error
+        {
+            tracing::error!(%error, "io_uring_enter failed; retrying the write to the log");
+        }
     }
 }
 

@@ -6,12 +6,15 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stampede_core::Durability;
-use stampede_wal::{LogOptions, SpaceSample};
+use stampede_wal::{LogOptions, SpaceSample, SyncReport};
 
 use super::DiskQueue;
 use crate::growth::read_data_bytes;
 use crate::state::ServerState;
+use crate::worker::Message;
 
+/// The interval until every worker has published the size of its data.
+const FIRST_SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// The interval while the log could grow by [`AMPLE_BYTES`] beyond twice its size. A sample visits
 /// every replica.
@@ -22,35 +25,48 @@ const HYSTERESIS_DIVISOR: u64 = 32;
 
 pub(crate) async fn monitor_disk_space(state: Arc<ServerState>) {
     loop {
-        let mut interval = SAMPLE_INTERVAL;
-        if let Some(data_bytes) = read_data_bytes(&state) {
-            let own_bytes = state.disk.lock_status().log.disk_bytes;
-            let free_bytes = read_free_bytes(&state.options.data_directory);
-            let capacity_bytes =
-                free_bytes.saturating_add(own_bytes).min(state.options.disk_limit_bytes);
-            let max_data_bytes = state.disk.update_space(
-                SpaceSample { data_bytes, capacity_bytes },
-                state.options.settings.durability,
-            );
-            state.lock_resources().max_disk_data_bytes = max_data_bytes;
-            if capacity_bytes > 2 * own_bytes + AMPLE_BYTES {
-                interval = SLOW_SAMPLE_INTERVAL;
-            }
-        }
-        tokio::time::sleep(interval).await;
+        // A file system that hangs must not stop the control thread.
+        let sampled_state = Arc::clone(&state);
+        let sample = tokio::task::spawn_blocking(move || sample_space(&sampled_state));
+        tokio::time::sleep(sample.await.expect("a panic aborts the process")).await;
     }
+}
+
+/// Passes a sample to the log. It blocks. Returns the time until the next one is due.
+fn sample_space(state: &ServerState) -> Duration {
+    // Workers with long turns publish late, and the log then needs the sample most.
+    let is_recent = read_data_bytes(state).is_some();
+    let statuses = state.workers.iter().map(|worker| worker.lock_status());
+    let sizes = statuses.map(|status| status.published_at.map(|_| status.core.byte_count));
+    let Some(data_bytes) = sizes.sum() else { return FIRST_SAMPLE_INTERVAL };
+    let own_bytes = state.disk.lock_log().writer.get_metrics().disk_bytes;
+    let free_bytes = read_free_bytes(&state.options.data_directory);
+    let capacity_bytes = free_bytes.saturating_add(own_bytes).min(state.options.disk_limit_bytes);
+    let report = |index, report| state.send_message(index, Message::Synced(report));
+    let max_data_bytes = state.disk.update_space(
+        SpaceSample { data_bytes, capacity_bytes },
+        state.options.settings.durability,
+        report,
+    );
+    state.lock_resources().max_disk_data_bytes = max_data_bytes;
+    let is_ample = capacity_bytes > 2 * own_bytes + AMPLE_BYTES;
+    if is_ample && is_recent { SLOW_SAMPLE_INTERVAL } else { SAMPLE_INTERVAL }
 }
 
 impl DiskQueue {
     /// Returns the largest size of the data for which the log has space.
-    fn update_space(&self, sample: SpaceSample, durability: Durability) -> u64 {
+    fn update_space(
+        &self,
+        sample: SpaceSample,
+        durability: Durability,
+        report: impl FnMut(u16, SyncReport),
+    ) -> u64 {
         let max_data_bytes = if durability == Durability::Memory {
             compute_max_checkpoint_bytes(sample.capacity_bytes)
         } else {
             let mut log = self.lock_log();
             let max_data_bytes = log.writer.update_space(sample).compute_max_data_bytes();
-            self.is_space_low.store(log.writer.is_space_low(), Ordering::Relaxed);
-            self.unlock_log(log);
+            self.send_reports(log, report);
             max_data_bytes
         };
         let SpaceSample { data_bytes, capacity_bytes } = sample;

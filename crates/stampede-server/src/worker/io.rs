@@ -144,7 +144,8 @@ impl TurnIo for WorkerIo {
         Pressure {
             is_out_of_memory: self.state.is_out_of_memory.load(Ordering::Relaxed),
             is_out_of_disk_space: self.state.disk.is_out_of_space.load(Ordering::Relaxed),
-            is_disk_space_low: self.state.disk.is_space_low.load(Ordering::Relaxed),
+            log: self.state.disk.get_pressure(),
+            unstable_bytes: 0,
             queue_delay: Duration::ZERO,
             busy_fraction: self.load.get_busy_fraction(),
             descheduled_fraction: self.load.get_descheduled_fraction(),

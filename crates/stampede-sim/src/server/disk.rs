@@ -6,9 +6,10 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use stampede_core::Worker;
 use stampede_protocol::id::ServerId;
+use stampede_protocol::time::Timestamp;
 use stampede_wal::{
-    DiskBatch, EncodedBatch, FileSystem, LogOptions, MemoryFileSystem, Recovery, SyncReport,
-    WalError, WalWriter,
+    DiskBatch, EncodedBatch, FileSystem, LogOptions, LogPressure, MemoryFileSystem, Recovery,
+    SpaceSample, SyncReport, WalError, WalWriter,
 };
 
 use crate::Options;
@@ -20,6 +21,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A group commit that starts a segment takes about this many file operations.
 const SEGMENT_OPERATION_COUNT: u64 = 12;
 const WRITES_PER_WATERMARK: u64 = 8;
+const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Whether a disk accepts writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -124,6 +126,9 @@ pub(super) struct DiskThread {
     byte_cost: Duration,
     /// The batches that arrived after the running group commit began.
     queued_batches: Vec<(u16, EncodedBatch)>,
+    queued_bytes: u64,
+    disk_limit_bytes: Option<u64>,
+    next_sample_time: Timestamp,
     is_syncing: bool,
 }
 
@@ -142,6 +147,9 @@ impl DiskThread {
             max_sync_latency: options.max_sync_latency,
             byte_cost: options.disk_byte_cost,
             queued_batches: Vec::new(),
+            queued_bytes: 0,
+            disk_limit_bytes: options.disk_limit_bytes,
+            next_sample_time: Timestamp(0),
             is_syncing: false,
         }
     }
@@ -157,7 +165,22 @@ impl DiskThread {
         let must_compress = batch.sequence.is_multiple_of(4);
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
+        self.queued_bytes += batch.records.len() as u64;
         self.queued_batches.push((worker_index, encode_batch(batch)));
+    }
+
+    pub fn compute_pressure(&self) -> LogPressure {
+        self.log.compute_pressure(self.queued_bytes)
+    }
+
+    /// Passes the disk limit and the size of the data of `workers` to the log, if that is due.
+    pub fn sample_space<'a>(&mut self, workers: impl Iterator<Item = &'a Worker>, now: Timestamp) {
+        if let Some(capacity_bytes) = self.disk_limit_bytes.filter(|_| now >= self.next_sample_time)
+        {
+            self.next_sample_time = now + SPACE_SAMPLE_INTERVAL;
+            let data_bytes = workers.map(|worker| worker.get_metrics().byte_count).sum();
+            self.log.update_space(SpaceSample { data_bytes, capacity_bytes });
+        }
     }
 
     pub fn close_log(mut self) {
@@ -202,6 +225,7 @@ impl DiskThread {
     }
 
     fn append_queued_batches(&mut self) {
+        self.queued_bytes = 0;
         for (worker_index, batch) in self.queued_batches.drain(..) {
             self.log.append_batch(worker_index, batch);
         }

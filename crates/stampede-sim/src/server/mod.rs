@@ -272,9 +272,20 @@ impl Process {
         })
     }
 
+    /// A sample can start a checkpoint cycle, of which the workers must learn.
+    fn sample_disk_space(&mut self, io: &mut Io) {
+        let Self { disk_thread, threads, .. } = self;
+        disk_thread.sample_space(threads.iter().map(|thread| &thread.worker), io.scheduler.now);
+        disk_thread.log.drain_reports(threads.len() as u16, |index, report| {
+            threads[usize::from(index)].push_input(Input::Synced(report), io);
+        });
+    }
+
     pub fn handle_worker_timer(&mut self, worker_index: u16, options: &Options, io: &mut Io) {
         let now = io.scheduler.now;
+        self.sample_disk_space(io);
         let Some(thread) = self.threads.get_mut(usize::from(worker_index)) else { return };
+        thread.log_pressure = self.disk_thread.compute_pressure();
         if !thread.timer.take_expiry(now) || self.is_paused {
             return;
         }

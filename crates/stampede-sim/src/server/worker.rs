@@ -7,7 +7,7 @@ use std::time::Duration;
 use stampede_core::{LocalBatch, Output, Pressure, TurnIo, Worker};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
-use stampede_wal::{DiskBatch, SyncReport};
+use stampede_wal::{DiskBatch, LogPressure, SyncReport};
 
 use super::connections::Connections;
 use crate::message::Node;
@@ -35,6 +35,7 @@ pub(super) struct WorkerThread {
     pub worker: Worker,
     pub timer: Timer,
     pub is_out_of_memory: bool,
+    pub log_pressure: LogPressure,
     pub network_delay: Duration,
     pub connections: Connections,
     /// The time that the next turn has read already, if a pause has interrupted it.
@@ -56,6 +57,7 @@ impl WorkerThread {
             worker,
             timer: Timer::new(Event::WorkerTurn(server, worker_index)),
             is_out_of_memory: false,
+            log_pressure: LogPressure::default(),
             network_delay: Duration::ZERO,
             connections: Connections::new(server, worker_index),
             interrupted_turn_start: None,
@@ -109,6 +111,7 @@ impl WorkerThread {
             io,
             pressure: Pressure {
                 is_out_of_memory: self.is_out_of_memory,
+                log: self.log_pressure,
                 busy_fraction: self.busy_fraction,
                 network_delay: self.network_delay,
                 ..Pressure::default()

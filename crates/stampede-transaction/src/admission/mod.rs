@@ -1,11 +1,13 @@
 //! The bounds on one partition's work and memory.
 
 mod growth;
+mod log_credit;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 
 pub(crate) use self::growth::{check_growth, check_reply_growth, check_reserves};
+pub(crate) use self::log_credit::{Deferral, find_log_deferral, is_log_credit_exhausted};
 use crate::context::Context;
 use crate::marks::Mark;
 use crate::service::load::PartitionLoad;

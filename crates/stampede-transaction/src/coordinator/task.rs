@@ -550,6 +550,9 @@ impl Task {
                 let cause = "a row was locked by a transaction whose home is unavailable";
                 (ErrorCode::Unavailable, cause.to_owned())
             }
+            None if self.waiter.is_none() => {
+                (ErrorCode::Overloaded, "it waited for the server's log or CPU".to_owned())
+            }
             None => (ErrorCode::Conflict, "a row was locked by another transaction".to_owned()),
         };
         Error::new(code, format!("timeout_ms passed while {cause}"))

@@ -20,7 +20,7 @@ pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
-use crate::admission::{check_congestion, check_queue};
+use crate::admission::{check_congestion, check_queue, is_log_credit_exhausted};
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
@@ -329,7 +329,9 @@ impl Participant {
     #[inline]
     fn commit_intent(&mut self, context: &mut Context, home: Address, slot: Slot) {
         let Stage::Installed(intent) = &mut self.entries.slots[slot].stage else { return };
-        if intent.work_bytes > 0 && context.policies.budget.is_exhausted() {
+        if intent.work_bytes > 0
+            && (context.policies.budget.is_exhausted() || is_log_credit_exhausted(context))
+        {
             context.record_mark(Mark::LargeCommitDeferred);
             intent.is_commit_deferred = true;
             let partition = context.service.partition;
@@ -339,6 +341,7 @@ impl Participant {
                 kind: JobKind::ResumeIntent,
             });
         }
+        context.policies.budget.logged_bytes += u64::from(intent.work_bytes);
         intent.commit_writes(context);
         self.entries.remove_entry(context.service, slot);
         context.hold_message(home, GatedMessage::Acknowledge);

@@ -13,6 +13,8 @@ pub(super) struct CheckpointScheduler {
     /// The oldest segment that any partition needs.
     first_segment: u64,
     cycle_start_segment: u64,
+    /// No cycle starts before this segment, so that a log without space writes more than checkpoints.
+    min_start_segment: u64,
     /// The size of the checkpoints of the current cycle.
     cycle_bytes: u64,
 }
@@ -28,6 +30,7 @@ impl CheckpointScheduler {
                 .collect(),
             first_segment: 0,
             cycle_start_segment: 0,
+            min_start_segment: 0,
             cycle_bytes: 0,
         }
     }
@@ -49,10 +52,10 @@ impl CheckpointScheduler {
         }
     }
 
-    /// Starts a cycle at `segment_number`, the segment that the log has just entered, if
-    /// `threshold` segments precede it.
+    /// Starts a cycle at `segment_number`, the active segment, if `threshold` segments precede it.
     pub(super) fn start_cycle_if_due(&mut self, segment_number: u64, threshold: u64) {
-        let is_due = segment_number - self.first_segment >= threshold;
+        let is_due = segment_number - self.first_segment >= threshold
+            && segment_number >= self.min_start_segment;
         if is_due && self.is_durable && !self.is_checkpointing() {
             self.cycle_start_segment = segment_number;
         }
@@ -70,8 +73,13 @@ impl CheckpointScheduler {
         self.cycle_start_segment
     }
 
-    /// Returns the size of the checkpoints since the last call.
-    pub(super) fn take_cycle_bytes(&mut self) -> u64 {
+    pub(super) fn get_cycle_bytes(&self) -> u64 {
+        self.cycle_bytes
+    }
+
+    /// Records that a cycle has ended in `segment_number`. Returns the size of its checkpoints.
+    pub(super) fn finish_cycle(&mut self, segment_number: u64) -> u64 {
+        self.min_start_segment = segment_number + 1;
         std::mem::take(&mut self.cycle_bytes)
     }
 

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod maintenance;
+mod pressure;
 mod request;
 mod segments;
 
@@ -67,6 +68,8 @@ pub struct WalWriter<F: FileSystem> {
     blocks: Option<BlockBuffer>,
     /// The batches that are in no request yet, with their worker indexes.
     queued_batches: VecDeque<(u16, EncodedBatch)>,
+    /// The size of the batches that are not durable, without compression.
+    pending_record_bytes: u64,
     /// No write starts until this is durable.
     unsaved_cluster_record: Option<Vec<u8>>,
     /// Whether a checkpoint cycle has ended since the manifest was last copied.
@@ -76,6 +79,8 @@ pub struct WalWriter<F: FileSystem> {
     watermark_group: u64,
     /// For each worker that has not been told, the sequence number of its last durable batch.
     unreported_sequences: BTreeMap<u16, u64>,
+    /// The last [`DiskBatch::unstable_bytes`](crate::DiskBatch::unstable_bytes) of each worker.
+    unstable_bytes: Vec<u64>,
     /// The last [`SyncReport::cycle_start_segment`] that all workers were told.
     reported_cycle_segment: u64,
     metrics: LogMetrics,
@@ -104,10 +109,12 @@ impl<F: FileSystem> WalWriter<F> {
             directory: Some(directory),
             blocks: Some(BlockBuffer::default()),
             queued_batches: VecDeque::new(),
+            pending_record_bytes: 0,
             unsaved_cluster_record: None,
             is_manifest_stale: false,
             is_watermark_due: false,
             unreported_sequences: BTreeMap::new(),
+            unstable_bytes: Vec::new(),
             reported_cycle_segment: 0,
             metrics: LogMetrics::default(),
         }
@@ -119,6 +126,10 @@ impl<F: FileSystem> WalWriter<F> {
             self.unsaved_cluster_record = Some(cluster_record);
         }
         self.metrics.pending_bytes += batch.get_stored_bytes() as u64;
+        let index = usize::from(worker_index);
+        self.unstable_bytes.resize(self.unstable_bytes.len().max(index + 1), 0);
+        self.unstable_bytes[index] = batch.source.unstable_bytes;
+        self.pending_record_bytes += batch.get_uncompressed_bytes() as u64;
         self.queued_batches.push_back((worker_index, batch));
         self.complete_empty_batches();
     }
@@ -308,17 +319,16 @@ impl<F: FileSystem> WalWriter<F> {
         Ok(())
     }
 
-    /// Adapts the checkpoints and the spare files to `sample`. The driver calls this periodically.
+    /// Adapts the checkpoints and the spare files to `sample`. The driver calls this periodically,
+    /// and then [`Self::drain_reports`].
     pub fn update_space(&mut self, sample: SpaceSample) -> SpaceBudget {
         self.space.sample = sample;
         self.sample_segment = Some(self.segments.get_segment_number());
         self.can_extend_reserve = self.options.is_durable && self.features.has_preallocation;
+        if self.is_space_low() {
+            self.start_cycle_if_due();
+        }
         self.space
-    }
-
-    /// Returns whether checkpoints must run at full speed for the log to stay within its capacity.
-    pub fn is_space_low(&self) -> bool {
-        self.space.is_space_low(self.segments.count_live_segments())
     }
 
     /// Returns whether a checkpoint cycle has begun and is not complete.
@@ -339,9 +349,9 @@ impl<F: FileSystem> WalWriter<F> {
         LogMetrics { disk_bytes, spare_bytes, ..self.metrics }
     }
 
-    /// A cycle starts with a segment, so that truncation drops whole files.
+    /// Unless space is low, a cycle starts with a segment, so that truncation drops whole files.
     fn start_cycle_if_due(&mut self) {
-        let threshold = self.space.compute_cycle_threshold(self.segments.count_live_segments());
+        let threshold = self.space.compute_cycle_threshold(self.is_space_low());
         let segment_number = self.segments.get_segment_number();
         // The segments since the sample may hold nothing but new data.
         let sample_segment = self.sample_segment.filter(|_| !self.is_space_low());
@@ -365,6 +375,7 @@ impl<F: FileSystem> WalWriter<F> {
 
     fn complete_batch(&mut self, worker_index: u16, batch: &EncodedBatch) {
         self.metrics.pending_bytes -= batch.get_stored_bytes() as u64;
+        self.pending_record_bytes -= batch.get_uncompressed_bytes() as u64;
         self.unreported_sequences.insert(worker_index, batch.source.sequence);
         let was_checkpointing = self.is_checkpointing();
         self.checkpoints.record_batch(&batch.source);
@@ -372,7 +383,8 @@ impl<F: FileSystem> WalWriter<F> {
         if was_checkpointing && !self.is_checkpointing() {
             self.is_manifest_stale = true;
             self.metrics.checkpoint_count += 1;
-            let checkpoint_bytes = self.checkpoints.take_cycle_bytes();
+            let checkpoint_bytes =
+                self.checkpoints.finish_cycle(self.segments.get_segment_number());
             if self.sample_segment.is_none() {
                 self.space.sample.data_bytes = checkpoint_bytes;
             }

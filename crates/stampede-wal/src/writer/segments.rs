@@ -94,6 +94,12 @@ impl<F: FileSystem> SegmentManager<F> {
         (self.manifest.sealed_segments.len() + self.manifest.open_segments.len()) as u64
     }
 
+    /// Returns the space that no further group can use.
+    pub(super) fn count_used_bytes(&self) -> u64 {
+        let active_bytes = self.active.as_ref().map_or(0, |active| active.used_bytes);
+        self.manifest.sealed_segments.len() as u64 * self.options.segment_bytes + active_bytes
+    }
+
     pub(super) fn count_files(&self) -> u64 {
         self.count_live_segments() + self.spare_file_numbers.len() as u64
     }

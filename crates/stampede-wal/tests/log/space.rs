@@ -67,6 +67,19 @@ fn log_continues_and_restarts_when_the_file_system_fills_at_any_point() {
 }
 
 #[test]
+fn idle_log_completes_a_cycle_after_each_restart_on_a_full_file_system() {
+    let disk = MemoryFileSystem::new(0);
+    Worker::start(&disk, 0, 1 << 30).write_batches(1);
+    disk.set_out_of_space(true);
+    for _ in 0..10 {
+        let mut worker = Worker::start(&disk, 0, 0);
+        // The first write of a server precedes its first sample.
+        sync_batch(&mut worker.log, DiskBatch { partition_total: 1, ..create_batch(0) });
+        worker.write_batches(1);
+    }
+}
+
+#[test]
 fn files_are_removed_after_the_data_shrinks() {
     let disk = MemoryFileSystem::new(0);
     let mut worker = Worker::start(&disk, 10 * SEGMENT_BYTES, 1 << 30);

@@ -1,0 +1,207 @@
+//! The log stays within its space, on disk and in memory, at any load.
+
+use std::time::Duration;
+
+use stampede_client::Target;
+use stampede_protocol::Transaction;
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::id::ServerId;
+use stampede_protocol::image::{ImageAction, ImageRequest};
+use stampede_sim::{DiskCondition, Options, Simulation};
+use stampede_wal::LogMetrics;
+
+use crate::support::*;
+
+const PARTITION_COUNT: u16 = 24;
+const ROW_BYTES: u64 = 32 << 10;
+const DATA_BYTES: u64 = PARTITION_COUNT as u64 * ROW_BYTES;
+const SEGMENT_BYTES: u64 = 512 << 10;
+const MAX_BACKLOG_BYTES: u64 = 4 * SEGMENT_BYTES;
+const MEMORY_LIMIT_BYTES: u64 = 16 << 20;
+const OVERLOAD_CLIENT_COUNT: usize = 600;
+
+/// Scales the sizes of the log down by 64. A disk writes 20 MB a second.
+fn create_options() -> Options {
+    let mut options = Options::new(1, 3);
+    options.partition_count = PARTITION_COUNT;
+    options.disk_byte_cost = Duration::from_nanos(50);
+    options.log.segment_bytes = SEGMENT_BYTES;
+    options.log.min_checkpoint_interval_bytes = 2 * SEGMENT_BYTES;
+    options.log.max_backlog_bytes = MAX_BACKLOG_BYTES as u32;
+    options.settings.max_unstable_bytes = SEGMENT_BYTES;
+    options.settings.log_segment_bytes = 1 << 10;
+    options.settings.image_chunk_bytes = 1 << 10;
+    options
+}
+
+/// Creates a cluster with one large row in each partition.
+fn create_filled_cluster(options: Options) -> Simulation {
+    let mut simulation = create_cluster(options);
+    for partition in simulation.list_partitions() {
+        let mut transaction = Transaction::new();
+        let text = "x".repeat(ROW_BYTES as usize);
+        transaction.update((TABLE, &simulation.find_key(partition))).set("text", text.as_str());
+        simulation.execute(0, &transaction).unwrap();
+    }
+    simulation
+}
+
+/// Runs `update_count` small updates of the large rows, `client_count` at a time. Each logs its whole
+/// row. Returns the largest result of `measure_bytes` for any running server.
+fn measure_peak_under_updates(
+    simulation: &mut Simulation,
+    client_count: usize,
+    update_count: usize,
+    measure_bytes: impl Fn(&Simulation, ServerId) -> u64,
+) -> u64 {
+    let partitions = simulation.list_partitions().into_iter();
+    let keys: Vec<_> = partitions.map(|partition| simulation.find_key(partition)).collect();
+    let mut unsent_keys = keys.iter().cycle().zip(0..update_count as i64);
+    let (mut tickets, mut peak_bytes, mut committed_count) = (Vec::new(), 0, 0);
+    loop {
+        for (key, number) in unsent_keys.by_ref().take(client_count - tickets.len()) {
+            let mut transaction = Transaction::new();
+            transaction.update((TABLE, key)).set("state", number);
+            tickets.push(simulation.start_transaction(0, &transaction));
+        }
+        if tickets.is_empty() {
+            assert!(
+                committed_count > update_count / 2,
+                "{committed_count} of {update_count} commits"
+            );
+            return peak_bytes;
+        }
+        simulation.run_for(to_millis(1));
+        let servers = simulation.list_servers().into_iter();
+        peak_bytes = (servers.filter(|&server| simulation.is_running(server)))
+            .map(|server| measure_bytes(simulation, server))
+            .fold(peak_bytes, u64::max);
+        let answered: Vec<_> =
+            tickets.extract_if(.., |ticket| simulation.has_reply(*ticket)).collect();
+        for ticket in answered {
+            match simulation.wait_for_transaction(ticket) {
+                Ok(_) => committed_count += 1,
+                Err(failure) => {
+                    assert_eq!(failure.error.code, ErrorCode::Overloaded, "{failure:?}")
+                }
+            }
+        }
+    }
+}
+
+fn get_log_metrics(simulation: &Simulation, server: ServerId) -> LogMetrics {
+    simulation.get_log_metrics(server).unwrap()
+}
+
+fn measure_live_bytes(simulation: &Simulation, server: ServerId) -> u64 {
+    let metrics = get_log_metrics(simulation, server);
+    metrics.disk_bytes - metrics.spare_bytes
+}
+
+fn measure_retained_bytes(simulation: &Simulation, server: ServerId) -> u64 {
+    simulation.iterate_workers(server).map(|worker| worker.get_metrics().retained_log_bytes).sum()
+}
+
+/// Runs updates of four times the budget of the retained log, and then repairs all faults.
+#[track_caller]
+fn assert_retained_log_is_bounded(mut simulation: Simulation) {
+    let (client_count, budget_bytes) = (4, MEMORY_LIMIT_BYTES / 8);
+    let update_count = (4 * budget_bytes / ROW_BYTES) as usize;
+    let peak_bytes = measure_peak_under_updates(
+        &mut simulation,
+        client_count,
+        update_count,
+        measure_retained_bytes,
+    );
+    // A follower applies the last entry of a partition only after the next round.
+    assert!(peak_bytes <= budget_bytes + DATA_BYTES, "a server retained {peak_bytes} bytes");
+    simulation.audit();
+}
+
+fn create_cluster_with_memory_limit() -> Simulation {
+    let mut options = create_options();
+    options.settings.memory_limit_bytes = MEMORY_LIMIT_BYTES;
+    create_filled_cluster(options)
+}
+
+#[test]
+fn overload_keeps_the_log_within_the_disk_limit() {
+    let limit_bytes = 5 * DATA_BYTES + 4 * SEGMENT_BYTES;
+    let mut simulation =
+        create_filled_cluster(Options { disk_limit_bytes: Some(limit_bytes), ..create_options() });
+    let peak_bytes = measure_peak_under_updates(
+        &mut simulation,
+        OVERLOAD_CLIENT_COUNT,
+        1200,
+        measure_live_bytes,
+    );
+    assert!(peak_bytes <= limit_bytes, "the log took {peak_bytes} of {limit_bytes} bytes");
+    simulation.audit();
+}
+
+#[test]
+fn updates_commit_although_the_disk_limit_is_below_the_size_of_a_cycle() {
+    let mut simulation =
+        create_filled_cluster(Options { disk_limit_bytes: Some(DATA_BYTES), ..create_options() });
+    let peak_bytes = measure_peak_under_updates(&mut simulation, 8, 200, measure_live_bytes);
+    assert!(peak_bytes <= 2 * DATA_BYTES + 4 * SEGMENT_BYTES, "the log took {peak_bytes} bytes");
+    simulation.audit();
+}
+
+#[test]
+fn checkpoints_advance_under_overload() {
+    let mut simulation =
+        create_filled_cluster(Options { disk_limit_bytes: Some(u64::MAX), ..create_options() });
+    let peak_bytes = measure_peak_under_updates(
+        &mut simulation,
+        OVERLOAD_CLIENT_COUNT,
+        1800,
+        measure_live_bytes,
+    );
+    assert!(
+        peak_bytes <= 12 * DATA_BYTES + 2 * MAX_BACKLOG_BYTES,
+        "the log took {peak_bytes} bytes"
+    );
+}
+
+#[test]
+fn overload_keeps_the_backlog_of_the_disk_within_its_limit() {
+    let mut simulation = create_filled_cluster(create_options());
+    let measure_backlog =
+        |simulation: &_, server| get_log_metrics(simulation, server).pending_bytes;
+    let peak_bytes =
+        measure_peak_under_updates(&mut simulation, OVERLOAD_CLIENT_COUNT, 1200, measure_backlog);
+    assert!(peak_bytes <= 2 * MAX_BACKLOG_BYTES, "the backlog had {peak_bytes} bytes");
+}
+
+#[test]
+fn log_for_a_dead_server_stays_within_the_memory_budget() {
+    let mut simulation = create_cluster_with_memory_limit();
+    simulation.kill_server(ServerId(3));
+    assert_retained_log_is_bounded(simulation);
+}
+
+#[test]
+fn log_for_a_responsive_follower_stays_within_the_memory_budget() {
+    let mut simulation = create_cluster_with_memory_limit();
+    simulation.set_disk_condition(ServerId(3), DiskCondition::Stalled);
+    assert_retained_log_is_bounded(simulation);
+}
+
+#[test]
+fn log_for_unacknowledged_image_streams_stays_within_the_memory_budget() {
+    let mut options = create_options();
+    options.settings.memory_limit_bytes = MEMORY_LIMIT_BYTES;
+    options.settings.image_window_bytes = 2000;
+    let mut simulation = create_filled_cluster(options);
+    let request = ImageRequest { stream_id: 1, action: ImageAction::Start { is_following: true } };
+    for partition in simulation.list_partitions() {
+        for server in simulation.list_servers() {
+            simulation
+                .call(Target::Replica(server, partition), &RequestBody::Image(request))
+                .unwrap();
+        }
+    }
+    assert_retained_log_is_bounded(simulation);
+}
