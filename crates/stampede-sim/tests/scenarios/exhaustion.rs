@@ -101,8 +101,9 @@ fn overload_disks(rate: u64, timeout: Duration) -> (f64, Tally) {
     let start = simulation.get_time();
     let tally = offer_load_with_timeout(&mut simulation, rate, 10, timeout);
     let elapsed = simulation.get_time() - start;
-    assert!(elapsed > to_millis(10_100), "the disks kept up with {rate} deposits a second");
-    (tally.committed_count as f64 / elapsed.as_secs_f64(), tally)
+    let goodput = tally.committed_count as f64 / elapsed.as_secs_f64();
+    assert!(1.01 * goodput < rate as f64, "the disks kept up with {rate} deposits a second");
+    (goodput, tally)
 }
 
 #[test]
