@@ -11,6 +11,8 @@ spaces, and a `Total` outside the key column was imported.
 **Fix.** The header is the first such record that a row follows. Repetitions are compared without case and trailing cells. Where a record could
 be a row or a header, or a row or a title, the import stops and names the line. Spaces before a quote are skipped.
 
+`--encoding ascii` meant windows-1252, so `café` in UTF-8 became `cafÃ©`. It now means UTF-8 (`encoding_ascii_is_not_windows_1252`).
+
 A title of the header's width cannot be told from a header above a row that holds the key column's name, so that case is an error.
 
 **Tests.** `only_headers_and_titles_are_skipped`, `ambiguous_headers_titles_and_totals_are_errors`, `exponents_and_quoted_padding_are_kept`.

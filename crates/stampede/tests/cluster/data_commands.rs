@@ -156,3 +156,11 @@ async fn import_keeps_the_last_row_of_each_key_and_checks_a_file_first() {
     partial.assert_failure(2, "line 2: invalid JSON");
     assert_eq!(run_line(&cluster, "get t k").await.into_json(), json!({"n": 1}));
 }
+
+#[tokio::test]
+async fn encoding_ascii_is_not_windows_1252() {
+    let cluster = TestCluster::start().await;
+    let line = "import - --table stock --encoding ASCII";
+    run_with_input(&cluster, line, "key,name\na,café\n").await.into_stdout();
+    assert_eq!(run_line(&cluster, "get stock a").await.into_json(), json!({"name": "café"}));
+}

@@ -270,6 +270,9 @@ impl RowSource {
 }
 
 fn parse_encoding(label: &str) -> Result<&'static Encoding, &'static str> {
+    // To the library these labels mean windows-1252, in which every byte is valid.
+    let is_ascii = ["ascii", "us-ascii", "ansi_x3.4-1968"].contains(&&*label.trim().to_lowercase());
+    let label = if is_ascii { "utf-8" } else { label };
     Encoding::for_label_no_replacement(label.as_bytes()).ok_or("unknown encoding")
 }
 
