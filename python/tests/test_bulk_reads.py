@@ -54,6 +54,6 @@ def test_paid_orders_of_the_shop_are_shipped_and_archived(private_servers, tmp_p
     assert run_command(sys.executable, EXAMPLES / "fulfilment.py").count("Shipped") == 2
     condition, directory = '{"field": "state", "eq": "shipped"}', tmp_path / "archive"
     run_command(BINARY, "archive", "orders", "--if", condition, "--output-directory", directory)
-    [path] = directory.iterdir()
+    [path] = directory.glob("*.jsonl")
     assert len(path.read_text().splitlines()) == 2
     assert json.loads(run_command(BINARY, "scan-table", "orders"))["row"]["state"] == "expired"

@@ -75,7 +75,8 @@ impl Backoff {
 /// Starts `thread_count` threads that keep memory resident ahead of the stores of this process.
 ///
 /// Without them, the page faults of a growing store fall on its inserts. The threads inherit the
-/// caller's processor affinity and use only idle time. A second call does nothing.
+/// caller's processor affinity and priority. With less priority, one could be preempted for seconds
+/// while it holds a lock of the address space. A second call does nothing.
 pub fn start_prefaulting(thread_count: usize) -> io::Result<()> {
     let mut prefaulted_chunks = lock_mutex(&PREFAULTED_CHUNKS);
     if prefaulted_chunks.is_none() {
@@ -121,10 +122,6 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 fn supply_chunks(sender: &SyncSender<usize>) {
-    // SAFETY: the call reads a valid parameter and changes only the priority of this thread.
-    unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed());
-    }
     loop {
         let address = map_chunk();
         for start in (address..address + CHUNK_BYTES).step_by(TOUCH_STEP_BYTES) {
@@ -133,8 +130,7 @@ fn supply_chunks(sender: &SyncSender<usize>) {
                 // SAFETY: the page is in a mapped chunk that nothing else uses yet.
                 unsafe { touch_page(page_address) };
             }
-            // Even an idle-priority thread is sometimes chosen over a busy worker, and would then
-            // keep the processor until the next timer tick.
+            // The thread would otherwise keep the processor from a busy worker for a whole time slice.
             if step_start.elapsed() > MIN_FAULT_TIME {
                 thread::yield_now();
             }

@@ -157,3 +157,33 @@ async fn check_growth_limit(flag: &str, expected_cause: &str) {
     }
     wait_until("growth is accepted again", async || put_row(0).await.is_ok()).await;
 }
+
+/// A thread with less priority can hold a lock of the address space for which a worker waits.
+#[tokio::test]
+async fn all_threads_of_a_server_have_one_scheduling_policy() {
+    /// The index of the policy in a `stat` file, among the fields after the name.
+    const POLICY_INDEX: usize = 38;
+    let cluster = TestCluster::start().await;
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", cluster.get_servers()[0].pid)).unwrap();
+    let read_policy = |task: std::io::Result<std::fs::DirEntry>| {
+        let stat = std::fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(POLICY_INDEX).map(str::to_owned)
+    };
+    let policies: std::collections::BTreeSet<_> = tasks.filter_map(read_policy).collect();
+    assert_eq!(policies.len(), 1, "{policies:?}");
+}
+
+#[tokio::test]
+async fn half_closed_http_connection_gets_its_response() {
+    use std::io::{Read, Write};
+    let cluster = TestCluster::start().await;
+    let body = r#"{"operations": [{"op": "get", "table": "stock", "key": "boots"}]}"#;
+    let headers = "Host: localhost\r\nContent-Type: application/json\r\nContent-Length";
+    let mut socket = std::net::TcpStream::connect(&cluster.get_servers()[0].http_address).unwrap();
+    write!(socket, "POST /v1/transactions HTTP/1.1\r\n{headers}: {}\r\n\r\n{body}", body.len())
+        .unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    assert!(response.contains(r#""status":"#), "{response}");
+}
