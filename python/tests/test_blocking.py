@@ -98,8 +98,11 @@ def test_idempotency_key_applies_once(client, table):
 
 def test_unused_key_is_aborted_only_if_its_age_is_known(client, table):
     status = client.get_status(idempotency_key=table)
-    assert (status.status, status.covered_period) == ("expired", 86_400)
-    assert client.get_status(idempotency_key=table, age=5).status == "aborted"
+    assert status.status == "expired"
+    assert 0 < status.covered_period < 3600, "the covered period starts with the cluster"
+    assert client.get_status(idempotency_key=table, age=3600).status == "expired"
+    age = status.covered_period / 2
+    assert client.get_status(idempotency_key=table, age=age).status == "aborted"
     assert client.get_status(idempotency_key=stampede.generate_key()).status == "aborted"
 
 

@@ -29,5 +29,5 @@ def test_key_commits_once_across_clients(cluster, client, table):
 
 
 def test_cancelled_key_is_closed_for_every_client(cluster, client, table):
-    assert client.get_status(idempotency_key=table, age=1).status == "aborted"
+    assert client.get_status(idempotency_key=table, age=0.001).status == "aborted"
     assert send_increment(cluster, table, table)["error"]["code"] == "cancelled"
