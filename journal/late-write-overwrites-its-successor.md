@@ -16,3 +16,7 @@ Refusing ids below `confirmed_sequence` at the home was rejected: it misses a la
 **Tests.** `machine` `abandoned_writes` and `closed_client_socket_resets_its_connection`, which failed before the fix.
 
 **Cost.** One status query before the first write of such a row. While the earlier write's home is unavailable, that write fails with a retryable error.
+
+**Defects of the first version**, which a model tester of the fix found. An `update` with a `ttl` counted as an addition, so a late one still shortened a
+lifetime. The bound counted writes instead of rows, so 930 large HTTP writes with a timeout of 1 ms took a server to 1.5 GiB. Small and large writes now
+have a budget of 32,768 rows each, at which new ones of that size wait, and queries start early and have their own timeout.

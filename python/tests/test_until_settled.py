@@ -90,3 +90,13 @@ def test_error_has_the_generated_key(client, table):
     client.execute(Transaction().put(table, "k", row={}))
     with pytest.raises(stampede.ConditionFailedError):
         client.execute(transaction, idempotency_key=raised.value.idempotency_key)
+
+
+def test_no_request_is_sent_once_the_timeout_has_passed(client, table):
+    client.execute(Transaction().delete(table, "k"))
+    key = stampede.IdempotencyKey(table, scope="k")
+    write = Transaction().put(table, "k", row={})
+    # A resend has this timeout if the process was paused in its delay.
+    with pytest.raises(stampede.RetryableError):
+        client.execute(write, idempotency_key=key, until_settled=True, timeout=0)
+    assert client.get(table, "k") is None

@@ -58,7 +58,7 @@ pub struct Failure {
 }
 
 impl Failure {
-    /// Adds the label of the operation of `transaction` that failed.
+    /// Adds the label of the operation of `transaction` that failed, unless its key has recorded one.
     pub(crate) fn with_label_from(self, transaction: &Transaction) -> Self {
         // The error that a key repeats may stem from other writes of an interactive transaction.
         let is_source = |_: &&str| {
@@ -68,7 +68,7 @@ impl Failure {
                 .is_some_and(|operation| operation.is_source_of(&self.error))
         };
         let label = transaction.find_label(&self.error).filter(is_source).map(Into::into);
-        Self { label, ..self }
+        Self { label: self.label.or(label), ..self }
     }
 
     /// Returns whether the transaction did not and cannot commit, and may succeed if it runs again.

@@ -3,11 +3,13 @@
 use std::any::Any;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
 use tokio::sync::{mpsc, oneshot};
 
+use super::transient::{record_failure, run_logic};
 use super::{Client, create_stopped_error};
 use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use crate::options::TransactionOptions;
@@ -49,8 +51,8 @@ impl Client {
 
     /// Like [`Self::transact`], with a timeout or an idempotency key.
     ///
-    /// An error of `logic` closes the key, unless it is a [`Failure`] that is retryable or of unknown
-    /// outcome, or `logic` has called [`TransactionHandle::keep_key_open`].
+    /// An error of `logic` closes the key, unless it is or wraps a [`Failure`] that is retryable or of
+    /// unknown outcome, or `logic` has called [`TransactionHandle::keep_key_open`].
     pub async fn transact_with<V, E: From<Failure> + Any, F: Future<Output = Result<V, E>>>(
         &self,
         options: TransactionOptions,
@@ -61,12 +63,12 @@ impl Client {
         let key = options.idempotency_key.clone();
         let handle = self.begin(options);
         loop {
-            let result = logic(handle.clone()).await;
-            if result.as_ref().is_err_and(|error| is_transient_failure(error)) {
+            let (result, is_transient) = run_logic(logic(handle.clone())).await;
+            if is_transient {
                 handle.keep_key_open().await;
             }
             let end = if result.is_ok() { handle.commit().await } else { handle.abort().await };
-            match (end?, result) {
+            match (end.inspect_err(record_failure)?, result) {
                 (AttemptEnd::Committed(commit), result) => {
                     let value = result.ok().filter(|_| !commit.is_replay);
                     return Ok(InteractiveCommit { value, commit });
@@ -88,7 +90,7 @@ impl Client {
     /// Starts an interactive transaction whose attempts the caller runs itself.
     pub fn begin(&self, options: TransactionOptions) -> TransactionHandle {
         let (steps, receiver) = mpsc::unbounded_channel();
-        self.runtime.spawn(run_steps(self.clone(), InteractiveTransaction::new(options), receiver));
+        self.runtime.spawn(run_steps(self.clone(), options, Instant::now(), receiver));
         let state = SharedState {
             steps,
             open_attempt: Some(1),
@@ -146,10 +148,18 @@ struct QueuedStep {
 /// Runs `steps` in order. This task owns the state, so a caller that drops a future cannot lose it.
 async fn run_steps(
     client: Client,
-    mut state: InteractiveTransaction,
+    options: TransactionOptions,
+    started_at: Instant,
     mut steps: mpsc::UnboundedReceiver<QueuedStep>,
 ) -> Result<(), Error> {
-    while let Some(QueuedStep { writes, keeps_key_open, kind, reply }) = steps.recv().await {
+    let mut first_step = steps.recv().await;
+    let timeout = options.timeout.unwrap_or(client.settings.timeout);
+    let mut state = InteractiveTransaction::new(
+        options.with_timeout(timeout.saturating_sub(started_at.elapsed())),
+    );
+    while let Some(QueuedStep { writes, keeps_key_open, kind, reply }) =
+        if first_step.is_some() { first_step.take() } else { steps.recv().await }
+    {
         state.buffer_writes(&writes);
         if keeps_key_open {
             state.keep_key_open();
@@ -170,6 +180,9 @@ async fn run_steps(
             }
             reply => unreachable!("expected Reply::Interactive, got {reply:?}"),
         };
+    }
+    if state.has_reservation() {
+        client.send_command(|machine| machine.discard_transaction(state));
     }
     Ok(())
 }
@@ -259,11 +272,6 @@ impl TransactionHandle {
         let is_open = state.open_attempt == Some(self.attempt.load(Ordering::Relaxed));
         is_open.then_some(state).ok_or_else(create_ended_error)
     }
-}
-
-fn is_transient_failure(error: &dyn Any) -> bool {
-    let failure = error.downcast_ref::<Failure>();
-    failure.is_some_and(|failure| failure.is_retryable() || failure.is_outcome_unknown())
 }
 
 fn create_ended_error() -> Error {

@@ -4,6 +4,7 @@ mod driver;
 mod interactive;
 mod reads;
 mod resend;
+mod transient;
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -38,7 +39,7 @@ pub struct Client {
 macro_rules! await_reply {
     ($client:expr, $variant:ident, $submit:expr) => {
         match $client.run_command($submit).await? {
-            Reply::$variant(result) => result,
+            Reply::$variant(result) => result.inspect_err(transient::record_failure),
             reply => unreachable!("expected Reply::{}, got {reply:?}", stringify!($variant)),
         }
     };
@@ -85,6 +86,11 @@ impl Client {
         transaction: &Transaction,
         options: &TransactionOptions,
     ) -> Result<Commit, Failure> {
+        // The key of a resend that has no time left may have expired.
+        if options.timeout == Some(Duration::ZERO) && transaction.can_write() {
+            let message = "the timeout passed before the transaction was sent";
+            return Err(Error::new(ErrorCode::Timeout, message).into());
+        }
         let (transaction, options) = (transaction.clone(), options.clone());
         await_reply!(self, Transaction, move |machine, reply| {
             machine.execute(&transaction, &options, reply);

@@ -19,6 +19,7 @@ const MAX_DELAY: Duration = Duration::from_secs(2);
 pub struct ResendPolicy {
     key: IdempotencyKey,
     request_timeout: Duration,
+    request_started_at: Instant,
     started_at: Instant,
     total_timeout: Duration,
     max_delay: Duration,
@@ -57,6 +58,14 @@ impl ResendPolicy {
         let delay = rand::random_range(self.max_delay / 2..=self.max_delay);
         if is_transient && delay + MIN_DELAY < self.get_remaining_time() {
             self.max_delay = MAX_DELAY.min(2 * self.max_delay);
+            // A function that outlasts the timeout would otherwise fail every request.
+            let duration = self.request_started_at.elapsed();
+            if failure.error.code == ErrorCode::Timeout
+                || duration > self.request_timeout.saturating_add(self.request_timeout / 8)
+            {
+                self.request_timeout = self.request_timeout.max(2 * duration);
+            }
+            self.request_started_at = Instant::now() + delay;
             return Ok(delay);
         }
         Err(if self.is_in_doubt { self.create_unsettled_failure(&failure) } else { failure })
@@ -124,6 +133,7 @@ impl Client {
         ResendPolicy {
             key,
             request_timeout: self.settings.timeout,
+            request_started_at: Instant::now(),
             started_at: Instant::now(),
             total_timeout: options.timeout.unwrap_or(Duration::MAX).min(max_timeout),
             max_delay: MIN_DELAY,
@@ -157,6 +167,18 @@ mod tests {
             }))
         });
         call.await.unwrap_err()
+    }
+
+    #[tokio::test]
+    async fn timeout_grows_until_the_function_fits() {
+        let mut options = ClientOptions::new(["127.0.0.1:1"]);
+        options.settings.timeout = Duration::from_millis(1);
+        let mut policy =
+            Client::new(options).unwrap().create_resend_policy(TransactionOptions::default());
+        let function_duration = Duration::from_millis(10);
+        tokio::time::sleep(function_duration).await;
+        policy.handle_error(Error::new(ErrorCode::Timeout, "injected").into()).unwrap();
+        assert!(policy.get_options().timeout > Some(function_duration));
     }
 
     #[tokio::test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_protocol::Transaction;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 
 use super::executor::{Answer, Completion, Submission};
@@ -141,9 +142,24 @@ impl<T> ClientMachine<T> {
                 return self.start_reservation(token, transaction, session, reads, None);
             }
             Step::Fetch(reads) => (reads, Session { reservation: None, ..session }),
+            Step::Validate(operations)
+                if operations.can_write() && self.executor.now >= session.cutoff =>
+            {
+                let message =
+                    "the timeout passed while the function ran, so its commit was not sent";
+                let step = state.handle_result(Err(Error::new(ErrorCode::Timeout, message).into()));
+                return self.run_step(token, transaction, step);
+            }
             Step::Validate(operations) => {
                 self.release_reservation(state, &operations);
                 (operations, session)
+            }
+            Step::Settle(operations)
+                if operations.can_write() && self.executor.now >= session.deadline =>
+            {
+                let message = "the timeout passed before the failure was recorded under the key";
+                let step = state.finish(Err(Error::new(ErrorCode::Timeout, message).into()));
+                return self.run_step(token, transaction, step);
             }
             Step::Settle(operations) => (operations, session.to_settling()),
             Step::Reserve(_) if self.executor.now >= session.cutoff => {
@@ -166,7 +182,7 @@ impl<T> ClientMachine<T> {
     }
 }
 
-fn convert_to_status(answer: Answer) -> Result<Status, stampede_protocol::error::Error> {
+fn convert_to_status(answer: Answer) -> Result<Status, Error> {
     match answer {
         Answer::Success(_) => Ok(Status::Committed),
         Answer::Aborted(error) => Ok(Status::Aborted { error, covered_period: None }),

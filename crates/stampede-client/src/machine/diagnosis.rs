@@ -3,14 +3,20 @@
 //! A server's error is true of one row at one instant. To know what else was true at that instant,
 //! the client reads the rows together and applies the operations itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::limits::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES};
 use stampede_protocol::operation::Effect;
 use stampede_protocol::result::{MalformedResults, read_get_result};
 use stampede_protocol::{Operation, OperationKind, Row, RowKey, Transaction, VersionedRow};
 
+use crate::outcome::{Commit, Failure};
+
+/// The number of rows that always fit one response.
+pub(super) const SAFE_BATCH_SIZE: usize = MAX_TRANSACTION_BYTES / MAX_ROW_BYTES - 1;
 /// Stands for the version of a row that the transaction has written, which no condition can name.
 const UNCOMMITTED_VERSION: LogIndex = LogIndex::MAX;
 
@@ -47,21 +53,111 @@ pub(super) fn find_failed_operation<'a>(
     (is_about_row && !operation.kind.is_range()).then_some(operation)
 }
 
-/// If `operations` have labels, returns a `get` for each condition that precedes that of `error` and
-/// that its server has not tested.
-pub(super) fn create_earlier_reads(operations: &Transaction, error: &Error) -> Transaction {
-    let mut reads = Transaction::new();
-    if let Some(failed) =
-        find_failed_operation(operations, error).filter(|_| operations.has_labels())
-    {
-        let earlier = operations.iterate().take(error.operation_index.unwrap_or_default() as usize);
-        let has_condition =
-            |item: &Operation| item.has_conditions() || item.kind == OperationKind::Insert;
-        for operation in earlier.filter(|item| item.key != failed.key && has_condition(item)) {
+/// Returns one `get` for each row on which one of the first `count` of `operations` can fail.
+pub(super) fn create_fallible_reads(operations: &Transaction, count: u32) -> Transaction {
+    let (mut reads, mut rows) = (Transaction::new(), BTreeSet::new());
+    for operation in operations.iterate().take(count as usize) {
+        let can_fail = operation.has_conditions()
+            || matches!(operation.kind, OperationKind::Insert | OperationKind::Update);
+        if can_fail && rows.insert((operation.group, operation.sort_key)) {
             append_get(&mut reads, &operation);
         }
     }
     reads
+}
+
+/// If `operations` have labels, returns the reads for those that precede the one of `error`, unless its
+/// server has tested them all.
+pub(super) fn create_earlier_reads(operations: &Transaction, error: &Error) -> Transaction {
+    let failed = find_failed_operation(operations, error).filter(|_| operations.has_labels());
+    let reads = failed.zip(error.operation_index).and_then(|(failed, index)| {
+        let reads = create_fallible_reads(operations, index);
+        let has_other_key = reads.iterate().any(|read| read.key != failed.key);
+        has_other_key.then_some(reads)
+    });
+    reads.unwrap_or_default()
+}
+
+/// How a [`Diagnosis`] ends.
+pub(super) enum DiagnosisResult {
+    /// This is the first operation that fails.
+    OperationFailed(Failure),
+    /// No operation fails any longer. The value is a retryable failure.
+    Outdated(Failure),
+    /// The rows could not be read. The server's error may name a later operation, so it is not reported.
+    ReadFailed(Failure),
+}
+
+/// Finds the first failing operation of a transaction with labels.
+#[derive(Debug)]
+pub(super) struct Diagnosis {
+    failure: Failure,
+    reads: Transaction,
+    /// The indexes in `reads` of the running request: all of them, unless that exceeds a limit.
+    batch: Range<usize>,
+    first_error: Option<Error>,
+}
+
+impl Diagnosis {
+    /// Returns `failure` itself if it needs no diagnosis.
+    pub fn new(operations: &Transaction, failure: Failure) -> Result<Self, Failure> {
+        let mut reads = create_earlier_reads(operations, &failure.error);
+        match find_failed_operation(operations, &failure.error) {
+            Some(operation) if reads.get_operation_count() > 0 => {
+                append_get(&mut reads, &operation)
+            }
+            _ => return Err(failure),
+        }
+        Ok(Self { failure, batch: 0..reads.get_operation_count(), reads, first_error: None })
+    }
+
+    /// Returns the transaction to run next.
+    pub fn create_transaction(&self) -> Transaction {
+        let mut transaction = Transaction::new();
+        let reads = self.reads.iterate().take(self.batch.end).skip(self.batch.start);
+        reads.for_each(|read| transaction.push(&read));
+        transaction
+    }
+
+    /// Takes the result of that transaction. Returns `None` if another one is needed.
+    pub fn handle_result(
+        &mut self,
+        operations: &Transaction,
+        result: Result<Commit, Failure>,
+    ) -> Option<DiagnosisResult> {
+        let reads = self.create_transaction();
+        match result.and_then(|rows| Ok(find_first_error(operations, &reads, &rows.results)?)) {
+            Ok(error) => {
+                let errors = self.first_error.take().into_iter().chain(error);
+                self.first_error = errors.min_by_key(|error| error.operation_index);
+                self.batch = self.batch.end..self.batch.end + SAFE_BATCH_SIZE;
+            }
+            Err(failure)
+                if failure.error.code == ErrorCode::LimitExceeded
+                    && self.batch.len() > SAFE_BATCH_SIZE =>
+            {
+                self.batch = 0..SAFE_BATCH_SIZE;
+            }
+            Err(failure) => {
+                return Some(DiagnosisResult::ReadFailed(self.create_failure(failure.error)));
+            }
+        }
+        (self.batch.start >= self.reads.get_operation_count()).then(|| {
+            match self.first_error.take() {
+                Some(error) => DiagnosisResult::OperationFailed(self.create_failure(error)),
+                None => {
+                    let message = "a condition was false, and its row has changed since";
+                    DiagnosisResult::Outdated(
+                        self.create_failure(Error::new(ErrorCode::Conflict, message)),
+                    )
+                }
+            }
+        })
+    }
+
+    fn create_failure(&self, error: Error) -> Failure {
+        Failure { error, ..self.failure.clone() }
+    }
 }
 
 /// Appends a `get` of the row of `operation` to `reads`.
@@ -84,10 +180,20 @@ pub(super) fn find_first_error(
         let version = current.map_or(0, |current| current.version);
         rows.insert((read.group, read.sort_key), StagedRow { row, version });
     }
-    let mut row_operations =
-        (0..).zip(operations.iterate()).filter(|(_, item)| !item.kind.is_range());
-    Ok(row_operations.find_map(|(index, operation)| {
-        let row = rows.get_mut(&(operation.group, operation.sort_key))?;
-        Some(row.apply_operation(&operation).err()?.with_operation_index(index))
-    }))
+    Ok(apply_operations(operations, rows).err())
+}
+
+/// Applies those of `operations` whose rows are in `rows`, which is keyed by group and sort key.
+pub(super) fn apply_operations<'a>(
+    operations: &'a Transaction,
+    mut rows: BTreeMap<(&'a [u8], &'a [u8]), StagedRow>,
+) -> Result<(), Error> {
+    for (index, operation) in
+        (0..).zip(operations.iterate()).filter(|(_, item)| !item.kind.is_range())
+    {
+        if let Some(row) = rows.get_mut(&(operation.group, operation.sort_key)) {
+            row.apply_operation(&operation).map_err(|error| error.with_operation_index(index))?;
+        }
+    }
+    Ok(())
 }

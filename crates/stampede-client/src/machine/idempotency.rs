@@ -19,6 +19,7 @@ use crate::outcome::{Commit, Failure};
 
 const DIGEST_FIELD: &str = "digest";
 const ERROR_FIELD: &str = "error";
+const LABEL_FIELD: &str = "label";
 /// A key with a shorter retention would expire during an ordinary failover.
 const MIN_RETENTION_MS: u64 = 1000;
 
@@ -78,7 +79,20 @@ impl KeyClaim {
 
     /// Appends the insertion of the key's row, which records a commit unless there is an `error`.
     pub fn append_insert(&self, transaction: &mut Transaction, error: Option<&Error>) {
+        self.append_labelled_insert(transaction, error, None);
+    }
+
+    fn append_labelled_insert(
+        &self,
+        transaction: &mut Transaction,
+        error: Option<&Error>,
+        label: Option<&str>,
+    ) {
         let mut row = Row::new();
+        // A resend finds a longer label in its own operations.
+        if let Some(label) = label.filter(|label| label.len() <= MAX_KEY_BYTES) {
+            row.set(LABEL_FIELD, label);
+        }
         if let Some(digest) = &self.digest {
             row.set(DIGEST_FIELD, digest.as_slice());
         }
@@ -205,7 +219,8 @@ impl Settlement {
     pub fn create_transaction(&self) -> Transaction {
         let mut transaction = Transaction::new();
         if self.is_inserting {
-            self.claim.append_insert(&mut transaction, Some(&self.failure.error));
+            let Failure { error, label, .. } = &self.failure;
+            self.claim.append_labelled_insert(&mut transaction, Some(error), label.as_deref());
         } else {
             transaction.get(self.claim.get_row_key());
         }
@@ -217,7 +232,11 @@ impl Settlement {
         match result {
             Ok(_) if self.is_inserting => return Some(Verdict::Unchanged),
             Ok(commit) => match read_get_result(&mut commit.results.as_slice()) {
-                Ok(Some(current)) => return Some(self.claim.interpret_row(current.row)),
+                Ok(Some(current)) => {
+                    let label = current.row.get_field(LABEL_FIELD).and_then(ValueRef::as_str);
+                    self.failure.label = label.map(Into::into);
+                    return Some(self.claim.interpret_row(current.row));
+                }
                 Ok(None) if self.failure.is_retryable() => return Some(Verdict::Unchanged),
                 Ok(None) => self.is_inserting = true,
                 Err(error) => return Some(Verdict::Unknown(Failure::from(error).error)),
@@ -242,7 +261,10 @@ impl Settlement {
                 return Ok(Commit { is_replay: true, attempt_count, ..Commit::default() });
             }
             Verdict::Unchanged => (self.is_inserting, self.failure),
-            Verdict::Aborted(error) => (true, error.into()),
+            Verdict::Aborted(error) => {
+                let label = self.failure.label.filter(|_| error.operation_index.is_some());
+                (true, Failure { label, ..error.into() })
+            }
             Verdict::Unknown(error) => (false, error.into()),
         };
         let idempotency_key = Some(Box::new(self.claim.key));

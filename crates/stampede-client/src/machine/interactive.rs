@@ -6,7 +6,10 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
 
-use super::diagnosis::{append_get, create_earlier_reads, find_failed_operation, find_first_error};
+use super::diagnosis::{
+    Diagnosis, DiagnosisResult, append_get, create_earlier_reads, find_failed_operation,
+    find_first_error,
+};
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
 use super::validate_user_operations;
@@ -61,6 +64,12 @@ impl InteractiveTransaction {
     /// idempotency key, so the key can be used again.
     pub fn keep_key_open(&mut self) {
         self.0.keeps_key_open = true;
+    }
+
+    /// Returns whether the caller must pass this value to
+    /// [`discard_transaction`](super::ClientMachine::discard_transaction) instead of dropping it.
+    pub fn has_reservation(&self) -> bool {
+        !self.0.reserved_partitions.is_empty() || self.0.scheduler.is_some()
     }
 
     /// Returns the number of the current attempt, from 1.
@@ -125,6 +134,8 @@ enum Phase {
         failure: Failure,
         has_earlier_reads: bool,
     },
+    /// Takes the place of `Confirming` if its rows exceed one response.
+    Diagnosing(Diagnosis),
     Settling {
         settlement: Settlement,
         is_abort: bool,
@@ -150,6 +161,8 @@ pub(super) struct InteractiveState {
     read_call_count: u32,
     /// The failure of a fetch, which ends the transaction even if the caller ignores it.
     fetch_failure: Option<Failure>,
+    /// The failure of a buffered write that a read has reported. An abort records it under the key.
+    write_failure: Option<Failure>,
     keeps_key_open: bool,
     phase: Phase,
 }
@@ -180,15 +193,18 @@ impl InteractiveState {
     fn resolve_reads(&mut self, reads: &Transaction) -> Step {
         let mut missing = Transaction::new();
         let results = reads.iterate().map(|read| self.workspace.resolve_read(&read, &mut missing));
-        let results = match results.collect::<Result<Vec<_>, _>>() {
-            Ok(_) if missing.get_operation_count() > 0 => {
-                self.phase = Phase::Reading { reads: reads.clone(), missing: missing.clone() };
-                return Step::Fetch(missing);
-            }
+        let results = results.collect::<Result<Vec<_>, _>>().map_err(|error| {
+            missing.clear();
+            self.workspace.find_earlier_error(&error, &mut missing).unwrap_or(error)
+        });
+        if missing.get_operation_count() > 0 {
+            self.phase = Phase::Reading { reads: reads.clone(), missing: missing.clone() };
+            return Step::Fetch(missing);
+        }
+        Step::Emit(InteractiveEvent::Read(match results {
             Ok(results) => Ok(results.into_iter().flatten().collect()),
-            Err(error) => Err(self.create_failure(error)),
-        };
-        Step::Emit(InteractiveEvent::Read(results))
+            Err(error) => Err(self.write_failure.insert(self.create_failure(error)).clone()),
+        }))
     }
 
     pub fn start_commit(&mut self) -> Step {
@@ -256,7 +272,22 @@ impl InteractiveState {
             (Phase::Confirming { failure, has_earlier_reads: true, .. }, Err(read_failure))
                 if read_failure.error.code == ErrorCode::LimitExceeded =>
             {
-                self.confirm_failure(failure, &Transaction::new())
+                match Diagnosis::new(self.workspace.get_writes(), failure) {
+                    Ok(diagnosis) => self.continue_diagnosis(diagnosis),
+                    Err(failure) => self.confirm_failure(failure, &Transaction::new()),
+                }
+            }
+            (Phase::Diagnosing(mut diagnosis), result) => {
+                match diagnosis.handle_result(self.workspace.get_writes(), result) {
+                    None => self.continue_diagnosis(diagnosis),
+                    Some(DiagnosisResult::OperationFailed(failure)) => {
+                        self.confirm_failure(failure, &Transaction::new())
+                    }
+                    Some(DiagnosisResult::Outdated(_)) => Step::Reserve(None),
+                    Some(DiagnosisResult::ReadFailed(failure)) => {
+                        self.finish_with_failure(failure, None)
+                    }
+                }
             }
             (Phase::Confirming { reads, failure, .. }, Ok(commit)) => {
                 match find_first_error(self.workspace.get_writes(), &reads, &commit.results) {
@@ -330,6 +361,12 @@ impl InteractiveState {
         self.start_validation(reads)
     }
 
+    fn continue_diagnosis(&mut self, diagnosis: Diagnosis) -> Step {
+        let reads = diagnosis.create_transaction();
+        self.phase = Phase::Diagnosing(diagnosis);
+        Step::Validate(reads)
+    }
+
     /// Begins the next attempt. Returns the reads of the last one, in the order of their checks.
     pub fn restart(&mut self) -> Transaction {
         let mut reads = Transaction::new();
@@ -337,6 +374,7 @@ impl InteractiveState {
             reads.push(&read);
         }
         self.attempt_count += 1;
+        self.write_failure = None;
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
         reads
     }
@@ -368,12 +406,12 @@ impl InteractiveState {
 
     fn finish_abort(&mut self) -> Step {
         let Some(claim) = self.claim.clone() else { return Step::Emit(InteractiveEvent::Aborted) };
-        let error = if self.keeps_key_open {
-            Error::new(ErrorCode::Unavailable, "the function failed with a transient error")
+        let failure = if self.keeps_key_open {
+            Error::new(ErrorCode::Unavailable, "the function failed with a transient error").into()
         } else {
-            create_function_failure()
+            self.write_failure.take().unwrap_or_else(|| create_function_failure().into())
         };
-        self.continue_settlement(Settlement::new(claim, error.into(), false), true)
+        self.continue_settlement(Settlement::new(claim, failure, false), true)
     }
 
     fn finish_with_failure(&mut self, failure: Failure, key_index: Option<u32>) -> Step {

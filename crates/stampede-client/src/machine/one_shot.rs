@@ -4,7 +4,7 @@
 use stampede_protocol::Transaction;
 use stampede_protocol::time::Timestamp;
 
-use super::diagnosis::{append_get, create_earlier_reads, find_failed_operation, find_first_error};
+use super::diagnosis::{Diagnosis, DiagnosisResult};
 use super::executor::Submission;
 use super::idempotency::{KeyClaim, Settlement};
 use super::requests::Session;
@@ -13,7 +13,7 @@ use crate::outcome::{Commit, Failure};
 /// What the running request is for.
 enum Phase {
     Executing,
-    Diagnosing { reads: Transaction, failure: Failure },
+    Diagnosing(Diagnosis),
     Settling(Settlement),
 }
 
@@ -22,11 +22,19 @@ pub(super) struct OneShot {
     claim: Option<KeyClaim>,
     session: Session,
     phase: Phase,
+    /// Whether the transaction has a prepared id, and so cannot run again.
+    is_prepared: bool,
 }
 
 impl OneShot {
     pub fn new(transaction: &Transaction, claim: Option<KeyClaim>, session: Session) -> Self {
-        Self { operations: transaction.clone(), claim, session, phase: Phase::Executing }
+        Self {
+            operations: transaction.clone(),
+            claim,
+            session,
+            phase: Phase::Executing,
+            is_prepared: false,
+        }
     }
 
     /// Returns the next request, whose operations overwrite `buffer`.
@@ -40,7 +48,7 @@ impl OneShot {
                     claim.append_insert(buffer, None);
                 }
             }
-            Phase::Diagnosing { reads, .. } => buffer.append(reads),
+            Phase::Diagnosing(diagnosis) => buffer.append(&diagnosis.create_transaction()),
             Phase::Settling(settlement) => {
                 session = session.to_settling();
                 buffer.append(&settlement.create_transaction());
@@ -57,20 +65,19 @@ impl OneShot {
     ) -> Option<Result<Commit, Failure>> {
         match (std::mem::replace(&mut self.phase, Phase::Executing), result) {
             (Phase::Executing, Ok(commit)) => return Some(Ok(commit)),
-            (Phase::Executing, Err(failure)) => {
-                let mut reads = create_earlier_reads(&self.operations, &failure.error);
-                let failed_operation = find_failed_operation(&self.operations, &failure.error)
-                    .filter(|_| reads.get_operation_count() > 0);
-                let Some(operation) = failed_operation else { return self.settle_key(failure) };
-                append_get(&mut reads, &operation);
-                self.phase = Phase::Diagnosing { reads, failure };
-            }
-            (Phase::Diagnosing { reads, failure }, result) => {
-                match result.map(|rows| find_first_error(&self.operations, &reads, &rows.results)) {
-                    Ok(Ok(Some(error))) => return self.settle_key(Failure { error, ..failure }),
+            (Phase::Executing, Err(failure)) => match Diagnosis::new(&self.operations, failure) {
+                Ok(diagnosis) => self.phase = Phase::Diagnosing(diagnosis),
+                Err(failure) => return self.settle_key(failure),
+            },
+            (Phase::Diagnosing(mut diagnosis), result) => {
+                use DiagnosisResult::*;
+                match diagnosis.handle_result(&self.operations, result) {
+                    None => self.phase = Phase::Diagnosing(diagnosis),
                     // Every condition holds now, so the transaction runs again.
-                    Ok(Ok(None)) if now < self.session.cutoff => {}
-                    _ => return self.settle_key(failure),
+                    Some(Outdated(_)) if now < self.session.cutoff && !self.is_prepared => {}
+                    Some(OperationFailed(failure) | Outdated(failure) | ReadFailed(failure)) => {
+                        return self.settle_key(failure);
+                    }
                 }
             }
             (Phase::Settling(mut settlement), result) => match settlement.handle_result(result) {

@@ -34,6 +34,11 @@ pub(super) struct PendingReservation<T> {
 }
 
 impl<T> ClientMachine<T> {
+    /// Ends `transaction` without an outcome, so that others do not wait for its reservation.
+    pub fn discard_transaction(&mut self, mut transaction: InteractiveTransaction) {
+        self.release_reservation(&mut transaction.0, &Transaction::new());
+    }
+
     /// Starts to reserve the rows of `reads`. `check_index` is the position of one that was outdated.
     pub(super) fn start_reservation(
         &mut self,

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::limits::MAX_SCAN_ROW_COUNT;
 use stampede_protocol::operation::ScanRef;
 use stampede_protocol::result::{MalformedResults, decode_results};
 use stampede_protocol::{
-    Operation, OperationResult, Row, RowKey, Scan, ScanPage, ScannedRow, Transaction,
+    Condition, Operation, OperationKind, OperationResult, Row, RowKey, Scan, ScanPage, ScannedRow,
+    Transaction,
 };
 
-use super::diagnosis::StagedRow;
+use super::diagnosis::{SAFE_BATCH_SIZE, StagedRow, apply_operations, create_fallible_reads};
 
 /// The committed state that one `get` or `scan` returned.
 #[derive(Debug)]
@@ -45,16 +47,73 @@ impl Workspace {
     }
 
     pub fn buffer_writes(&mut self, writes: &Transaction) {
-        let mut offset = self.writes.as_bytes().len();
-        for (index, operation) in (self.writes.get_operation_count() as u32..).zip(writes.iterate())
-        {
+        for (index, operation) in (0..).zip(writes.iterate()) {
+            let position = (self.writes.get_operation_count() as u32, self.writes.as_bytes().len());
+            match self.translate_version_condition(&operation) {
+                Some((old, new)) => self.writes.push_with_replaced_condition(&operation, old, new),
+                None => self.writes.push(&operation),
+            }
+            self.writes.copy_label(writes, index);
             if operation.kind.is_write() {
                 let rows = self.write_index.entry(operation.group.to_vec()).or_default();
-                rows.entry(operation.sort_key.to_vec()).or_default().push((index, offset));
+                rows.entry(operation.sort_key.to_vec()).or_default().push(position);
             }
-            offset += operation.bytes.len();
         }
-        self.writes.append(writes);
+    }
+
+    /// A written row reads with its earlier version, but a server would test its new one. The check of
+    /// the read already tests the former. So this returns the condition on it, and a true one to send.
+    fn translate_version_condition(
+        &self,
+        operation: &Operation,
+    ) -> Option<(Condition<'static>, Condition<'static>)> {
+        operation
+            .iterate_conditions()
+            .find(|condition| matches!(condition, Condition::Version(_)))?;
+        if self.is_deleted(operation.group, operation.sort_key)? {
+            return None;
+        }
+        Some((Condition::Version(self.find_read_version(operation)?), Condition::Exists(true)))
+    }
+
+    /// Returns the committed version of the row of `operation`, if the attempt has read it.
+    fn find_read_version(&self, operation: &Operation) -> Option<LogIndex> {
+        let mut reads = self.iterate_used_reads().filter(|(read, _)| read.group == operation.group);
+        reads.find_map(|(read, result)| match read.get_scan().zip(result.get_page()) {
+            Some((scan, page)) => {
+                let covered = restrict_to_page(&copy_scan(scan), page);
+                covered.to_ref().contains(operation.sort_key).then(|| {
+                    let row = page.rows.iter().find(|row| row.sort_key == operation.sort_key);
+                    row.map_or(0, |row| row.version)
+                })
+            }
+            None => result.get_version().filter(|_| read.sort_key == operation.sort_key),
+        })
+    }
+
+    /// If the writes have labels, returns the error of the first one that fails before the one of `error`.
+    /// If that needs rows that are not cached, adds some to `missing` and returns `None`.
+    pub fn find_earlier_error(
+        &mut self,
+        error: &Error,
+        missing: &mut Transaction,
+    ) -> Option<Error> {
+        let index = error.operation_index.filter(|_| self.writes.has_labels())?;
+        let reads = create_fallible_reads(&self.writes, index);
+        let uncached_reads = reads.iterate().filter(|read| !self.reads.contains_key(read.bytes));
+        uncached_reads.take(SAFE_BATCH_SIZE).for_each(|read| missing.push(&read));
+        if missing.get_operation_count() > 0 {
+            return None;
+        }
+        let mut rows = BTreeMap::new();
+        for read in reads.iterate() {
+            if let OperationResult::Get { row, version } = self.use_read(&read, missing)? {
+                rows.insert((read.group, read.sort_key), StagedRow { row, version });
+            }
+        }
+        apply_operations(&self.writes, rows)
+            .err()
+            .filter(|error| error.operation_index < Some(index))
     }
 
     /// Caches the encoded `results` of `reads`.
@@ -138,22 +197,38 @@ impl Workspace {
         range: ScanRef,
         missing: &mut Transaction,
     ) -> Result<Option<ScanPage>, Error> {
-        // Each buffered write may delete one row of the page.
-        let written_count = self.iterate_written_rows(operation.group, range).count() as u32;
-        let mut scan = copy_scan(range).with_limit(range.limit.saturating_add(written_count));
+        let limit = range.limit.min(MAX_SCAN_ROW_COUNT);
+        // The pages that are fetched do not depend on the buffered writes, so a repeated scan reuses them.
+        let (mut scan, mut rows) = (copy_scan(range).with_limit(limit), Vec::new());
         loop {
             let mut fetch = Transaction::new();
             fetch.scan(&String::from_utf8_lossy(operation.table), operation.key, &scan);
             let result = fetch.iterate().next().and_then(|fetch| self.use_read(&fetch, missing));
             let Some(OperationResult::Scan(page)) = result else { return Ok(None) };
             let cursor = page.get_cursor().map(<[u8]>::to_vec);
-            let page = self.merge_page(operation.group, &scan, page, range.limit as usize)?;
+            let is_at_size_limit = page.rows.len() < scan.limit as usize;
+            let page =
+                self.merge_page(operation.group, &scan, page, limit as usize - rows.len())?;
+            rows.extend(page.rows);
             match cursor {
-                // The page ended at its size limit, and every row of it is deleted.
-                Some(cursor) if page.rows.is_empty() => scan = scan.with_cursor(cursor),
-                _ => return Ok(Some(page)),
+                // The buffered writes delete rows of the page, or the row that proves its cursor.
+                Some(cursor)
+                    if page.next_row.is_none()
+                        || rows.is_empty()
+                        || rows.len() < limit as usize && !is_at_size_limit =>
+                {
+                    let limit = MAX_SCAN_ROW_COUNT.min(2 * scan.limit);
+                    scan = scan.with_cursor(cursor).with_limit(limit);
+                }
+                _ => return Ok(Some(ScanPage { rows, next_row: page.next_row })),
             }
         }
+    }
+
+    /// Returns whether the last buffered write of a row deletes it, or `None` if it has none.
+    fn is_deleted(&self, group: &[u8], sort_key: &[u8]) -> Option<bool> {
+        let &(_, offset) = self.write_index.get(group)?.get(sort_key)?.last()?;
+        Some(Operation::read(&mut &self.writes.as_bytes()[offset..])?.kind == OperationKind::Delete)
     }
 
     /// Applies the buffered writes to the part of the range of `scan` that `page` covers.
@@ -164,10 +239,7 @@ impl Workspace {
         page: ScanPage,
         limit: usize,
     ) -> Result<ScanPage, Error> {
-        let covered = match page.get_cursor() {
-            Some(cursor) => scan.clone().with_last_sort_key(cursor),
-            None => scan.clone(),
-        };
+        let covered = restrict_to_page(scan, &page);
         let mut rows: BTreeMap<_, _> =
             page.rows.into_iter().map(|row| (row.sort_key, (row.row, row.version))).collect();
         for (sort_key, positions) in self.iterate_written_rows(group, covered.to_ref()) {
@@ -185,7 +257,9 @@ impl Workspace {
             rows.reverse();
         }
         let first_dropped = rows.drain(limit.min(rows.len())..).next();
-        let next_row = first_dropped.map(|row| (row.sort_key, row.version)).or(page.next_row);
+        let next_row =
+            page.next_row.filter(|(sort_key, _)| self.is_deleted(group, sort_key) != Some(true));
+        let next_row = first_dropped.map(|row| (row.sort_key, row.version)).or(next_row);
         Ok(ScanPage { rows, next_row })
     }
 
@@ -214,6 +288,11 @@ impl Workspace {
         }
         Ok(staged.row)
     }
+}
+
+/// Returns the part of the range of `scan` that `page` covers.
+fn restrict_to_page(scan: &Scan, page: &ScanPage) -> Scan {
+    page.get_cursor().into_iter().fold(scan.clone(), Scan::with_last_sort_key)
 }
 
 fn copy_scan(scan: ScanRef) -> Scan {

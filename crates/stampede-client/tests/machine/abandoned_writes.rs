@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_client::{ErrorCode, Row, Transaction, TransactionId};
+use stampede_client::{ErrorCode, Row, Transaction, TransactionId, TransactionOptions};
 use stampede_protocol::transaction::TransactionRequest;
 
 use crate::harness::{Harness, Received, create_error, create_write};
@@ -78,5 +78,34 @@ fn old_abandoned_write_is_settled_beside_any_write_and_forgotten() {
     assert_eq!(get_queried_id(&query), id);
     assert_eq!(harness.take_request().list_operations(), "put");
     harness.commit(&query, &[]);
+    assert_eq!(harness.execute(&create_put("carts", "ada")).list_operations(), "put");
+}
+
+#[test]
+fn only_additions_without_a_lifetime_pass_each_other() {
+    let mut harness = Harness::new();
+    let id = abandon_write(&mut harness, &create_write());
+    assert_eq!(harness.execute(&create_write()).list_operations(), "update");
+    let mut renewal = Transaction::new();
+    renewal.update(("stock", "sku")).set_ttl(Duration::from_secs(3));
+    assert_eq!(get_queried_id(&harness.execute(&renewal)), id);
+}
+
+#[test]
+fn abandoned_large_writes_are_bounded_and_do_not_block_small_ones() {
+    let mut harness = Harness::new();
+    let options = TransactionOptions::default().with_timeout(Duration::from_millis(20));
+    let mut unknown_count = 0;
+    for batch_index in 0..20 {
+        let mut batch = Transaction::new();
+        for index in 0..4000 {
+            batch.delete(("rows", &format!("{batch_index}-{index}")));
+        }
+        harness.machine.execute(&batch, &options, ());
+        unknown_count += u32::from(harness.take_error_code() == ErrorCode::OutcomeUnknown);
+    }
+    assert_eq!(unknown_count, 9);
+    let requests = std::mem::take(&mut harness.requests);
+    assert_eq!(get_queried_id(&requests[2]), requests[0].get_id());
     assert_eq!(harness.execute(&create_put("carts", "ada")).list_operations(), "put");
 }

@@ -235,3 +235,21 @@ proptest! {
         prop_assert_eq!(actual, expected);
     }
 }
+
+#[test]
+fn discarded_transaction_releases_its_reservation() {
+    let mut harness = Harness::new();
+    let transaction = begin_with_reads(&mut harness, TransactionOptions::default());
+    harness.machine.commit(transaction, ());
+    let commit = harness.take_request();
+    harness.fail_condition(&commit, 0);
+    let reserve = harness.take_request();
+    harness.commit(&reserve, &[]);
+    let (transaction, _) = take_event(&mut harness);
+    assert!(transaction.has_reservation());
+    harness.machine.discard_transaction(transaction);
+    let release = harness.take_request();
+    assert!(
+        matches!(release.get_body(), TransactionRequest::Reserve(reserve) if reserve.operations.is_empty())
+    );
+}

@@ -4,6 +4,7 @@ mod abandoned_writes;
 mod harness;
 mod idempotency;
 mod interactive;
+mod labels;
 mod outcomes;
 mod pacing;
 mod routing;

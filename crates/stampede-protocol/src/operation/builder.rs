@@ -133,6 +133,31 @@ impl Transaction {
         self.bytes.extend_from_slice(operation.bytes);
     }
 
+    /// Appends a copy of `operation`, with the condition `new` in place of `old`.
+    pub fn push_with_replaced_condition(
+        &mut self,
+        operation: &Operation,
+        old: Condition,
+        new: Condition,
+    ) {
+        let Operation { kind, key, sort_key, body, .. } = *operation;
+        let key = RowKey { table: &String::from_utf8_lossy(operation.table), key, sort_key };
+        let mut builder =
+            self.begin_operation::<false>(kind, key, |output| output.extend_from_slice(body));
+        for condition in operation.iterate_conditions() {
+            builder.if_condition(if condition == old { new } else { condition });
+        }
+        if let Some(ttl_ms) = operation.ttl_ms {
+            builder.set_ttl_ms(ttl_ms);
+        }
+    }
+
+    /// Gives the last operation the label of the operation at `index` in `other`, if that has one.
+    pub fn copy_label(&mut self, other: &Self, index: u32) {
+        let last_index = (self.operation_count as u32).checked_sub(1);
+        self.labels.extend(last_index.zip(other.labels.get(&index).cloned()));
+    }
+
     /// Appends copies of the operations of `other`, with their labels.
     pub fn append(&mut self, other: &Self) {
         for (index, label) in &other.labels {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::decode;
+use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogIndex, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
@@ -35,6 +35,9 @@ use crate::service::outcomes::{
 const MAX_GENERATION_SKEW: u32 = 1;
 /// The number of confirmed replies that one request deletes.
 const MAX_CONFIRMED_COUNT: usize = 8;
+/// Precedes the id in the sort key of a reply that a status query has reported, which is kept as long as
+/// its outcome.
+const KEPT_REPLY_PREFIX: u8 = u8::MAX;
 /// The number of records that one step of a sweep visits.
 const SWEEP_STEP_RECORD_COUNT: usize = 256;
 const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(5);
@@ -157,8 +160,11 @@ impl Sweep {
         let space = if self.is_in_replies { Space::Replies } else { Space::Outcomes };
         let (mut expired_keys, mut visited_count) = (Vec::new(), 0);
         let is_complete = primary.get_state().get_store(space).visit(&mut self.cursor, |record| {
+            let has_no_outcome = (record.key.sort_key.strip_prefix(&[KEPT_REPLY_PREFIX]))
+                .and_then(|id| decode(id).ok())
+                .is_some_and(|id| primary.get_state().get_outcome(id) == Outcome::Unrecorded);
             // The group of either kind of record starts with the generation.
-            if record.version < expired_index
+            if (record.version < expired_index || has_no_outcome)
                 && !live_generations.contains(&decode_record(record.key.group))
             {
                 expired_keys.push((record.key.group.to_vec(), record.key.sort_key.to_vec()));
@@ -242,11 +248,14 @@ fn respond_with_outcome(
 ) {
     context.record_mark(Mark::RecordedOutcomeAnswered);
     let (group, sort_key) = (encode_client_group(id), id.sequence.to_be_bytes());
-    let key = Key { group: &group, sort_key: &sort_key };
+    let mut kept_sort_key = vec![KEPT_REPLY_PREFIX];
+    encode(&mut kept_sort_key, &id);
+    let [key, kept_key] =
+        [&sort_key[..], &kept_sort_key].map(|sort_key| Key { group: &group, sort_key });
+    let replies = context.primary.get_state().get_store(Space::Replies);
+    let is_kept = outcome == Outcome::Aborted && replies.get(kept_key).is_some();
     let reply = (needs_results || outcome == Outcome::Aborted)
-        .then(|| {
-            Some(context.primary.get_state().get_store(Space::Replies).get(key)?.value.to_vec())
-        })
+        .then(|| Some(replies.get(if is_kept { kept_key } else { key })?.value.to_vec()))
         .flatten();
     let response = match (&reply, outcome) {
         (Some(reply), _) => decode_record(reply),
@@ -254,6 +263,11 @@ fn respond_with_outcome(
         (None, Outcome::Expired) => TransactionResponse::Expired,
         (None, _) => TransactionResponse::Aborted(create_cancelled_error(id)),
     };
+    // Later status queries must report the same cause, also after the client has confirmed the reply.
+    if reply.is_some() && !needs_results && !is_kept {
+        write_record(&mut context.primary, Space::Replies, kept_key, &response);
+        context.primary.finish_entry();
+    }
     caller.hold_response(&mut context.primary, response);
 }
 

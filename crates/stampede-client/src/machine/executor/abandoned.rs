@@ -18,10 +18,15 @@ use crate::machine::requests::{Kind, RequestId, Session, Slot, State};
 
 /// The most status queries that one write starts at a time.
 const MAX_QUERY_COUNT: usize = 64;
-/// With this many abandoned writes, every write waits for the oldest ones.
-const MAX_ABANDONED_COUNT: usize = 1 << 18;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Writes with more rows are large. They have their own budget, so that a few cannot block all others.
+const MAX_SMALL_ROW_COUNT: usize = 64;
+/// While the abandoned writes of one size class have this many rows, new ones of that class wait.
+const MAX_ROW_COUNT: usize = 1 << 15;
 /// After this time, any write also starts the status query of an abandoned write, to free its memory.
 const CLEANUP_DELAY: Duration = Duration::from_secs(60);
+/// Above this many rows, that happens without the delay.
+const CLEANUP_ROW_COUNT: usize = MAX_ROW_COUNT / 8;
 
 /// A write of a row. A collision of hashes only costs a status query.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,8 +41,14 @@ fn iterate_row_writes(operations: &[u8]) -> impl Iterator<Item = RowWrite> {
     iterate_operations(operations).filter(is_user_write).map(|write| RowWrite {
         row_hash: xxh3_64_with_seed(write.sort_key, xxh3_64(write.group)),
         is_addition: write.kind == OperationKind::Update
+            && write.ttl_ms.is_none()
             && write.iterate_adds().count() == write.iterate_changes().count(),
     })
+}
+
+/// Returns the index in [`AbandonedWrites::row_counts`] of a write with `row_count` rows.
+fn get_size_class(row_count: usize) -> usize {
+    usize::from(row_count > MAX_SMALL_ROW_COUNT)
 }
 
 struct AbandonedWrite {
@@ -52,7 +63,10 @@ struct AbandonedWrite {
 #[derive(Default)]
 pub(super) struct AbandonedWrites {
     writes: BTreeMap<TransactionId, AbandonedWrite>,
-    ids_by_row: BTreeMap<RowWrite, BTreeSet<TransactionId>>,
+    /// The id is `None` only in the lower bound of a range.
+    ids_by_row: BTreeSet<(RowWrite, Option<TransactionId>)>,
+    /// The rows of the small writes, and those of the large ones.
+    row_counts: [usize; 2],
     cleanup_queue: VecDeque<(Timestamp, TransactionId)>,
     /// The waiters whose query has ended, each with the error of a query that was refused.
     resumed_waiters: Vec<(RequestId, Option<Error>)>,
@@ -71,9 +85,11 @@ impl AbandonedWrites {
     #[cold]
     pub fn insert_write(&mut self, id: TransactionId, operations: &[u8], now: Timestamp) {
         let rows: Vec<_> = iterate_row_writes(operations).collect();
-        for &row in &rows {
-            self.ids_by_row.entry(row).or_default().insert(id);
+        if rows.is_empty() {
+            return;
         }
+        self.ids_by_row.extend(rows.iter().map(|&row| (row, Some(id))));
+        self.row_counts[get_size_class(rows.len())] += rows.len();
         self.writes.insert(id, AbandonedWrite { rows, query: None, waiters: Vec::new() });
         self.cleanup_queue.push_back((now + CLEANUP_DELAY, id));
     }
@@ -103,10 +119,9 @@ impl AbandonedWrites {
 
     fn remove_write(&mut self, id: TransactionId) {
         let Some(AbandonedWrite { rows, waiters, .. }) = self.writes.remove(&id) else { return };
-        for row in &rows {
-            if self.ids_by_row.get_mut(row).is_some_and(|ids| ids.remove(&id) && ids.is_empty()) {
-                self.ids_by_row.remove(row);
-            }
+        self.row_counts[get_size_class(rows.len())] -= rows.len();
+        for row in rows {
+            self.ids_by_row.remove(&(row, Some(id)));
         }
         self.resumed_waiters.extend(waiters.into_iter().map(|waiter| (waiter, None)));
         if self.writes.is_empty() {
@@ -116,20 +131,27 @@ impl AbandonedWrites {
 
     /// Returns up to [`MAX_QUERY_COUNT`] ids that must have an outcome before `operations` are sent.
     fn list_conflicts(&self, operations: &[u8]) -> Vec<TransactionId> {
-        if self.writes.len() >= MAX_ABANDONED_COUNT {
+        if self.row_counts[get_size_class(iterate_row_writes(operations).count())] >= MAX_ROW_COUNT
+        {
             return self.writes.keys().take(MAX_QUERY_COUNT).copied().collect();
         }
         let conflicting_rows = iterate_row_writes(operations).flat_map(|row| {
             let addition = (!row.is_addition).then_some(RowWrite { is_addition: true, ..row });
             addition.into_iter().chain([RowWrite { is_addition: false, ..row }])
         });
-        let ids = conflicting_rows.filter_map(|row| self.ids_by_row.get(&row)).flatten();
-        ids.take(MAX_QUERY_COUNT).copied().collect()
+        let ids = conflicting_rows.flat_map(|row| {
+            self.ids_by_row
+                .range((row, None)..)
+                .map_while(move |&(other, id)| id.filter(|_| other == row))
+        });
+        ids.take(MAX_QUERY_COUNT).collect()
     }
 
     fn poll_cleanup(&mut self, now: Timestamp) -> Option<TransactionId> {
+        let is_urgent = self.ids_by_row.len() > CLEANUP_ROW_COUNT;
         loop {
-            let (_, id) = self.cleanup_queue.pop_front_if(|(due_at, _)| *due_at <= now)?;
+            let (_, id) =
+                self.cleanup_queue.pop_front_if(|(due_at, _)| is_urgent || *due_at <= now)?;
             if self.writes.contains_key(&id) {
                 self.cleanup_queue.push_back((now + CLEANUP_DELAY, id));
                 return Some(id);
@@ -174,7 +196,8 @@ impl<C> Executor<C> {
             write.waiters.push(self.requests.set_state(slot, State::Unsent));
         }
         if write.query.is_none() {
-            let session = Session { deadline: session.cutoff, reservation: None, ..session };
+            let deadline = self.now + QUERY_TIMEOUT;
+            let session = Session { cutoff: deadline, deadline, reservation: None, ..session };
             let query = *write.query.insert(self.requests.insert(Kind::Status, session, &[], None));
             (self.requests[query].partition, self.requests[query].id) = (Some(id.home), Some(id));
             self.dispatch_request(query);

@@ -4,7 +4,9 @@ use std::pin::pin;
 use std::sync::Mutex;
 use std::task::{Context, Waker};
 
-use stampede_client::{AttemptEnd, ErrorCode, Failure, TransactionHandle, TransactionOptions};
+use stampede_client::{
+    AttemptEnd, Client, ClientOptions, ErrorCode, Failure, TransactionHandle, TransactionOptions,
+};
 
 use crate::harness::{TestCluster, create_increment, read_counter};
 
@@ -71,4 +73,45 @@ async fn handle_of_an_ended_attempt_can_neither_read_nor_write() {
     buffer_increment(&handle).unwrap();
     assert!(matches!(handle.commit().await, Ok(AttemptEnd::Committed(_))));
     assert_eq!(read_counter(&client, "account").await, Ok(2));
+}
+
+#[derive(Debug)]
+enum ShopError {
+    Database(#[expect(dead_code, reason = "only the variant is tested")] Failure),
+    SoldOut,
+}
+
+impl From<Failure> for ShopError {
+    fn from(failure: Failure) -> Self {
+        Self::Database(failure)
+    }
+}
+
+/// Returns whether `key` is open after a function under it has met a retryable failure of another
+/// request, and has returned `convert_failure` of it.
+async fn is_key_open_after<E: From<Failure> + 'static>(
+    client: &Client,
+    key: &str,
+    convert_failure: fn(Failure) -> E,
+) -> bool {
+    let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut other_options = ClientOptions::new([silent_server.local_addr().unwrap().to_string()]);
+    other_options.settings.timeout = std::time::Duration::from_millis(10);
+    let other_client = Client::new(other_options).unwrap();
+    let options = TransactionOptions::default().with_idempotency_key(key);
+    let first_request = client.transact_with(options.clone(), async |_| {
+        other_client.get(("stock", "lamp")).await.map_err(convert_failure)
+    });
+    assert!(first_request.await.is_err());
+    client.transact_with(options, async |_| Ok::<_, Failure>(())).await.is_ok()
+}
+
+#[tokio::test]
+async fn wrapped_transient_failure_leaves_the_key_open() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    assert!(is_key_open_after(&client, "boxed", BoxedError::from).await);
+    assert!(is_key_open_after(&client, "enum", ShopError::from).await);
+    assert!(!is_key_open_after(&client, "other boxed", |_| BoxedError::from("sold out")).await);
+    assert!(!is_key_open_after(&client, "other enum", |_| ShopError::SoldOut).await);
 }

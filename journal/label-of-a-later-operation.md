@@ -1,0 +1,14 @@
+# A repeated checkout was answered `sold_out` although its order existed
+
+**Found by** model testers of the clients, of transactions and of histories. With labels, an error must name the first failing operation.
+
+| Path that named a later one | Fix |
+|---|---|
+| A prepared transaction skipped the diagnosis | It takes the same path. If nothing fails any longer it cannot run again, and ends with `conflict` |
+| A read in an interactive transaction tested only the writes of its own row | It also reads the rows of the earlier writes, and the attempt validates them |
+| The diagnosing read failed, and the server's error was reported and recorded under the key | The read's retryable error is reported. Rows that exceed one response are read seven at a time |
+| An earlier `update` without a condition was not tested | Every earlier `update` is tested |
+
+**Tests.** `python/tests/test_failures.py` and `machine` `labels`, which failed before the fix.
+
+**Cost.** A labelled failure takes the additional read in more cases, and is retryable while an earlier operation's partition is unavailable.
