@@ -12,7 +12,9 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, decode_next};
 use stampede_protocol::id::{LogIndex, PartitionId};
-use stampede_protocol::table_scan::{PageRow, PartitionPage, TableScanRequest, decode_scan_check};
+use stampede_protocol::table_scan::{
+    MAX_SCAN_CURSOR_BYTES, PageRow, PartitionPage, TableScanRequest, decode_scan_check,
+};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_protocol::{Condition, Row, RowRef, Transaction};
 use tokio::task::JoinSet;
@@ -214,7 +216,8 @@ impl Client {
             None => (segment.index, Vec::new()),
             Some(Some((&number, remainder)))
                 if u16::from_be_bytes(number) % segment.count == segment.index
-                    && u16::from_be_bytes(number) < partition_count =>
+                    && u16::from_be_bytes(number) < partition_count
+                    && remainder.len() <= MAX_SCAN_CURSOR_BYTES =>
             {
                 (u16::from_be_bytes(number), remainder.to_vec())
             }
@@ -224,6 +227,8 @@ impl Client {
             }
         };
         let (deadline, mut rows, mut byte_count) = (Instant::now() + PAGE_DURATION, Vec::new(), 0);
+        // Each request has a copy of the conditions.
+        max_concurrency = (PAGE_BYTES / query.check.as_bytes().len()).clamp(1, max_concurrency);
         let (mut request_count, mut concurrency) = (0, 1);
         while partition < partition_count && byte_count < PAGE_BYTES && Instant::now() < deadline {
             let partitions = (partition..partition_count).step_by(segment.count.into());

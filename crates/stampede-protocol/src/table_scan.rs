@@ -12,6 +12,8 @@ use crate::quote_bytes;
 
 /// The group of the metadata record with the hash keys that scans have used. Only an admin may read it.
 pub const SCAN_ORDERS_GROUP: &[u8] = b"scan-orders";
+/// Exceeds the size of every [`PartitionPage::cursor`].
+pub const MAX_SCAN_CURSOR_BYTES: usize = 128 << 10;
 
 /// Asks for the next [`PartitionPage`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

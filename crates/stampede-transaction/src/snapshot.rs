@@ -28,7 +28,7 @@ use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
 use crate::service::clock::CLOCK_GROUP;
-use crate::table_scan::ScanOrders;
+use crate::table_scan::{ScanOrders, compute_ttl_ms};
 
 /// Leaves the clock room to advance without overflow.
 const MAX_CLOCK_MS: u64 = 1 << 52;
@@ -104,6 +104,8 @@ pub struct Snapshot {
     state: PartitionState,
     /// What the settled intents add to the change feeds.
     settled_changes: Vec<ChangeRecord>,
+    /// The group and sort key of each row that an intent without a decision writes.
+    prepared_keys: BTreeSet<[Vec<u8>; 2]>,
 }
 
 impl Snapshot {
@@ -115,6 +117,7 @@ impl Snapshot {
             settled_version: cut_index,
             state: PartitionState::new(hash_seed),
             settled_changes: Vec::new(),
+            prepared_keys: BTreeSet::new(),
         }
     }
 
@@ -174,6 +177,8 @@ impl Snapshot {
                     feeds.as_deref_mut(),
                     Intent::decode_transaction_id(payload),
                 );
+            } else {
+                self.prepared_keys.extend(Intent::iterate_written_keys(payload).map(copy_key));
             }
         }
         Ok(())
@@ -205,7 +210,9 @@ impl Snapshot {
         let rows = self.state.get_store(Space::Rows).iterate().map(move |record| {
             let (StoredRow { expiry_ms, row, .. }, clock_ms) =
                 (StoredRow::decode(record.value)?, clock_ms.clone()?);
-            let ttl_ms = expiry_ms.map(|expiry_ms| expiry_ms.saturating_sub(clock_ms));
+            let is_prepared = || self.prepared_keys.contains(&copy_key(record.key));
+            let ttl_ms =
+                expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms, is_prepared));
             Ok(SnapshotRow { key: record.key, row, ttl_ms })
         });
         rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
@@ -264,6 +271,10 @@ impl Snapshot {
             .for_each(|access| access.write_record(&mut accesses, Some(index)));
         Ok(accesses)
     }
+}
+
+fn copy_key(key: Key) -> [Vec<u8>; 2] {
+    [key.group.to_vec(), key.sort_key.to_vec()]
 }
 
 /// Returns those of `operations` that concern `tables`, or all if that is empty.

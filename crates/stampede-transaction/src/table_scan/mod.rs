@@ -3,6 +3,7 @@
 //! Each copy has its own hash order. The cursor holds a position in each order that the scan has used,
 //! so after a change of primary the scan starts another pass and skips the rows that it has returned.
 
+mod filter;
 mod orders;
 
 use std::ops::ControlFlow;
@@ -22,8 +23,12 @@ use stampede_protocol::transaction::StoredRow;
 use stampede_replication::PrimaryHandle;
 use stampede_store::{Cursor, Key, PassOrder, Record, Store};
 
+use self::filter::RowFilter;
 use self::orders::MAX_ORDER_COUNT;
 pub(crate) use self::orders::ScanOrders;
+use crate::claims::Mode;
+use crate::concurrency::{LockManager, Requester};
+use crate::execution::Access;
 
 /// The bytes that one page may examine.
 const PAGE_BUDGET_BYTES: usize = 256 << 10;
@@ -83,6 +88,7 @@ impl<'a> ScanCursor<'a> {
 /// Reads one page.
 pub(crate) struct PageReader<'a> {
     check: Operation<'a>,
+    filter: RowFilter<'a>,
     cursor: &'a [u8],
     clock_ms: u64,
     /// Concatenated [`PageRow`]s.
@@ -94,11 +100,16 @@ pub(crate) struct PageReader<'a> {
 impl<'a> PageReader<'a> {
     pub fn new(request: &TableScanRequest<'a>, clock_ms: u64) -> Result<Self, Error> {
         let check = decode_scan_check(request.check)?;
-        Ok(Self { check, cursor: request.cursor, clock_ms, rows: Vec::new(), examined_bytes: 0 })
+        let (filter, cursor) = (RowFilter::new(&check), request.cursor);
+        Ok(Self { check, filter, cursor, clock_ms, rows: Vec::new(), examined_bytes: 0 })
     }
 
     /// Returns the encoded [`PartitionPage`].
-    pub fn read_page(&mut self, primary: &mut PrimaryHandle) -> Result<Vec<u8>, Error> {
+    pub fn read_page(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        locks: &LockManager,
+    ) -> Result<Vec<u8>, Error> {
         let mut cursor = ScanCursor::decode(self.cursor, primary.get_next_index())?;
         let state = primary.get_state();
         if state.get_intents().iterate().next().is_some_and(|(index, _)| index < cursor.start_index)
@@ -106,7 +117,15 @@ impl<'a> PageReader<'a> {
             return Ok(encode_page(&[], Some(&cursor), true));
         }
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
-        let Some([group, sort_key]) = &self.read_rows(store, cursor.resolve_positions(&orders)?)
+        let requester = Requester { partition: primary.get_partition(), ..Requester::default() };
+        let is_locked = |key: Key| {
+            !locks.is_row_free(
+                &Access::new(key, store.hash_group(key.group), Mode::Write),
+                &requester,
+            )
+        };
+        let Some([group, sort_key]) =
+            &self.read_rows(store, cursor.resolve_positions(&orders)?, is_locked)
         else {
             return Ok(encode_page(&self.rows, None, false));
         };
@@ -123,6 +142,7 @@ impl<'a> PageReader<'a> {
         &mut self,
         store: &Store,
         mut positions: Vec<(PassOrder, Key)>,
+        is_locked: impl Fn(Key) -> bool,
     ) -> Option<[Vec<u8>; 2]> {
         let own_position =
             positions.extract_if(.., |(order, _)| *order == store.get_pass_order()).next();
@@ -134,15 +154,15 @@ impl<'a> PageReader<'a> {
                 .any(|&(order, last)| order.compute_rank(key) <= order.compute_rank(last))
         };
         let (check, mut last_key) = (self.check, None);
-        let condition_count = check.iterate_conditions().count().max(1);
         store.visit_tables(&[encode_table_prefix(check.table)], &mut pass, |record| {
             self.examined_bytes += RECORD_COST_BYTES;
             if let Some((table, key)) = split_group(record.key.group)
                 && table == check.table
                 && !is_passed(record.key)
             {
-                self.examined_bytes += record.value.len() * condition_count + check.bytes.len();
-                self.select_row(key, record).inspect(|row| encode(&mut self.rows, row));
+                self.examined_bytes += record.value.len() + check.bytes.len();
+                self.select_row(key, record, || is_locked(record.key))
+                    .inspect(|row| encode(&mut self.rows, row));
             }
             if self.examined_bytes < PAGE_BUDGET_BYTES {
                 return ControlFlow::Continue(());
@@ -153,17 +173,31 @@ impl<'a> PageReader<'a> {
         last_key
     }
 
-    /// Returns the row of `record`, unless it is overdue or a condition is false.
-    fn select_row<'r>(&self, key: &'r [u8], record: Record<'r>) -> Option<PageRow<'r>> {
+    /// Returns the row of `record`, unless it has expired or a condition is false.
+    fn select_row<'r>(
+        &self,
+        key: &'r [u8],
+        record: Record<'r>,
+        is_locked: impl FnOnce() -> bool,
+    ) -> Option<PageRow<'r>> {
         let StoredRow { expiry_ms, version, row } =
             StoredRow::decode(record.value).expect("stored rows are valid");
         let version = version.unwrap_or(record.version);
-        let ttl_ms = expiry_ms.map(|expiry_ms| expiry_ms.saturating_sub(self.clock_ms));
-        let current = Some(VersionedRow { row: RowRef::from_trusted_bytes(row), version });
-        let is_selected = ttl_ms != Some(0)
-            && self.check.iterate_conditions().all(|condition| condition.evaluate(current));
+        let ttl_ms = expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, self.clock_ms, is_locked));
+        let current = VersionedRow { row: RowRef::from_trusted_bytes(row), version };
+        let is_selected = ttl_ms != Some(0) && self.filter.matches_row(current);
         is_selected.then_some(PageRow { key, sort_key: record.key.sort_key, version, ttl_ms, row })
     }
+}
+
+/// Returns the remaining lifetime of a row, which is 0 if it has expired. A row does not expire while
+/// `is_locked` holds, because the holder of the lock may renew it.
+pub(crate) fn compute_ttl_ms(
+    expiry_ms: u64,
+    clock_ms: u64,
+    is_locked: impl FnOnce() -> bool,
+) -> u64 {
+    if expiry_ms > clock_ms { expiry_ms - clock_ms } else { is_locked().into() }
 }
 
 fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) -> Vec<u8> {

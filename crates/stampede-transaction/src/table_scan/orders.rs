@@ -22,7 +22,7 @@ struct ScanOrder {
     hash_key: u64,
 }
 
-/// The most recent orders, the oldest first.
+/// The most recently used orders, the least recent first.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ScanOrders(Vec<ScanOrder>);
 
@@ -35,16 +35,17 @@ impl ScanOrders {
         self.0.iter().find(|order| order.id == id).map(|order| PassOrder(order.hash_key))
     }
 
-    /// Returns the id of an order, which it logs unless that has one.
+    /// Returns the id of an order, and logs that it is the most recently used one.
     pub fn register_order(
         mut self,
         primary: &mut PrimaryHandle,
         PassOrder(hash_key): PassOrder,
     ) -> LogIndex {
-        if let Some(order) = self.0.iter().find(|order| order.hash_key == hash_key) {
+        if let Some(order) = self.0.last().filter(|order| order.hash_key == hash_key) {
             return order.id;
         }
-        let id = primary.get_next_index();
+        let known_order = self.0.extract_if(.., |order| order.hash_key == hash_key).next();
+        let id = known_order.map_or(primary.get_next_index(), |order| order.id);
         self.0.push(ScanOrder { id, hash_key });
         self.0.drain(..self.0.len().saturating_sub(MAX_ORDER_COUNT));
         write_metadata(primary, SCAN_ORDERS_GROUP, &self);

@@ -2,12 +2,16 @@
 
 use stampede_client::Target;
 use stampede_protocol::client::{RequestBody, ResponseBody};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::limits::MAX_CONDITION_COUNT;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::table_scan::{PartitionPage, TableScanRequest};
+use stampede_protocol::table_scan::{PageRow, PartitionPage, TableScanRequest};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
-use stampede_protocol::{Row, Transaction};
-use stampede_sim::Options;
+use stampede_protocol::{Comparison, Row, Transaction};
+use stampede_sim::operator::Capture;
+use stampede_sim::{Options, Simulation, Verdict};
 use stampede_state::select_table_records;
 
 use crate::support::*;
@@ -36,4 +40,109 @@ fn neither_a_cursor_nor_a_table_snapshot_contains_the_hash_key() {
             assert!(bytes.windows(hash_key.len()).all(|window| window != hash_key));
         }
     }
+}
+
+/// Reads the page of `TABLE` after `cursor`, which it advances. Returns the sort keys of the rows,
+/// which satisfy the highest legal number of conditions.
+fn read_page(
+    simulation: &mut Simulation,
+    partition: PartitionId,
+    cursor: &mut Vec<u8>,
+) -> Vec<Vec<u8>> {
+    let mut check = Transaction::new();
+    let mut builder = check.check((TABLE, ""));
+    for operand in 0..MAX_CONDITION_COUNT as i64 {
+        builder.if_field("text", Comparison::Ne, operand);
+    }
+    let scan = TransactionRequest::ScanTable(TableScanRequest { check: check.as_bytes(), cursor });
+    let response =
+        simulation.call(Target::Primary(partition), &RequestBody::Transaction(scan)).unwrap();
+    let ResponseBody::Transaction(TransactionResponse::Committed { results }) = response.decode()
+    else {
+        panic!("the scan failed: {:?}", response.decode());
+    };
+    let mut page: PartitionPage = decode(results).unwrap();
+    assert!(!page.is_waiting);
+    page.cursor.clone_into(cursor);
+    std::iter::from_fn(|| decode_next(&mut page.rows).ok())
+        .map(|row: PageRow| row.sort_key.to_vec())
+        .collect()
+}
+
+/// Returns a transaction that puts rows into `PARTICIPANT`, each of which fills a page.
+fn create_large_puts(simulation: &Simulation, sort_keys: &[&str], ttl_ms: u64) -> Transaction {
+    let (key, mut puts) = (simulation.find_key(PARTICIPANT), Transaction::new());
+    for &sort_key in sort_keys {
+        let row = Row::new().with("text", &*"x".repeat(300_000));
+        puts.put((TABLE, &key, sort_key), &row).set_ttl_ms(ttl_ms);
+    }
+    puts
+}
+
+#[test]
+fn scan_and_export_have_a_row_whose_renewal_is_prepared_at_its_expiry_time() {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "c"], 1000)).unwrap();
+    let mut cursor = Vec::new();
+    let mut sort_keys = read_page(&mut simulation, PARTICIPANT, &mut cursor);
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    let mut renewal = create_deposit(&simulation, &[HOME]);
+    renewal
+        .put((TABLE, &simulation.find_key(PARTICIPANT), "b"), &Row::new())
+        .if_exists(true)
+        .set_ttl_ms(60_000);
+    simulation.execute(0, &renewal).unwrap();
+    simulation.run_for(to_millis(1500));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+    while !cursor.is_empty() {
+        sort_keys.extend(read_page(&mut simulation, PARTICIPANT, &mut cursor));
+    }
+
+    // The cut lacks the decision.
+    let sources = [(PARTICIPANT, simulation.get_members(PARTICIPANT)[1])].into();
+    let capture = Capture::start(&mut simulation, 1, &sources);
+    simulation.wait_until("the stream follows the log", |_| capture.is_following());
+    capture.request_marker(&mut simulation, PARTICIPANT);
+    simulation.wait_until("the stream has its marker", |_| capture.is_complete());
+    let backup = capture.finish();
+    let rows = backup.images[0].snapshot.iterate_rows();
+    let exported_keys = Vec::from_iter(rows.map(|row| row.unwrap().key.sort_key));
+    assert_eq!((sort_keys.concat(), exported_keys.concat()), (b"ab".into(), b"b".into()));
+}
+
+#[test]
+fn conditions_do_not_multiply_the_work_of_a_row() {
+    let (mut simulation, mut puts) = (create_cluster(Options::new(1, 3)), Transaction::new());
+    for sort_key in ["a", "b", "c"] {
+        let row = Row::new().with("text", &*"x".repeat(50_000));
+        puts.put((TABLE, &simulation.find_key(HOME), sort_key), &row);
+    }
+    simulation.execute(1, &puts).unwrap();
+    assert_eq!(read_page(&mut simulation, HOME, &mut Vec::new()).concat(), b"abc");
+}
+
+#[test]
+fn cursor_of_a_copy_that_served_an_early_scan_survives_a_move() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let puts = create_large_puts(&simulation, &["a", "b", "c"], 3_600_000);
+    simulation.execute(1, &puts).unwrap();
+    let [first, second, third] = simulation.get_members(PARTICIPANT);
+    read_page(&mut simulation, PARTICIPANT, &mut Vec::new());
+    for _ in 0..31 {
+        simulation.migrate(PARTICIPANT, second);
+        read_page(&mut simulation, PARTICIPANT, &mut Vec::new());
+        simulation.kill_server(second);
+        simulation.start_server(second);
+        simulation.wait_until_healthy();
+    }
+    let mut cursor = Vec::new();
+    simulation.migrate(PARTICIPANT, first);
+    let mut sort_keys = read_page(&mut simulation, PARTICIPANT, &mut cursor);
+    simulation.migrate(PARTICIPANT, third);
+    while !cursor.is_empty() {
+        sort_keys.extend(read_page(&mut simulation, PARTICIPANT, &mut cursor));
+    }
+    assert_eq!(sort_keys.concat(), b"abc");
 }

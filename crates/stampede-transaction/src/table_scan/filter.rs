@@ -1,0 +1,59 @@
+//! The conditions of a table scan, which are tested in one pass over each row.
+
+use stampede_protocol::operation::Operation;
+use stampede_protocol::{Condition, VersionedRow};
+
+/// The conditions on no field, and then the others in the order in which a row stores its fields.
+pub(super) struct RowFilter<'a>(Vec<Condition<'a>>);
+
+impl<'a> RowFilter<'a> {
+    pub fn new(check: &Operation<'a>) -> Self {
+        let mut conditions = Vec::from_iter(check.iterate_conditions());
+        conditions.sort_by_key(|condition| match *condition {
+            Condition::Field { field, .. } => Some(field),
+            Condition::Exists(_) | Condition::Version(_) => None,
+        });
+        Self(conditions)
+    }
+
+    /// Returns whether every condition holds, in time linear in their size plus that of the row.
+    pub fn matches_row(&self, current: VersionedRow) -> bool {
+        let mut fields = current.row.iterate().peekable();
+        self.0.iter().all(|condition| {
+            let Condition::Field { field, comparison, operand } = *condition else {
+                return condition.evaluate(Some(current));
+            };
+            while fields.next_if(|(name, _)| name.as_bytes() < field).is_some() {}
+            fields.peek().is_some_and(|&(name, value)| {
+                name.as_bytes() == field && comparison.evaluate(value, operand)
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::{Itertools, iproduct};
+    use stampede_protocol::table_scan::decode_scan_check;
+    use stampede_protocol::{Comparison, Row, Transaction};
+
+    use super::*;
+
+    #[test]
+    fn filter_agrees_with_the_conditions_in_any_order() {
+        let row = Row::new().with("b", 1).with("bb", 2).with("é", 1);
+        let current = VersionedRow { row: row.to_ref(), version: 7 };
+        let comparisons = iproduct!(["a", "b", "bb", "c", "é"], [Comparison::Eq, Comparison::Gte]);
+        for (comparisons, version) in iproduct!(comparisons.permutations(3), [7, 8]) {
+            let mut transaction = Transaction::new();
+            let mut builder = transaction.check(("table", ""));
+            for (field, comparison) in comparisons {
+                builder.if_field(field, comparison, 1);
+            }
+            builder.if_version(version);
+            let check = decode_scan_check(transaction.as_bytes()).unwrap();
+            let expected = check.check_conditions(Some(current)).is_ok();
+            assert_eq!(RowFilter::new(&check).matches_row(current), expected, "{transaction:?}");
+        }
+    }
+}
