@@ -50,7 +50,7 @@ class Change:
     """One committed change of a row.
 
     Attributes:
-        row: The row after a write. None after the first 8 MiB of one transaction in one partition.
+        row: The row after a write.
         version: The new version of the row, or 0 if it is gone.
         transaction_id: None for an expiry, or if the transaction began before the feed existed.
         position: Increases within `partition`, so a change without a higher one is a repeat.

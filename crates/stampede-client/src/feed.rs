@@ -3,14 +3,16 @@
 //! A feed has one durable cursor, so it serves one consumer. That may be several processes, each of
 //! which reads its own [`Segment`].
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+mod page_cursor;
+mod page_reader;
 
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    ChangeKind, ChangePage, ChangePosition, FeedDefinition, FeedRequest, FeedStatus, QueuedChange,
-    Receipt,
+    ChangeKind, ChangePosition, CreateOptions, FeedDefinition, FeedId, FeedRequest, FeedStatus,
+    FencingToken, QueuedChange, ReadOptions, validate_feed_name,
 };
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
@@ -18,19 +20,16 @@ use stampede_protocol::operation::split_group;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, RowRef};
 
+use self::page_cursor::PageCursor;
+use self::page_reader::PageReader;
 use crate::admin::run_bounded;
 use crate::handshake::create_transport_error;
 use crate::{Client, Segment};
 
-/// The number of partitions that are polled together. A page also revisits as many that have a backlog.
-const POLLED_PARTITION_COUNT: usize = 64;
-/// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
-/// two bounds. Changes accumulate meanwhile, so that one request and one log entry serve many.
-const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(250);
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// One round empties a feed, and a second finds it empty.
-const UNPACED_ROUND_COUNT: u8 = 2;
+/// The partition that issues the [`FencingToken`]s, and applies each creation and deletion first.
+const FIRST_PARTITION: PartitionId = PartitionId(0);
+/// How often a creation starts while concurrent requests supersede it.
+const MAX_CREATION_ATTEMPT_COUNT: usize = 32;
 
 /// One committed change of a row.
 #[derive(Clone, Debug, PartialEq)]
@@ -43,7 +42,7 @@ pub struct Change {
     pub key: Vec<u8>,
     /// The sort key.
     pub sort_key: Vec<u8>,
-    /// The row after a write. `None` after the first 8 MiB of one transaction in one partition.
+    /// The row after a write.
     pub row: Option<Row>,
     /// The new version of the row, or 0 if it is gone.
     pub version: LogIndex,
@@ -73,28 +72,6 @@ impl FeedPage {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct PageCursor {
-    /// The index, within the segment, of the next partition to poll.
-    next_index: usize,
-    receipts: BTreeMap<PartitionId, Receipt>,
-    backlogged_partitions: Vec<PartitionId>,
-    /// The number of rounds over the partitions that have ended since one had a backlog.
-    round_count: u8,
-}
-
-impl PageCursor {
-    fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        let is_bounded = |cursor: &Self| {
-            cursor.receipts.len().max(cursor.backlogged_partitions.len())
-                <= 2 * POLLED_PARTITION_COUNT
-        };
-        (decode(bytes).ok().filter(is_bounded)).ok_or_else(|| {
-            Error::new(ErrorCode::InvalidRequest, "cursor was not returned by a feed")
-        })
-    }
-}
-
 /// Reads one segment of a feed, and acknowledges each page when it is asked for the next.
 #[derive(Debug)]
 pub struct FeedConsumer {
@@ -116,8 +93,15 @@ impl FeedConsumer {
     /// Acknowledges the previous page, so that the next consumer does not get it again.
     pub async fn acknowledge_page(&mut self) -> Result<(), Error> {
         let Some(cursor) = &self.cursor else { return Ok(()) };
-        let receipts = PageCursor::decode(cursor)?.receipts;
-        self.client.advance_cursors(&self.name, receipts, &[]).await.map(drop)
+        let PageCursor { receipts, state, .. } = PageCursor::decode(&self.name, Some(cursor))?;
+        let options = ReadOptions { feed_id: state.feed_id, max_bytes: None };
+        run_bounded(receipts.into_iter(), |(partition, receipt)| {
+            let (client, name, receipt) = (self.client.clone(), self.name.clone(), Some(receipt));
+            let request = FeedRequest::Advance { name, receipt, needs_page: false, options };
+            async move { client.call_feed(partition, &request).await }
+        })
+        .await
+        .map(drop)
     }
 }
 
@@ -127,28 +111,29 @@ impl Client {
     /// may have reached only some partitions, and can be repeated.
     pub async fn create_feed(&self, definition: FeedDefinition) -> Result<(), Error> {
         definition.validate()?;
-        let request = FeedRequest::Create(definition);
-        // Of two concurrent definitions, only the one that the first partition accepts goes on.
-        self.call_feed(PartitionId(0), &request).await?;
-        self.run_on_partitions(move |client, partition| {
-            let request = request.clone();
-            async move { client.call_feed(partition, &request).await }
-        })
-        .await
-        .map(drop)
+        for _ in 1..MAX_CREATION_ATTEMPT_COUNT {
+            match self.attempt_creation(&definition).await {
+                Err(error) if error.code == ErrorCode::Conflict => {}
+                result => return result,
+            }
+        }
+        self.attempt_creation(&definition).await
     }
 
-    /// Deletes the feed `name`, if it exists, with its unacknowledged changes.
+    /// Deletes the feed `name`, if it exists, with its unacknowledged changes. It fails with `conflict` if
+    /// the feed is created meanwhile.
     pub async fn delete_feed(&self, name: &str) -> Result<(), Error> {
-        self.run_on_partitions(|client, partition| {
-            let request = FeedRequest::Delete(name.to_owned());
+        validate_feed_name(name)?;
+        let token = self.issue_fencing_token().await?;
+        let delete_in_partition = |client: Self, partition| {
+            let request = FeedRequest::Delete(name.to_owned(), token);
             async move {
                 while !decode_results::<bool>(&client.call_feed(partition, &request).await?)? {}
                 Ok(())
             }
-        })
-        .await
-        .map(drop)
+        };
+        delete_in_partition(self.clone(), FIRST_PARTITION).await?;
+        self.run_on_partitions(delete_in_partition).await.map(drop)
     }
 
     /// Returns the state of every feed, by name.
@@ -177,72 +162,57 @@ impl Client {
     /// Acknowledges the page that returned `cursor`, if any, and reads the next one.
     ///
     /// The calls of a consumer that keeps up are paced, so it needs no pause of its own. They poll each
-    /// partition every 0.1 to 1 s, and return an empty page after at most twice that time.
+    /// partition every 0.1 to 1 s, and return an empty page after at most twice that time. An empty
+    /// page means that every commit from before the call has been delivered. So while a partition is
+    /// unavailable, a call returns the changes of the others, and fails if there are none for 20 s.
     pub async fn read_feed_page(
         &self,
         name: &str,
         segment: Segment,
         cursor: Option<&[u8]>,
     ) -> Result<FeedPage, Error> {
-        let partition_count = self.get_partition_count().await?;
-        let partitions: Vec<_> = segment.iterate_partitions(partition_count).collect();
-        let interval = (POLL_TIME_PER_PARTITION * partition_count.into())
-            .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-        let pause = interval / partitions.len().div_ceil(POLLED_PARTITION_COUNT).max(1) as u32;
-        let mut cursor = cursor.map(PageCursor::decode).transpose()?.unwrap_or_default();
-        let (mut page, mut has_polled_first) = (FeedPage::default(), false);
-        loop {
-            if cursor.round_count >= UNPACED_ROUND_COUNT {
-                tokio::time::sleep(pause).await;
-            }
-            has_polled_first |= cursor.next_index == 0;
-            let mut polled = std::mem::take(&mut cursor.backlogged_partitions);
-            polled.truncate(POLLED_PARTITION_COUNT);
-            polled.extend(partitions.iter().skip(cursor.next_index).take(POLLED_PARTITION_COUNT));
-            let next_index = cursor.next_index.saturating_add(POLLED_PARTITION_COUNT);
-            cursor.next_index = if next_index < partitions.len() { next_index } else { 0 };
-            let receipts = std::mem::take(&mut cursor.receipts);
-            for (partition, results) in self.advance_cursors(name, receipts, &polled).await? {
-                let ChangePage { lost_count, changes, receipt, has_more } =
-                    decode_results(&results)?;
-                page.lost_count += lost_count;
-                decode_changes(partition, changes, &mut page.changes)?;
-                cursor.receipts.extend(
-                    (lost_count > 0 || !changes.is_empty()).then_some((partition, receipt)),
-                );
-                cursor.backlogged_partitions.extend(has_more.then_some(partition));
-            }
-            cursor.round_count =
-                cursor.round_count.saturating_add(u8::from(cursor.next_index == 0));
-            if !cursor.backlogged_partitions.is_empty() {
-                cursor.round_count = 0;
-            }
-            let is_round_complete = has_polled_first && cursor.next_index == 0;
-            if !page.is_empty() || is_round_complete && cursor.backlogged_partitions.is_empty() {
-                encode(&mut page.cursor, &cursor);
-                return Ok(page);
-            }
-        }
+        self.read_budgeted_feed_page(name, segment, cursor, |_| Ok(())).await
     }
 
-    /// Sends `receipts`, and returns the encoded page of each of the `polled` partitions.
-    async fn advance_cursors(
+    /// Like [`Self::read_feed_page`]. Before each batch of requests, it calls `reserve_bytes` with the
+    /// highest encoded size of the changes that it then holds, and fails if that does.
+    pub async fn read_budgeted_feed_page(
         &self,
         name: &str,
-        receipts: BTreeMap<PartitionId, Receipt>,
-        polled: &[PartitionId],
-    ) -> Result<Vec<(PartitionId, Vec<u8>)>, Error> {
-        let partitions: BTreeSet<_> = receipts.keys().chain(polled).copied().collect();
-        let mut pages = run_bounded(partitions.into_iter(), |partition| {
-            let (receipt, needs_page) =
-                (receipts.get(&partition).copied(), polled.contains(&partition));
-            let (client, request) =
-                (self.clone(), FeedRequest::Advance { name: name.to_owned(), receipt, needs_page });
-            async move { Ok((partition, client.call_feed(partition, &request).await?)) }
-        })
-        .await?;
-        pages.retain(|(_, page)| !page.is_empty());
-        Ok(pages)
+        segment: Segment,
+        cursor: Option<&[u8]>,
+        reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
+    ) -> Result<FeedPage, Error> {
+        PageReader::new(self, name, segment, cursor).await?.read_page(reserve_bytes).await
+    }
+
+    async fn attempt_creation(&self, definition: &FeedDefinition) -> Result<(), Error> {
+        let token = self.issue_fencing_token().await?;
+        let create_in_partition = |client: Self, partition, id, replaces_other_id| {
+            let request = FeedRequest::Create(
+                definition.clone(),
+                CreateOptions { token, id, replaces_other_id },
+            );
+            async move {
+                loop {
+                    if let Some(id) = decode_results::<Option<FeedId>>(
+                        &client.call_feed(partition, &request).await?,
+                    )? {
+                        return Ok(id);
+                    }
+                }
+            }
+        };
+        // Of two concurrent definitions, only the one that the first partition accepts goes on.
+        let id = create_in_partition(self.clone(), FIRST_PARTITION, FeedId(rand::random()), false)
+            .await?;
+        self.run_on_partitions(|client, partition| create_in_partition(client, partition, id, true))
+            .await
+            .map(drop)
+    }
+
+    async fn issue_fencing_token(&self) -> Result<FencingToken, Error> {
+        decode_results(&self.call_feed(FIRST_PARTITION, &FeedRequest::IssueToken).await?)
     }
 
     async fn run_on_partitions<V: Send + 'static, F>(

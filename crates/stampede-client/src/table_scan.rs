@@ -30,7 +30,7 @@ const PAGE_DURATION: Duration = Duration::from_millis(250);
 /// The most partitions that [`Client::read_table_page`] reads at once, where each has few rows.
 const MAX_PAGE_CONCURRENCY: usize = 16;
 /// How long a scan waits for one partition that is unavailable or overloaded.
-const PARTITION_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const PARTITION_TIMEOUT: Duration = Duration::from_secs(20);
 /// How much of that remains after the first failure, which a pause of this process may have caused.
 const MIN_RETRY_PERIOD: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -291,25 +291,32 @@ impl Client {
     ) -> Result<Vec<u8>, Error> {
         let (body, mut backoff) = (RequestBody::Transaction(request), Backoff::new());
         loop {
-            let result = self.call(Target::Primary(partition), &body).await;
-            match result.as_ref().map(|response| response.decode()) {
-                Ok(ResponseBody::Transaction(TransactionResponse::Committed { results })) => {
-                    return Ok(results.to_vec());
-                }
-                Ok(ResponseBody::Transaction(TransactionResponse::Aborted(error))) => {
-                    return Err(error);
-                }
-                Ok(body) => {
-                    return Err(create_transport_error(format!("unexpected response {body:?}")));
-                }
-                Err(error) if error.code == ErrorCode::OutcomeUnknown => {
-                    backoff
-                        .wait_or_fail(Error::new(ErrorCode::Unavailable, &error.message))
-                        .await?;
-                }
-                Err(error) => backoff.wait_or_fail(error.clone()).await?,
+            match self.call_partition_once(partition, &body, None).await {
+                Ok(answer) => return answer,
+                Err(error) => backoff.wait_or_fail(error).await?,
             }
         }
+    }
+
+    /// Sends the idempotent request `body`. The inner result is the answer of the partition.
+    pub(crate) async fn call_partition_once(
+        &self,
+        partition: PartitionId,
+        body: &RequestBody<'_>,
+        timeout: Option<Duration>,
+    ) -> Result<Result<Vec<u8>, Error>, Error> {
+        let result = self.call_with(Target::Primary(partition), body, timeout).await;
+        let response = result.map_err(|error| match error.code {
+            ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
+            _ => error,
+        })?;
+        Ok(match response.decode() {
+            ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
+                Ok(results.to_vec())
+            }
+            ResponseBody::Transaction(TransactionResponse::Aborted(error)) => Err(error),
+            body => Err(create_transport_error(format!("unexpected response {body:?}"))),
+        })
     }
 }
 

@@ -13,12 +13,13 @@ use stampede_protocol::handshake::AccessLevel;
 use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
-use crate::budget::{Account, run_blocking};
+use crate::budget::{Account, MAX_SMALL_BYTES, run_blocking};
 use crate::response::{ApiError, create_charged_response};
 
 /// What a page of ordinary rows occupies while its response is built.
 const SCAN_CHARGE_BYTES: usize = 1 << 20;
-const FEED_CHARGE_BYTES: usize = 16 << 20;
+/// What each byte of a page may occupy meanwhile. JSON takes six bytes for a boolean that is stored in one.
+const PAGE_CHARGE_FACTOR: usize = 8;
 
 /// Read the next rows of a table
 ///
@@ -41,6 +42,10 @@ pub(crate) async fn scan_table(
     let mut charge = account.create_charge();
     charge.try_resize(SCAN_CHARGE_BYTES)?;
     let page = gateway.client.read_table_page(&query, segment, cursor.as_deref()).await?;
+    let page_bytes: usize = page.rows.iter().map(|row| row.row.to_ref().as_bytes().len()).sum();
+    if PAGE_CHARGE_FACTOR * page_bytes > SCAN_CHARGE_BYTES {
+        charge.try_resize(PAGE_CHARGE_FACTOR * page_bytes)?;
+    }
     Ok(run_blocking(move || create_charged_response(&TableScanResponse::from(&page), charge)).await)
 }
 
@@ -70,7 +75,13 @@ pub(crate) async fn read_feed(
     let (request, _body_charge) =
         body.parse_with(|body| parse_json::<FeedReadRequest>(body)).await?;
     let mut charge = account.create_charge();
-    charge.try_resize(FEED_CHARGE_BYTES)?;
-    let page = request.read_page(&gateway.client).await?;
+    let reserve_bytes = |page_bytes| {
+        if page_bytes > MAX_SMALL_BYTES {
+            return charge.try_resize(PAGE_CHARGE_FACTOR * page_bytes);
+        }
+        charge.resize(0);
+        Ok(())
+    };
+    let page = request.read_page(&gateway.client, reserve_bytes).await?;
     Ok(run_blocking(move || create_charged_response(&FeedReadResponse::from(&page), charge)).await)
 }

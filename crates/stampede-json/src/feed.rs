@@ -24,11 +24,15 @@ pub struct FeedReadRequest {
 }
 
 impl FeedReadRequest {
-    /// Carries out the request.
-    pub async fn read_page(&self, client: &Client) -> Result<FeedPage, Error> {
+    /// Carries out the request. See [`Client::read_budgeted_feed_page`] for `reserve_bytes`.
+    pub async fn read_page(
+        &self,
+        client: &Client,
+        reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
+    ) -> Result<FeedPage, Error> {
         let segment = Segment::new(self.segment, self.segment_count.unwrap_or(1))?;
         let cursor = self.cursor.as_deref().map(decode_cursor).transpose()?;
-        client.read_feed_page(&self.feed, segment, cursor.as_deref()).await
+        client.read_budgeted_feed_page(&self.feed, segment, cursor.as_deref(), reserve_bytes).await
     }
 }
 
@@ -57,7 +61,7 @@ pub struct JsonChange<'a> {
     table: &'a str,
     key: JsonBytes<'a>,
     sort_key: JsonBytes<'a>,
-    /// The row after a write. Null after the first 8 MiB of one transaction in one partition.
+    /// The row after a write.
     #[schema(value_type = Option<JsonRow>)]
     row: Option<RowView<'a>>,
     /// The new version of the row, or 0 if it is gone.

@@ -5,23 +5,36 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
+use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, TransactionId};
-use crate::limits::MAX_TABLE_NAME_BYTES;
+use crate::limits::{MAX_ROW_BYTES, MAX_TABLE_NAME_BYTES};
 use crate::operation::is_reserved_table;
 
 /// The most feeds of one cluster, and the most tables of one feed.
 pub const MAX_FEED_COUNT: usize = 16;
 /// Starts the group of each metadata record that holds a [`QueuedChange`].
 pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
+/// The highest effective [`ReadOptions::max_bytes`], which every change fits.
+pub const MAX_CHANGE_PAGE_BYTES: u32 = MAX_ROW_BYTES as u32 + (64 << 10);
+
+/// A random number that distinguishes a feed from others that have had its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedId(pub u64);
+
+/// Orders the creations and deletions of feeds. Each takes a token from partition 0, and is applied there
+/// before any other partition. A partition answers `conflict` to a request that a later one has superseded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FencingToken(pub LogIndex);
 
 /// A request to one partition. Each may be repeated, and is answered by
 /// [`TransactionResponse::Committed`](crate::transaction::TransactionResponse::Committed).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FeedRequest {
-    /// Starts a feed at the end of its tables' queues. There are no results.
-    Create(FeedDefinition),
+    /// Starts a feed at the end of its tables' queues. The result is its [`FeedId`], or `None` after one
+    /// bounded step of deleting its predecessor.
+    Create(FeedDefinition, #[serde(deserialize_with = "read_trailing_field")] CreateOptions),
     /// Takes one bounded step of deleting the named feed. The result is whether it is gone.
-    Delete(String),
+    Delete(String, FencingToken),
     /// The result is the [`FeedStatus`] of each feed.
     List,
     /// Advances the feed's cursor. The result is the next [`ChangePage`], if `needs_page`.
@@ -32,7 +45,44 @@ pub enum FeedRequest {
         receipt: Option<Receipt>,
         /// Whether to read on.
         needs_page: bool,
+        /// The message may end before this field.
+        #[serde(deserialize_with = "read_trailing_field")]
+        options: ReadOptions,
     },
+    /// The result is a [`FencingToken`] above all that the partition has issued.
+    IssueToken,
+}
+
+/// The incarnation that [`FeedRequest::Create`] starts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CreateOptions {
+    /// The position of the request among all creations and deletions.
+    pub token: FencingToken,
+    /// The id of the feed, if it is new.
+    pub id: FeedId,
+    /// Whether partition 0 has confirmed `id`, so that a feed with another one was deleted there.
+    pub replaces_other_id: bool,
+}
+
+/// Restricts a [`FeedRequest::Advance`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadOptions {
+    /// The request fails if the feed has another id.
+    pub feed_id: Option<FeedId>,
+    /// Bounds [`ChangePage::changes`]. By default they have up to 64 KiB, or are one larger change.
+    pub max_bytes: Option<u32>,
+}
+
+/// Checks the length of the name of a feed.
+pub fn validate_feed_name(name: &str) -> Result<(), Error> {
+    if (1..=MAX_TABLE_NAME_BYTES).contains(&name.len()) {
+        return Ok(());
+    }
+    let message = format!(
+        "the name of a feed must have 1 to {MAX_TABLE_NAME_BYTES} bytes, not {}",
+        name.len()
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
 }
 
 /// What a feed holds.
@@ -52,9 +102,10 @@ impl FeedDefinition {
 
     /// Checks the names and their number.
     pub fn validate(&self) -> Result<(), Error> {
+        validate_feed_name(&self.name)?;
         let is_valid = |name: &String| (1..=MAX_TABLE_NAME_BYTES).contains(&name.len());
-        let message = if !is_valid(&self.name) || !self.tables.iter().all(is_valid) {
-            format!("the name of a feed or a table must have 1 to {MAX_TABLE_NAME_BYTES} bytes")
+        let message = if !self.tables.iter().all(is_valid) {
+            format!("the name of a table must have 1 to {MAX_TABLE_NAME_BYTES} bytes")
         } else if !(1..=MAX_FEED_COUNT).contains(&self.tables.len()) {
             format!("a feed must have 1 to {MAX_FEED_COUNT} tables, not {}", self.tables.len())
         } else if let Some(table) =
@@ -123,6 +174,17 @@ pub struct ChangePage<'a> {
     pub receipt: Receipt,
     /// Whether the feed continues after the page.
     pub has_more: bool,
+    /// The id of the feed.
+    pub feed_id: FeedId,
+    /// The [`ReadOptions::max_bytes`] that suffice for the first change after the page.
+    pub next_change_bytes: u32,
+    /// The partition's [`FeedStatus::backlog_bytes`], which include the page.
+    pub backlog_bytes: u64,
+    /// If there is no backlog, the oldest intent that may write a table of the feed. Its commit may have
+    /// been acknowledged, so the consumer has not caught up until it is resolved.
+    pub first_intent_index: Option<LogIndex>,
+    /// The index of the partition's next entry.
+    pub next_index: LogIndex,
 }
 
 /// What happened to a row.
@@ -153,7 +215,7 @@ pub struct QueuedChange<'a> {
     pub version: LogIndex,
     /// `None` for an expiry, and for a transaction that began before the feed existed.
     pub transaction_id: Option<TransactionId>,
-    /// The encoded row after a write, unless the transaction has written too much in this partition.
+    /// The encoded row after a write.
     #[serde(with = "serde_bytes", borrow)]
     pub row: Option<&'a [u8]>,
 }

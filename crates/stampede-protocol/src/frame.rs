@@ -3,7 +3,7 @@
 //! A frame is the body length (`u32`), the addressed partition (`u16`), both little-endian, and a
 //! body in the postcard format. A server routes a frame to a worker by its header alone.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::id::PartitionId;
 
@@ -116,6 +116,13 @@ pub fn decode_next<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, Fr
     let (value, remainder) = postcard::take_from_bytes(input)?;
     *input = remainder;
     Ok(value)
+}
+
+/// Deserializes the last field of a value, which has its default if the input ends before it.
+pub fn read_trailing_field<'a, D: Deserializer<'a>, T: Deserialize<'a> + Default>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(input).unwrap_or_default())
 }
 
 struct AppendFlavor<'a>(&'a mut Vec<u8>);

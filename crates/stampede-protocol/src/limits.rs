@@ -23,8 +23,10 @@ pub const MAX_EXAMINED_BYTES: usize = 32 << 20;
 pub const MAX_NESTING_DEPTH: usize = 32;
 /// The largest body of a frame from a client, in bytes.
 pub const MAX_REQUEST_FRAME_BYTES: usize = MAX_TRANSACTION_BYTES + (64 << 10);
-/// The largest body of a frame from a server, in bytes. One log entry must fit.
-pub const MAX_FRAME_BYTES: usize = 64 << 20;
+/// The largest body of a frame from a server, in bytes. One log entry must fit: the keys (8 MiB),
+/// after-images (16) and results (8) of a transaction; for the feeds, the keys and after-images again, the
+/// rows that additions have changed (16), and the keys and rows that earlier changes referred to (16).
+pub const MAX_FRAME_BYTES: usize = 96 << 20;
 /// The largest number of conditions of one operation.
 pub const MAX_CONDITION_COUNT: usize = 1024;
 /// The largest number of rows in one page of a scan. A larger `limit` yields a cursor.

@@ -1,11 +1,12 @@
 //! The transaction requests of a client and their responses.
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::commit::AttemptId;
 use crate::encoding::{append_bytes, count_varint_bytes, read_byte, read_varint, write_varint};
 use crate::error::Error;
 use crate::frame::FrameError;
+use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::table_scan::TableScanRequest;
 
@@ -80,12 +81,8 @@ pub struct Execute<'a> {
     #[serde(with = "serde_bytes")]
     pub operations: &'a [u8],
     /// The direct attempt whose `Prepare`s the client has sent. The message may end before this field.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_trailing_attempt")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_trailing_field")]
     pub attempt: Option<AttemptId>,
-}
-
-fn read_trailing_attempt<'a, D: Deserializer<'a>>(input: D) -> Result<Option<AttemptId>, D::Error> {
-    Ok(Option::deserialize(input).unwrap_or_default())
 }
 
 /// One participant's share of the [`Execute`] that has the same `attempt`.

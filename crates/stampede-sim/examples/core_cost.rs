@@ -261,12 +261,18 @@ impl Cluster {
     /// Acknowledges the page of `receipt`, or else reads one.
     fn advance_feed(&mut self, partition: u16, receipt: Option<Receipt>) {
         let (name, needs_page) = (FEED_NAME.to_owned(), receipt.is_none());
-        self.send_feed_request(partition, &FeedRequest::Advance { name, receipt, needs_page });
+        self.send_feed_request(
+            partition,
+            &FeedRequest::Advance { name, receipt, needs_page, options: Default::default() },
+        );
     }
 
     fn create_feed(&mut self, table: &str, partition_count: u16) {
         let (name, tables) = (FEED_NAME.to_owned(), vec![table.to_owned()]);
-        let request = FeedRequest::Create(FeedDefinition { name, tables, max_bytes: u64::MAX });
+        let request = FeedRequest::Create(
+            FeedDefinition { name, tables, max_bytes: u64::MAX },
+            Default::default(),
+        );
         (0..partition_count).for_each(|partition| self.send_feed_request(partition, &request));
         self.feed_partition_count = partition_count;
     }

@@ -5,8 +5,12 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
+use stampede_protocol::operation::iterate_operations;
+use stampede_store::Key;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use crate::AccessRecord;
 
 /// The locks and the pending writes of one attempt in one participant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +35,7 @@ pub struct IntentHeader {
 /// What an intent locks and writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IntentBody<'a> {
-    /// Concatenated [`AccessRecord`](crate::AccessRecord)s.
+    /// Concatenated [`AccessRecord`]s.
     Accesses(&'a [u8]),
     /// Encoded operations. Only an execution yields their accesses, so to commit them a primary logs
     /// their writes and aborts the intent.
@@ -77,6 +81,20 @@ impl<'a> Intent<'a> {
         let mut varints = bytes.get(size_of::<FixedFields>()..usize::from(bytes.first()? >> 1))?;
         read_attempt(&mut varints)?;
         decode(varints).ok()
+    }
+
+    /// Iterates over the rows that the encoded intent `bytes` may write, with repetitions.
+    pub fn iterate_written_keys(bytes: &'a [u8]) -> impl Iterator<Item = Key<'a>> {
+        let operations = match Self::decode(bytes) {
+            Some(Self { body: IntentBody::Operations(operations), .. }) => operations,
+            _ => &[],
+        };
+        let operation_keys = iterate_operations(operations)
+            .filter(|operation| operation.kind.is_write())
+            .map(|operation| Key { group: operation.group, sort_key: operation.sort_key });
+        AccessRecord::iterate(Self::decode_accesses(bytes))
+            .filter_map(|access| access.kind.is_write().then_some(access.key))
+            .chain(operation_keys)
     }
 
     /// Returns the accesses of the encoded intent `bytes`, if it has any.

@@ -11,6 +11,7 @@ use stampede_protocol::transaction::TransactionResponse;
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::feed::FeedSlot;
 use crate::key_coverage;
 use crate::records::write_metadata;
 use crate::service::AWAITING_RESTORE_GROUP;
@@ -47,12 +48,14 @@ pub(crate) fn handle_feed_request(
             )
         })?;
     caller.client.access.require_level(match request {
-        FeedRequest::Create(_) | FeedRequest::Delete(_) => AccessLevel::Admin,
+        FeedRequest::Create(..) | FeedRequest::Delete(..) | FeedRequest::IssueToken => {
+            AccessLevel::Admin
+        }
         FeedRequest::Advance { .. } => AccessLevel::ReadWrite,
         FeedRequest::List => AccessLevel::ReadOnly,
     })?;
     check_capacity(context)?;
-    let result = context.service.feeds.handle_request(&mut context.primary, request);
+    let result = FeedSlot::handle_request(context, request);
     hold_result(context, caller, result);
     Ok(())
 }

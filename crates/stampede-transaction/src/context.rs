@@ -17,6 +17,7 @@ use crate::execution::Execution;
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
+use crate::service::Timer;
 use crate::service::reservations::LeaseExtension;
 use crate::work_budget::WorkBudget;
 use crate::{Messenger, PartitionService, Statistics};
@@ -127,15 +128,10 @@ impl Context<'_> {
         id: Option<TransactionId>,
     ) {
         let partition_count = self.get_partition_count();
-        if let Some(feeds) = self.service.feeds.get_feeds_mut() {
-            feeds.queue_changes(
-                &mut self.primary,
-                keys,
-                removal_kind,
-                id,
-                partition_count,
-                self.now,
-            );
+        if let Some(feeds) = self.service.feeds.get_feeds_mut()
+            && feeds.queue_changes(&mut self.primary, keys, removal_kind, id, partition_count)
+        {
+            self.service.advance_timer(Timer::FeedRetention, self.now);
         }
     }
 }

@@ -27,8 +27,8 @@ use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
-    Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, interactive,
-    key_coverage, outcomes,
+    Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feed,
+    interactive, key_coverage, outcomes,
 };
 
 /// A snapshot of tables needs a marker too. Its reader cannot use up those that backups need.
@@ -341,6 +341,7 @@ fn run_timers(context: &mut Context) {
                 Timer::Expiry => expiry::sweep_overdue_rows(context),
                 Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
                 Timer::Outcomes => outcomes::advance_floor(context),
+                Timer::FeedRetention => feed::enforce_retention(context),
             }
         }
     }

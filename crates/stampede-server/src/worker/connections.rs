@@ -25,7 +25,8 @@ const CLIENT_PAUSE_BYTES: usize = 64 << 10;
 /// Above this much output, and until the pause ends, requests that were already read wait too.
 const CLIENT_CONGESTION_BYTES: usize = 4 << 20;
 /// A connection is closed instead of buffering more output than this.
-const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+const MAX_OUTPUT_BYTES: usize = 256 << 20;
+const _: () = assert!(MAX_OUTPUT_BYTES >= 2 * MAX_FRAME_BYTES);
 /// Above the buffer budget, clients that have made no progress for this time are closed.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Above this multiple of the buffer budget, clients are closed even if they make progress.

@@ -4,7 +4,8 @@ use stampede_client::Target;
 use stampede_client::machine::Reply;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::feed::{
-    ChangePage, ChangePosition, FeedDefinition, FeedRequest, QueuedChange,
+    ChangePage, ChangePosition, CreateOptions, FeedDefinition, FeedId, FeedRequest, FencingToken,
+    QueuedChange, ReadOptions,
 };
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::PartitionId;
@@ -28,17 +29,31 @@ pub struct FeedContent {
 /// Creates a feed in every partition.
 pub fn create_feed(simulation: &mut Simulation, name: &str, tables: &[&str], max_bytes: u64) {
     let tables = tables.iter().map(|&table| table.to_owned()).collect();
-    let request = FeedRequest::Create(FeedDefinition { name: name.to_owned(), tables, max_bytes });
+    let token = issue_fencing_token(simulation);
+    let options = CreateOptions { token, id: FeedId(token.0), replaces_other_id: true };
+    let request =
+        FeedRequest::Create(FeedDefinition { name: name.to_owned(), tables, max_bytes }, options);
     for partition in simulation.list_partitions() {
-        call_feed(simulation, partition, &request);
+        while decode(&call_feed(simulation, partition, &request)) == Ok(None::<FeedId>) {}
     }
+}
+
+/// Returns the token for a creation or deletion of a feed.
+pub fn issue_fencing_token(simulation: &mut Simulation) -> FencingToken {
+    decode(&call_feed(simulation, PartitionId(0), &FeedRequest::IssueToken))
+        .expect("the token is valid")
 }
 
 /// Reads and acknowledges all changes of the feed `name` in `partition`.
 pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &str) -> FeedContent {
     let (mut content, mut receipt) = (FeedContent::default(), None);
     loop {
-        let request = FeedRequest::Advance { name: name.to_owned(), receipt, needs_page: true };
+        let request = FeedRequest::Advance {
+            name: name.to_owned(),
+            receipt,
+            needs_page: true,
+            options: ReadOptions::default(),
+        };
         let results = call_feed(simulation, partition, &request);
         let mut page: ChangePage = decode(&results).expect("the page is valid");
         if page.changes.is_empty() && page.lost_count == 0 {

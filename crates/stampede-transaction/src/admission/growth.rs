@@ -15,6 +15,8 @@ use crate::execution::Execution;
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
 /// The same for recorded outcomes and their replies. Deletions may use as much again.
 const OUTCOME_RESERVE_BYTES: u32 = 64 << 20;
+/// The backlog of a feed, in all partitions together, up to which deletions may take more than they free.
+const FEED_RESERVE_BYTES: u64 = 64 << 20;
 
 /// Rejects `execution` if it needs space that a member does not have. Idempotency keys draw on a
 /// reserve, so that a keyed deletion or a status query by key can finish.
@@ -24,11 +26,19 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
         context.service.load.key_reserve_used_bytes = 0;
         return Ok(());
     };
-    // A deletion frees about as much as its queued change takes.
     let mut stored_rows = (execution.get_accesses().iter())
         .filter(|access| access.is_write() && access.count_deleted_bytes() == 0);
     if stored_rows.any(|access| context.service.feeds.has_group(access.key.group)) {
         return Err(create_growth_error(server, limit, "writes that a feed would queue"));
+    }
+    let max_backlog_bytes = FEED_RESERVE_BYTES / u64::from(context.get_partition_count());
+    let (feeds, state) = (&context.service.feeds, context.primary.get_state());
+    if let Some(name) = feeds.find_growing_feed(state, execution.get_accesses(), max_backlog_bytes)
+    {
+        let subject = format!(
+            "deletions that free less than feed {name:?} would queue; read or delete that feed"
+        );
+        return Err(create_growth_error(server, limit, &subject));
     }
     let max_reserve_bytes = KEY_RESERVE_BYTES / u32::from(context.get_partition_count());
     let mut used_bytes = context.service.load.key_reserve_used_bytes;

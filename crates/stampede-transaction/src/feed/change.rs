@@ -2,7 +2,6 @@
 
 use stampede_protocol::feed::{ChangeKind, QueuedChange};
 use stampede_protocol::id::TransactionId;
-use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::PartitionState;
@@ -13,17 +12,15 @@ pub(super) struct ChangeReader {
     /// The change of an absent row.
     removal_kind: ChangeKind,
     transaction_id: Option<TransactionId>,
-    /// The size of the rows that have been read.
-    row_bytes: usize,
 }
 
 impl ChangeReader {
     pub fn new(removal_kind: ChangeKind, transaction_id: Option<TransactionId>) -> Self {
-        Self { removal_kind, transaction_id, row_bytes: 0 }
+        Self { removal_kind, transaction_id }
     }
 
     #[inline]
-    pub fn read_change<'a>(&mut self, state: &'a PartitionState, key: Key<'a>) -> QueuedChange<'a> {
+    pub fn read_change<'a>(&self, state: &'a PartitionState, key: Key<'a>) -> QueuedChange<'a> {
         let mut change = QueuedChange {
             group: key.group,
             sort_key: key.sort_key,
@@ -35,10 +32,8 @@ impl ChangeReader {
         if let Some(record) = state.get_store(Space::Rows).get(key) {
             let StoredRow { version, row, .. } =
                 StoredRow::decode(record.value).expect("stored rows are valid");
-            self.row_bytes += row.len();
             (change.kind, change.version) = (ChangeKind::Write, version.unwrap_or(record.version));
-            // Small updates of large rows would otherwise make the entry exceed the size of a frame.
-            change.row = Some(row).filter(|_| self.row_bytes <= MAX_TRANSACTION_BYTES);
+            change.row = Some(row);
         }
         change
     }

@@ -7,16 +7,20 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
-use stampede_protocol::feed::{ChangePage, FeedDefinition, FeedStatus, Receipt};
-use stampede_protocol::frame::encode;
+use stampede_protocol::feed::{
+    ChangePage, FeedDefinition, FeedId, FeedStatus, FencingToken, MAX_CHANGE_PAGE_BYTES, Receipt,
+};
+use stampede_protocol::frame::{encode, read_trailing_field};
+use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::split_group;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
-use stampede_state::PartitionState;
+use stampede_state::{Intent, PartitionState};
 use stampede_store::Key;
 
 use super::item::{QueueItem, QueuePoint};
-use super::queue::{MAX_STEP_COUNT, PREFETCHED_COUNT, Queue};
+use super::queue::{MAX_STEP_COUNT, PREFETCHED_COUNT, Queue, StepLimit};
 use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
@@ -26,8 +30,17 @@ const PAGE_BYTES: usize = 64 << 10;
 /// large transaction costs a prompt consumer nothing.
 const EXCESS_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCESS_BYTES: u64 = 64 << 20;
-/// The number of changes that retention drops for each new one.
-const MAX_SKIPPED_COUNT: usize = 16;
+/// The rows of intents that one page inspects. It assumes that the next one is in a table of the feed.
+const MAX_INSPECTED_KEY_COUNT: usize = 1024;
+
+/// One of the feeds that have had the same name. Its encoding is part of the disk format.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Incarnation {
+    pub id: FeedId,
+    /// The token of the last request that has created the feed, or found that it exists.
+    pub token: FencingToken,
+    pub is_deleted: bool,
+}
 
 /// Its encoding is part of the disk format.
 #[derive(Serialize, Deserialize)]
@@ -37,22 +50,34 @@ pub(super) struct FeedCursor {
     points: SmallVec<[QueuePoint; 1]>,
     lost_count: u64,
     acknowledged_lost_count: u64,
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub incarnation: Incarnation,
     /// The size of the changes after `points`.
     #[serde(skip)]
     pub backlog_bytes: u64,
+    /// When the backlog exceeded its share, unless the consumer has since reduced it to that.
     #[serde(skip)]
     excess_start: Option<Timestamp>,
+    /// When the consumer last acknowledged a page, unless the backlog has since grown beyond its share.
+    #[serde(skip)]
+    last_receipt_time: Option<Timestamp>,
 }
 
 impl FeedCursor {
-    pub fn new(definition: FeedDefinition, points: SmallVec<[QueuePoint; 1]>) -> Self {
+    pub fn new(
+        definition: FeedDefinition,
+        points: SmallVec<[QueuePoint; 1]>,
+        incarnation: Incarnation,
+    ) -> Self {
         Self {
             definition,
             points,
             lost_count: 0,
             acknowledged_lost_count: 0,
+            incarnation,
             backlog_bytes: 0,
             excess_start: None,
+            last_receipt_time: None,
         }
     }
 
@@ -114,62 +139,124 @@ impl FeedCursor {
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
     }
 
+    /// Notes that the consumer has acknowledged a page.
+    pub fn record_receipt(&mut self, partition_count: u16, now: Timestamp) {
+        self.last_receipt_time = Some(now);
+        if self.get_excess_bytes(partition_count) == 0 {
+            self.excess_start = None;
+        }
+    }
+
+    /// Adds a change of `byte_count` bytes to the backlog. Returns whether that exceeds its share.
+    #[inline]
+    pub fn record_change(&mut self, byte_count: u64, partition_count: u16) -> bool {
+        self.backlog_bytes = self.backlog_bytes.saturating_add(byte_count);
+        let has_excess = self.get_excess_bytes(partition_count) > 0;
+        self.last_receipt_time.take_if(|_| has_excess);
+        has_excess
+    }
+
     /// Returns the encoded [`ChangePage`].
-    pub fn read_page(&self, state: &PartitionState) -> Vec<u8> {
+    pub fn read_page(&self, primary: &PrimaryHandle, max_bytes: Option<u32>) -> Vec<u8> {
+        let state = primary.get_state();
+        let page_bytes =
+            max_bytes.map_or(PAGE_BYTES, |bytes| bytes.min(MAX_CHANGE_PAGE_BYTES) as usize);
         let (mut changes, mut position) =
-            (Vec::with_capacity(PAGE_BYTES.min(self.backlog_bytes as usize)), Default::default());
+            (Vec::with_capacity(page_bytes.min(self.backlog_bytes as usize)), Default::default());
         let mut items = self.iterate_backlog(state);
         let first_items: ArrayVec<_, PREFETCHED_COUNT> =
-            items.by_ref().take(PREFETCHED_COUNT).collect();
+            items.by_ref().take(PREFETCHED_COUNT.min(page_bytes)).collect();
         let mut lookups = Lookups::new();
         first_items.iter().for_each(|item| item.prefetch_row(state, &mut lookups));
         while lookups.advance_lookups() {}
-        let mut items = first_items.into_iter().chain(items);
-        for item in items.by_ref().take(MAX_STEP_COUNT) {
-            position = item.get_position();
-            item.write_change(state, &mut changes);
-            if changes.len() >= PAGE_BYTES {
+        let mut items = first_items.into_iter().chain(items).enumerate().peekable();
+        while let Some((..MAX_STEP_COUNT, item)) = items.peek() {
+            let start = changes.len();
+            let max_length =
+                if max_bytes.is_none() && start == 0 { usize::MAX } else { page_bytes };
+            if start + item.estimate_page_bytes().start() > max_length {
                 break;
             }
+            item.write_change(state, &mut changes);
+            if changes.len() > max_length {
+                changes.truncate(start);
+                break;
+            }
+            position = item.get_position();
+            items.next();
         }
+        let next_change_bytes =
+            items.next().map(|(_, item)| *item.estimate_page_bytes().end() as u32);
+        let has_backlog = !changes.is_empty() || next_change_bytes.is_some();
         let page = ChangePage {
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
             changes: &changes,
             receipt: Receipt { position, total_lost_count: self.lost_count },
-            has_more: items.next().is_some(),
+            has_more: next_change_bytes.is_some(),
+            feed_id: self.incarnation.id,
+            next_change_bytes: next_change_bytes.unwrap_or(0),
+            backlog_bytes: self.backlog_bytes,
+            first_intent_index: if has_backlog { None } else { self.find_first_intent(state) },
+            next_index: primary.get_next_index(),
         };
         let mut bytes = Vec::with_capacity(changes.len() + size_of::<ChangePage>());
         encode(&mut bytes, &page);
         bytes
     }
 
-    /// Skips the oldest changes if the backlog has exceeded `share_bytes` for too long or by too much.
-    /// Returns whether it did.
-    #[inline]
+    /// Skips the oldest changes if the backlog has exceeded its share for too long or by too much.
+    /// Returns when further ones are due. A backlog that only shrinks has until its consumer stops.
     pub fn enforce_retention(
         &mut self,
-        state: &PartitionState,
-        share_bytes: u64,
+        primary: &mut PrimaryHandle,
+        partition_count: u16,
+        mut limit: StepLimit,
         now: Timestamp,
-    ) -> bool {
-        let excess_bytes = self.backlog_bytes.saturating_sub(share_bytes);
-        if excess_bytes == 0 {
-            self.excess_start = None;
-            return false;
+    ) -> Timestamp {
+        if self.get_excess_bytes(partition_count) == 0 {
+            return Timestamp::NEVER;
         }
-        if now - *self.excess_start.get_or_insert(now) < EXCESS_DURATION
-            && excess_bytes < MAX_EXCESS_BYTES
-        {
-            return false;
+        let start = *self.excess_start.get_or_insert(now);
+        let end = self.last_receipt_time.map_or(start, |time| time.max(start)) + EXCESS_DURATION;
+        let (max_excess_bytes, mut deadline) =
+            if now < end { (MAX_EXCESS_BYTES, end) } else { (0, Timestamp::NEVER) };
+        if self.get_excess_bytes(partition_count) <= max_excess_bytes {
+            return deadline;
         }
-        for item in self.iterate_backlog(state).take(MAX_SKIPPED_COUNT) {
+        for item in self.iterate_backlog(primary.get_state()) {
+            let previous_bytes = self.backlog_bytes;
             self.advance_to(item.point);
             self.lost_count = self.lost_count.saturating_add(1);
-            if self.backlog_bytes <= share_bytes {
+            if self.get_excess_bytes(partition_count) <= max_excess_bytes {
+                break;
+            }
+            if !limit.charge_change(previous_bytes - self.backlog_bytes) {
+                deadline = now;
                 break;
             }
         }
-        true
+        self.log_state(primary);
+        deadline
+    }
+
+    #[inline]
+    fn get_excess_bytes(&self, partition_count: u16) -> u64 {
+        self.backlog_bytes.saturating_sub(self.definition.max_bytes / u64::from(partition_count))
+    }
+
+    /// Returns the index of the oldest intent that may write a table of the feed.
+    fn find_first_intent(&self, state: &PartitionState) -> Option<LogIndex> {
+        let mut inspected_count = 0;
+        let mut may_be_queued = |key: Key| {
+            inspected_count += 1;
+            inspected_count > MAX_INSPECTED_KEY_COUNT
+                || split_group(key.group).is_some_and(|(table, _)| {
+                    self.definition.tables.iter().any(|name| name.as_bytes() == table)
+                })
+        };
+        state.get_intents().iterate().find_map(|(index, payload)| {
+            Intent::iterate_written_keys(payload).any(&mut may_be_queued).then_some(index)
+        })
     }
 
     /// Iterates over the changes of all its tables after the cursor, in the order of their positions.

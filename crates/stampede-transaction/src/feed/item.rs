@@ -4,6 +4,8 @@
 //! followed by the [`QueuedChange`]. The numbers are consecutive, so a queue needs no ordered group, in
 //! which appending and deleting cost twice as much (`journal/change-feed.md`).
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use stampede_base::prefetch::Lookups;
 use stampede_protocol::encoding::read_slice;
@@ -17,10 +19,13 @@ use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_elements;
 use stampede_store::{Key, Record};
 
+use super::queue::REFERENCED_ROW_BYTES;
 use crate::records::{decode_record, to_key};
 
 /// The bits of a sequence number above these hold the id of its queue.
 const QUEUE_ID_SHIFT: u32 = 56;
+/// What a page adds to a stored change: its position, and the length of a row that it refers to.
+const MAX_PAGE_OVERHEAD_BYTES: usize = 24;
 
 /// The end of one change.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,6 +99,13 @@ impl<'a> QueueItem<'a> {
 
     pub fn get_position(&self) -> ChangePosition {
         ChangePosition { index: self.index, sequence: self.point.sequence }
+    }
+
+    /// Returns the bounds of what [`Self::write_change`] appends, without loading the row.
+    pub fn estimate_page_bytes(&self) -> RangeInclusive<usize> {
+        let row_bytes =
+            if self.location == RowLocation::Table { *REFERENCED_ROW_BYTES.end() } else { 0 };
+        self.change.len()..=self.change.len() + row_bytes + MAX_PAGE_OVERHEAD_BYTES
     }
 
     /// Appends the position and the change, with its row, to `page`.

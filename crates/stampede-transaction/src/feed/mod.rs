@@ -7,7 +7,9 @@
 mod change;
 mod cursor;
 mod item;
+mod lifecycle;
 mod queue;
+mod retention;
 mod slot;
 
 use std::ops::Bound;
@@ -15,7 +17,7 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CHANGE_GROUP_PREFIX, ChangeKind, FeedDefinition, FeedRequest, MAX_FEED_COUNT, Receipt,
+    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FencingToken, MAX_FEED_COUNT, ReadOptions,
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::TransactionId;
@@ -31,9 +33,11 @@ use self::change::ChangeReader;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
 pub(crate) use self::item::ChangeRecord;
 use self::item::{QueuePoint, RowLocation};
-use self::queue::Queue;
+use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
+use self::queue::{Queue, StepLimit};
+pub(crate) use self::retention::enforce_retention;
 pub(crate) use self::slot::FeedSlot;
-use crate::records::{decode_record, delete_record};
+use crate::records::decode_record;
 
 /// The feeds of one primary, which are at least one.
 #[derive(Default)]
@@ -43,6 +47,10 @@ pub(crate) struct Feeds {
     queues: SmallVec<[Queue; 1]>,
     /// A buffer.
     record: ChangeRecord,
+    /// The limit of the next step of [`enforce_retention`].
+    retention_limit: StepLimit,
+    /// The work that the budget of the turn has yet to be charged.
+    work_bytes: usize,
 }
 
 impl Feeds {
@@ -64,7 +72,7 @@ impl Feeds {
     }
 
     /// Queues the changes that the open entry has applied to the rows `keys`. An absent row has the change
-    /// `removal_kind`.
+    /// `removal_kind`. Returns whether a backlog has grown beyond its share.
     #[inline(never)]
     pub fn queue_changes<'a>(
         &mut self,
@@ -73,9 +81,8 @@ impl Feeds {
         removal_kind: ChangeKind,
         transaction_id: Option<TransactionId>,
         partition_count: u16,
-        now: Timestamp,
-    ) {
-        let mut reader = ChangeReader::new(removal_kind, transaction_id);
+    ) -> bool {
+        let reader = ChangeReader::new(removal_kind, transaction_id);
         let (entry_index, mut change_count) = (primary.get_next_index(), 0);
         for key in keys {
             let Some(queue_index) = self.find_group_queue(key.group) else { continue };
@@ -87,12 +94,14 @@ impl Feeds {
                 (queue.choose_location(&change, entry_index), queue.append_change(&change));
             self.record.set_change(queue.end, location, &change);
             change_count += 1;
-            for index in 0..self.cursors.len() {
-                if self.cursors[index].find_point(&self.queues[queue_index]).is_some() {
-                    self.enforce_retention(primary, index, partition_count, now);
-                    let backlog_bytes = &mut self.cursors[index].backlog_bytes;
-                    *backlog_bytes = backlog_bytes.saturating_add(byte_count);
-                }
+            let mut has_excess = false;
+            for cursor in
+                self.cursors.iter_mut().filter(|cursor| cursor.find_point(queue).is_some())
+            {
+                has_excess |= cursor.record_change(byte_count, partition_count);
+            }
+            if has_excess {
+                self.retention_limit.extend_for_change(byte_count);
             }
             primary.open_entry().write_mutation(self.record.to_mutation());
             self.record.clear_value();
@@ -100,6 +109,7 @@ impl Feeds {
         if change_count > 0 {
             self.move_replaced_rows(primary, change_count);
         }
+        self.retention_limit != StepLimit::default()
     }
 
     /// Returns the new record of the change that refers to the row `replaced`, if one does. It must be
@@ -116,7 +126,7 @@ impl Feeds {
         keys: impl Iterator<Item = Key<'a>>,
         transaction_id: Option<TransactionId>,
     ) -> Vec<ChangeRecord> {
-        let mut reader = ChangeReader::new(ChangeKind::Delete, transaction_id);
+        let reader = ChangeReader::new(ChangeKind::Delete, transaction_id);
         let create_record = |key: Key| {
             let (index, mut record) = (self.find_group_queue(key.group)?, ChangeRecord::default());
             let (queue, change) = (&mut self.queues[index], reader.read_change(state, key));
@@ -167,123 +177,87 @@ impl Feeds {
         &mut self,
         primary: &mut PrimaryHandle,
         request: FeedRequest,
+        partition_count: u16,
+        now: Timestamp,
     ) -> Result<Vec<u8>, Error> {
         let mut results = Vec::new();
         match request {
-            FeedRequest::Create(definition) => self.create_feed(primary, definition)?,
-            FeedRequest::Delete(name) => encode(&mut results, &self.delete_feed(primary, &name)),
-            FeedRequest::List => {
-                let statuses = self.cursors.iter().map(FeedCursor::get_status);
-                encode(&mut results, &statuses.collect::<Vec<_>>());
+            FeedRequest::IssueToken => encode(&mut results, &issue_token(primary)),
+            FeedRequest::Create(definition, options) => {
+                encode(&mut results, &self.create_feed(primary, definition, options)?)
             }
-            FeedRequest::Advance { name, receipt, needs_page } => {
-                results = self.advance_cursor(primary, &name, receipt, needs_page)?;
+            FeedRequest::Delete(name, token) => {
+                encode(&mut results, &self.delete_feed(primary, &name, token)?)
+            }
+            FeedRequest::List => {
+                let cursors = self.cursors.iter().filter(|cursor| !cursor.incarnation.is_deleted);
+                encode(&mut results, &Vec::from_iter(cursors.map(FeedCursor::get_status)));
+            }
+            FeedRequest::Advance { name, receipt, needs_page, options } => {
+                let index = self.find_readable_cursor(primary, &name, options)?;
+                let cursor = &mut self.cursors[index];
+                if receipt.is_some() || options.max_bytes != Some(0) {
+                    for queue in &self.queues {
+                        cursor
+                            .find_point(queue)
+                            .inspect(|&point| queue.prefetch_changes(primary.get_state(), point));
+                    }
+                }
+                if let Some(receipt) = receipt {
+                    cursor.apply_receipt(primary.get_state(), receipt);
+                    cursor.record_receipt(partition_count, now);
+                    cursor.log_state(primary);
+                }
+                if needs_page {
+                    results = cursor.read_page(primary, options.max_bytes);
+                }
             }
         }
+        self.work_bytes += results.len();
         Ok(results)
     }
 
-    fn create_feed(
-        &mut self,
-        primary: &mut PrimaryHandle,
-        definition: FeedDefinition,
-    ) -> Result<(), Error> {
-        definition.validate()?;
-        match self.find_cursor(&definition.name).map(|index| &self.cursors[index].definition) {
-            Some(existing) if *existing == definition => Ok(()),
-            Some(FeedDefinition { name, tables, max_bytes }) => {
-                let message = format!(
-                    "feed {name:?} exists with tables {tables:?} and max_bytes {max_bytes}"
-                );
-                Err(Error::new(ErrorCode::InvalidRequest, message))
-            }
-            None if self.cursors.len() >= MAX_FEED_COUNT => Err(Error::new(
-                ErrorCode::LimitExceeded,
-                format!("the cluster already has {MAX_FEED_COUNT} feeds"),
-            )),
-            None => {
-                let open_queue = |table: &String| {
-                    let start = QueuePoint::from_queue_id(self.find_free_queue_id());
-                    self.open_queue(primary.get_state(), table, start)
-                };
-                let points = definition.tables.iter().map(open_queue).collect();
-                let cursor = FeedCursor::new(definition, points);
-                cursor.log_state(primary);
-                self.cursors.push(cursor);
-                Ok(())
-            }
-        }
-    }
-
-    /// Returns whether the feed is gone. It stays until the changes that only it needed are deleted.
-    fn delete_feed(&mut self, primary: &mut PrimaryHandle, name: &str) -> bool {
-        let Some(index) = self.find_cursor(name) else { return true };
-        self.queues.iter().for_each(|queue| self.cursors[index].advance_to(queue.end));
-        let is_trimmed = self.trim_queues(primary, index);
-        if is_trimmed {
-            delete_record(primary, Space::Metadata, self.cursors.remove(index).get_key());
-            let Self { cursors, queues, .. } = self;
-            queues.retain(|queue| cursors.iter().any(|cursor| cursor.find_point(queue).is_some()));
-        } else {
-            self.cursors[index].log_state(primary);
-        }
-        is_trimmed
-    }
-
-    fn advance_cursor(
-        &mut self,
-        primary: &mut PrimaryHandle,
+    fn find_readable_cursor(
+        &self,
+        primary: &PrimaryHandle,
         name: &str,
-        receipt: Option<Receipt>,
-        needs_page: bool,
-    ) -> Result<Vec<u8>, Error> {
-        let index = self.find_cursor(name).ok_or_else(|| {
-            let (partition, name) = (primary.get_partition(), quote_bytes(name.as_bytes()));
-            Error::new(
-                ErrorCode::InvalidRequest,
-                format!("feed {name} does not exist in partition {partition}"),
-            )
-        })?;
-        let cursor = &mut self.cursors[index];
-        for queue in &self.queues {
-            cursor
-                .find_point(queue)
-                .inspect(|&point| queue.prefetch_changes(primary.get_state(), point));
-        }
-        if let Some(receipt) = receipt {
-            cursor.apply_receipt(primary.get_state(), receipt);
-            cursor.log_state(primary);
-        }
-        let page = needs_page.then(|| cursor.read_page(primary.get_state()));
-        self.trim_queues(primary, index);
-        Ok(page.unwrap_or_default())
-    }
-
-    #[inline]
-    fn enforce_retention(
-        &mut self,
-        primary: &mut PrimaryHandle,
-        cursor_index: usize,
-        partition_count: u16,
-        now: Timestamp,
-    ) {
-        let cursor = &mut self.cursors[cursor_index];
-        let share_bytes = cursor.definition.max_bytes / u64::from(partition_count);
-        if cursor.enforce_retention(primary.get_state(), share_bytes, now) {
-            cursor.log_state(primary);
-            self.trim_queues(primary, cursor_index);
-        }
+        options: ReadOptions,
+    ) -> Result<usize, Error> {
+        let index =
+            self.find_cursor(name).filter(|&index| !self.cursors[index].incarnation.is_deleted);
+        let problem = match index {
+            Some(index)
+                if options.feed_id.is_none_or(|id| id == self.cursors[index].incarnation.id) =>
+            {
+                return Ok(index);
+            }
+            Some(_) => {
+                "was deleted and created again since cursor was returned; read it without a \
+                        cursor, and then scan its tables"
+                    .to_owned()
+            }
+            None => format!("does not exist in partition {}", primary.get_partition()),
+        };
+        Err(Error::new(
+            ErrorCode::InvalidRequest,
+            format!("feed {} {problem}", quote_bytes(name.as_bytes())),
+        ))
     }
 
     /// Deletes some changes that every cursor has passed, in the tables of the feed `cursor_index`.
     /// Returns whether none is left.
-    fn trim_queues(&mut self, primary: &mut PrimaryHandle, cursor_index: usize) -> bool {
+    fn trim_queues(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        cursor_index: usize,
+        limit: StepLimit,
+    ) -> bool {
         let mut is_trimmed = true;
         for queue in &mut self.queues {
             if self.cursors[cursor_index].find_point(queue).is_some() {
                 let points = self.cursors.iter().filter_map(|cursor| cursor.find_point(queue));
                 let oldest = points.fold(queue.end, Ord::min);
-                is_trimmed &= queue.delete_up_to(primary, oldest);
+                is_trimmed &= queue.delete_up_to(primary, oldest, limit, &mut self.work_bytes);
             }
         }
         is_trimmed
@@ -314,6 +288,7 @@ impl Feeds {
 pub(crate) fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
     match key.group {
         CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.is_valid_record(key)),
+        DELETION_TOKEN_GROUP => decode::<FencingToken>(value).is_ok(),
         group if group.starts_with(CHANGE_GROUP_PREFIX) => item::is_valid_value(value),
         _ => true,
     }

@@ -18,15 +18,43 @@ use super::item::{ChangeRecord, QueueItem, QueuePoint, RowLocation, encode_group
 use crate::records::{delete_record, to_key};
 
 /// The memory that a queued change occupies besides its key and row.
-const RECORD_OVERHEAD_BYTES: usize = 88;
+pub(super) const RECORD_OVERHEAD_BYTES: usize = 88;
 /// The number of changes that one call reads or deletes.
 pub(super) const MAX_STEP_COUNT: usize = 512;
 /// The number of changes whose cache misses overlap.
 pub(super) const PREFETCHED_COUNT: usize = 128;
 /// The sizes of the rows that changes refer to. The upper bound limits what one entry moves.
-const REFERENCED_ROW_BYTES: RangeInclusive<usize> = 128..=2048;
+pub(super) const REFERENCED_ROW_BYTES: RangeInclusive<usize> = 128..=2048;
 /// Only the first changes of an entry refer to their rows, which bounds the search for one.
 const MAX_REFERENCE_COUNT: u8 = 8;
+
+/// The changes that one step may drop from a feed, or delete from a queue.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct StepLimit {
+    change_count: usize,
+    byte_count: u64,
+}
+
+impl Default for StepLimit {
+    fn default() -> Self {
+        Self { change_count: MAX_STEP_COUNT, byte_count: 1 << 20 }
+    }
+}
+
+impl StepLimit {
+    /// Makes room for twice a new change of `byte_count` bytes, so that steps outpace the writes.
+    pub fn extend_for_change(&mut self, byte_count: u64) {
+        self.change_count += 2;
+        self.byte_count += 2 * byte_count;
+    }
+
+    /// Counts a change of `byte_count` bytes. Returns whether the step may go on.
+    pub fn charge_change(&mut self, byte_count: u64) -> bool {
+        self.change_count -= 1;
+        self.byte_count = self.byte_count.saturating_sub(byte_count);
+        self.change_count > 0 && self.byte_count > 0
+    }
+}
 
 /// The two ends of the queue of `table`.
 pub(super) struct Queue {
@@ -112,11 +140,25 @@ impl Queue {
         while lookups.advance_lookups() {}
     }
 
-    /// Adds the deletion of some changes up to `point` to the open entry. Returns whether none is left.
-    pub fn delete_up_to(&mut self, primary: &mut PrimaryHandle, point: QueuePoint) -> bool {
-        for previous in (self.deleted_sequence..point.sequence).take(MAX_STEP_COUNT) {
-            self.deleted_sequence = previous + 1;
-            delete_record(primary, Space::Metadata, to_key(&encode_group(self.deleted_sequence)));
+    /// Adds the deletion of some changes up to `point` to the open entry, and their size to `work_bytes`.
+    /// Returns whether none is left.
+    pub fn delete_up_to(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        point: QueuePoint,
+        mut limit: StepLimit,
+        work_bytes: &mut usize,
+    ) -> bool {
+        while self.deleted_sequence < point.sequence {
+            self.deleted_sequence += 1;
+            let group = encode_group(self.deleted_sequence);
+            let record = primary.get_state().get_store(Space::Metadata).get(to_key(&group));
+            let byte_count = record.map_or(0, |record| record.value.len());
+            delete_record(primary, Space::Metadata, to_key(&group));
+            *work_bytes += RECORD_OVERHEAD_BYTES + byte_count;
+            if !limit.charge_change(byte_count as u64) {
+                break;
+            }
         }
         self.deleted_sequence >= point.sequence
     }

@@ -4,11 +4,16 @@ use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
-use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_value;
 
 use super::Feeds;
+use crate::context::Context;
+use crate::execution::Access;
+use crate::service::Timer;
+
+/// By how much the record of a queued deletion exceeds that of an empty row with the same key.
+const QUEUED_DELETION_BYTES: usize = 64;
 
 /// The feeds of one primary, behind a filter that spares most writes to other tables a cache miss.
 pub(crate) struct FeedSlot {
@@ -19,6 +24,7 @@ pub(crate) struct FeedSlot {
 
 impl FeedSlot {
     pub fn new(feeds: Option<Box<Feeds>>) -> Self {
+        let feeds = feeds.filter(|feeds| !feeds.cursors.is_empty());
         let queues = feeds.iter().flat_map(|feeds| &feeds.queues);
         let table_filter = queues.fold(0, |filter, queue| filter | hash_table(&queue.table));
         Self { feeds, table_filter }
@@ -62,17 +68,54 @@ impl FeedSlot {
         is_affected
     }
 
+    /// Returns the name of a feed that has a backlog above `max_backlog_bytes` and a row of `accesses`, if
+    /// their deletions would queue more than they free.
+    pub fn find_growing_feed(
+        &self,
+        state: &PartitionState,
+        accesses: &[Access],
+        max_backlog_bytes: u64,
+    ) -> Option<&str> {
+        let feeds = self.feeds.as_deref()?;
+        let (mut name, mut queued_bytes, mut freed_bytes) = (None, 0, 0);
+        let deletions = accesses.iter().filter(|access| access.count_deleted_bytes() > 0);
+        for record in deletions.filter_map(|access| state.get_store(Space::Rows).get(access.key)) {
+            let cursor = feeds.find_group_queue(record.key.group).and_then(|index| {
+                feeds.cursors.iter().find(|cursor| {
+                    cursor.backlog_bytes > max_backlog_bytes
+                        && cursor.find_point(&feeds.queues[index]).is_some()
+                })
+            });
+            if let Some(cursor) = cursor {
+                name = Some(cursor.definition.name.as_str());
+                queued_bytes += QUEUED_DELETION_BYTES;
+            }
+            if cursor.is_none() || feeds.move_row(state, record).is_none() {
+                freed_bytes += record.value.len();
+            }
+        }
+        name.filter(|_| queued_bytes > freed_bytes)
+    }
+
     /// Carries out `request`, and returns its results.
-    pub fn handle_request(
-        &mut self,
-        primary: &mut PrimaryHandle,
-        request: FeedRequest,
-    ) -> Result<Vec<u8>, Error> {
-        let mut feeds = self.feeds.take().unwrap_or_default();
-        let results = feeds.apply_request(primary, request);
-        *self = Self::new(Some(feeds).filter(|feeds| !feeds.cursors.is_empty()));
-        primary.finish_entry();
+    pub fn handle_request(context: &mut Context, request: FeedRequest) -> Result<Vec<u8>, Error> {
+        if !matches!(request, FeedRequest::List | FeedRequest::Advance { receipt: None, .. }) {
+            // The timer deletes the changes that the request releases.
+            context.service.advance_timer(Timer::FeedRetention, context.now);
+        }
+        let mut feeds = context.service.feeds.take_feeds().unwrap_or_default();
+        let partition_count = context.get_partition_count();
+        let results =
+            feeds.apply_request(&mut context.primary, request, partition_count, context.now);
+        context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
+        context.service.feeds = Self::new(Some(feeds));
+        context.primary.finish_entry();
         results
+    }
+
+    /// The caller replaces the slot afterward, which updates its filter.
+    pub(super) fn take_feeds(&mut self) -> Option<Box<Feeds>> {
+        self.feeds.take()
     }
 }
 

@@ -5,8 +5,8 @@ use stampede_protocol::commit::Prepare;
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
-use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader};
-use stampede_store::{GroupHash, Key};
+use stampede_state::{Intent, IntentBody, IntentHeader};
+use stampede_store::GroupHash;
 
 use crate::changes::{watch_expiring_rows, write_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
@@ -117,7 +117,7 @@ impl InstalledIntent {
         }
         if let Some(payload) = feed_payload {
             let id = Intent::decode_transaction_id(&payload);
-            context.queue_changes(iterate_written_keys(&payload), ChangeKind::Delete, id);
+            context.queue_changes(Intent::iterate_written_keys(&payload), ChangeKind::Delete, id);
         }
         context.finish_entry();
         context.locks.release_locks(&mut self.held);
@@ -197,7 +197,7 @@ impl InstalledIntent {
     fn copy_payload_for_feeds(&self, context: &Context) -> Option<Vec<u8>> {
         let state = context.primary.get_state();
         let payload = state.get_intents().get_payload(self.index)?;
-        let groups = iterate_written_keys(payload).map(|key| key.group);
+        let groups = Intent::iterate_written_keys(payload).map(|key| key.group);
         context.service.feeds.prefetch_if_affected(state, groups).then(|| payload.to_vec())
     }
 
@@ -216,11 +216,6 @@ impl InstalledIntent {
         write_changes(context, &execution, Some(self.index), id);
         self.discard_writes(context);
     }
-}
-
-fn iterate_written_keys(payload: &[u8]) -> impl Iterator<Item = Key<'_>> {
-    let accesses = AccessRecord::iterate(Intent::decode_accesses(payload));
-    accesses.filter(|access| access.kind.is_write()).map(|access| access.key)
 }
 
 /// Returns whether the intent of `execution` holds its operations, which the commit runs again. A

@@ -40,11 +40,18 @@ pub(crate) enum Timer {
     Expiry,
     KeyExpiry,
     Outcomes,
+    FeedRetention,
 }
 
 impl Timer {
-    pub const ALL: [Self; 5] =
-        [Self::Reservations, Self::Scheduler, Self::Expiry, Self::KeyExpiry, Self::Outcomes];
+    pub const ALL: [Self; 6] = [
+        Self::Reservations,
+        Self::Scheduler,
+        Self::Expiry,
+        Self::KeyExpiry,
+        Self::Outcomes,
+        Self::FeedRetention,
+    ];
 }
 
 /// Why a partition stops serving on this worker.

@@ -1,12 +1,14 @@
 //! `stampede feed`.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use rustix::fs::{FlockOperation, fcntl_lock};
 use stampede_client::{FeedDefinition, FeedStatus, Segment};
 use stampede_json::JsonChange;
 
@@ -56,7 +58,7 @@ pub struct ReadArguments {
     /// Keep running once no change is left
     #[arg(long)]
     follow: bool,
-    /// Go on if changes were dropped because the consumer fell behind
+    /// Go on if changes were dropped because the consumer fell behind, and report each loss on standard error
     #[arg(long)]
     accept_lost_changes: bool,
     /// Which share of the partitions to read, from 0
@@ -93,15 +95,24 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
     let segment = Segment::new(arguments.segment, arguments.segment_count)?;
     let mut consumer = arguments.cluster.connect().await?.open_feed(&arguments.name, segment);
     let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
-    let is_file = output.metadata()?.is_file();
+    let (is_file, mut own_length) = (output.metadata()?.is_file(), 0);
     loop {
         let page = consumer.read_page().await?;
         ensure!(
             page.lost_count == 0 || arguments.accept_lost_changes,
-            "at least {} changes were dropped because the backlog exceeded --max-bytes; read the \
-             tables with scan-table, and pass --accept-lost-changes",
+            "at least {} changes were dropped because the backlog exceeded --max-bytes; pass \
+             --accept-lost-changes, and then read the tables with scan-table after each loss that it \
+             reports",
             page.lost_count
         );
+        if page.lost_count > 0 {
+            // The next read acknowledges the loss.
+            writeln!(
+                io::stderr(),
+                "warning: {} changes were dropped; a scan-table that starts after this line has their rows",
+                page.lost_count
+            )?;
+        }
         if page.is_empty() && !arguments.follow {
             return Ok(());
         }
@@ -111,10 +122,41 @@ async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
             lines.push(b'\n');
         }
         // The next read acknowledges the lines.
-        (output.write_all(&lines))
-            .and_then(|()| if is_file { output.sync_data() } else { Ok(()) })
-            .context("cannot write to standard output")?;
+        (if is_file {
+            append_lines(&mut output, &lines, &mut own_length)
+        } else {
+            output.write_all(&lines)
+        })
+        .context("cannot write to standard output")?;
     }
+}
+
+/// Writes and syncs `lines` to the regular file that is standard output. It first ends a line that a
+/// failed write has left incomplete. Truncating that could delete what another program has written.
+/// `own_length` is the length of the file after the previous call.
+fn append_lines(output: &mut File, lines: &[u8], own_length: &mut u64) -> io::Result<()> {
+    if lines.is_empty() {
+        return Ok(());
+    }
+    // The consumers of other segments may append to the same file.
+    fcntl_lock(&*output, FlockOperation::LockExclusive)?;
+    // Standard output is write-only. Closing this descriptor releases the lock, so it outlives the write.
+    let reader = File::open("/proc/self/fd/1");
+    if let Some(last_offset) = output.metadata()?.len().checked_sub(1) {
+        let mut last_byte = [0];
+        let is_complete = match &reader {
+            Ok(reader) => reader.read_at(&mut last_byte, last_offset)? == 0 || last_byte == *b"\n",
+            // Without permission to read, only this process's own write is known to be complete.
+            Err(_) => *own_length == last_offset + 1,
+        };
+        if !is_complete {
+            output.write_all(b"\n")?;
+        }
+    }
+    output.write_all(lines)?;
+    *own_length = output.metadata()?.len();
+    fcntl_lock(&*output, FlockOperation::Unlock)?;
+    output.sync_data()
 }
 
 fn print_status(

@@ -1,5 +1,7 @@
 //! Change feeds.
 
+mod consumers;
+
 use serde_json::Value;
 use stampede_client::{
     Change, ChangeKind, Client, ErrorCode, FeedDefinition, Row, Segment, Transaction,

@@ -19,11 +19,10 @@ const MAX_STEP_COUNT: usize = 100;
 /// Asserts that the feed yields exactly the committed orders, each at one position.
 pub fn consume_feed(race: &mut Race) {
     let (name, tables) = (FEED_NAME.to_owned(), vec![ORDER_TABLE.to_owned()]);
-    let create = FeedRequest::Create(FeedDefinition {
-        name,
-        tables,
-        max_bytes: FeedDefinition::DEFAULT_MAX_BYTES,
-    });
+    let create = FeedRequest::Create(
+        FeedDefinition { name, tables, max_bytes: FeedDefinition::DEFAULT_MAX_BYTES },
+        Default::default(),
+    );
     let (partitions, mut consumer) = (race.simulation.list_partitions(), Consumer::default());
     race.has_clients = false;
     for &partition in &partitions {
@@ -63,9 +62,10 @@ impl Consumer {
     /// Returns whether the partition has reported that no change is left.
     fn read_page(&mut self, race: &mut Race, partition: PartitionId) -> bool {
         let (name, receipt) = (FEED_NAME.to_owned(), self.receipts.get(&partition).copied());
-        let request = FeedRequest::Advance { name, receipt, needs_page: true };
+        let request =
+            FeedRequest::Advance { name, receipt, needs_page: true, options: Default::default() };
         let Some(results) = call_feed(race, partition, &request) else { return false };
-        let ChangePage { lost_count, mut changes, receipt, has_more } =
+        let ChangePage { lost_count, mut changes, receipt, has_more, .. } =
             decode(&results).expect("the page is valid");
         assert_eq!(lost_count, 0);
         self.receipts.insert(partition, receipt);

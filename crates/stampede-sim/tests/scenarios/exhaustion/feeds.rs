@@ -1,13 +1,18 @@
 //! What a change feed retains while nobody reads it.
 
+mod incarnations;
+mod retention;
+
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
-use stampede_protocol::feed::FeedRequest;
+use stampede_protocol::feed::{ChangePage, FeedRequest};
+use stampede_protocol::frame::decode;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{call_feed, create_feed, drain_feed};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::operator::{call_feed, create_feed, drain_feed, issue_fencing_token};
+use stampede_sim::{Options, Simulation, Verdict};
 
 use crate::support::*;
 
@@ -75,7 +80,8 @@ fn feeds_with_a_common_table_keep_their_order_and_retention_across_a_failover() 
     let unread = drain_feed(&mut simulation, HOME, "unread");
     assert!(unread.lost_count > 200, "{unread:?}");
     assert_eq!(unread.positions.len() as u64 + unread.lost_count, 220);
-    call_feed(&mut simulation, HOME, &FeedRequest::Delete("unread".into()));
+    let token = issue_fencing_token(&mut simulation);
+    call_feed(&mut simulation, HOME, &FeedRequest::Delete("unread".into(), token));
     commit_updates(&mut simulation, &[TABLE], 1);
     let all = drain_feed(&mut simulation, HOME, "all");
     assert_eq!((all.positions.len(), all.lost_count), (641, 0));
@@ -150,4 +156,29 @@ fn full_memory_refuses_the_updates_of_a_feed_but_not_its_deletions() {
     deletion.delete((TABLE, &simulation.find_key(HOME)));
     simulation.execute(1, &deletion).unwrap();
     simulation.audit();
+}
+
+#[test]
+fn empty_page_names_the_intent_of_an_acknowledged_commit() {
+    // The intent that updates a large row holds operations instead of accesses.
+    for note_bytes in [0, 5000] {
+        let (mut simulation, mut put) = (create_cluster(Options::new(1, 5)), Transaction::new());
+        let row = Row::new().with("note", &*"x".repeat(note_bytes));
+        put.put((TABLE, &simulation.find_key(PARTICIPANT)), &row);
+        simulation.execute(0, &put).unwrap();
+        create_feed(&mut simulation, "affected", &[TABLE], u64::MAX);
+        create_feed(&mut simulation, "other", &["clicks"], u64::MAX);
+        intercept(&mut simulation, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        for (name, expects_intent) in [("affected", true), ("other", false)] {
+            let (name, options) = (name.into(), Default::default());
+            let request = FeedRequest::Advance { name, receipt: None, needs_page: true, options };
+            let results = call_feed(&mut simulation, PARTICIPANT, &request);
+            let page: ChangePage = decode(&results).unwrap();
+            assert!(page.changes.is_empty());
+            assert_eq!(page.first_intent_index.is_some(), expects_intent, "{request:?}");
+        }
+    }
 }

@@ -53,3 +53,26 @@ async fn rows_are_read_from_a_table_and_from_its_feed() {
         assert_eq!(client.post(path, request.clone()).await.0, 400, "{request}");
     }
 }
+
+#[tokio::test]
+async fn idle_consumers_take_none_of_the_memory_budget() {
+    let cluster = TestCluster::start_with(|options| {
+        options.server_arguments.push("--memory-limit=512MiB".into())
+    })
+    .await;
+    run_on_cluster(&cluster, &["feed", "create", "fulfilment", "--table", "orders"]).await;
+    let mut consumers = tokio::task::JoinSet::new();
+    for segment in 0..16 {
+        let client = HttpClient::connect(&cluster, 0).await;
+        consumers.spawn(async move {
+            let mut request =
+                json!({"feed": "fulfilment", "segment": segment, "segment_count": 16});
+            for _ in 0..6 {
+                let (status, page) = client.post(FEED, request.clone()).await;
+                assert_eq!(status, 200, "{page}");
+                request["cursor"] = page["cursor"].clone();
+            }
+        });
+    }
+    consumers.join_all().await;
+}

@@ -1,0 +1,200 @@
+//! What a consumer carries from one page to the next, and the requests that follow from it.
+//!
+//! A poll asks a partition only for the size of its backlog. A fetch then asks for a bounded part of
+//! it. So the size of a page is known before it is read, and only partitions that have just answered
+//! get a long timeout.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::feed::{FeedId, MAX_CHANGE_PAGE_BYTES, Receipt};
+use stampede_protocol::frame::{decode, read_trailing_field};
+use stampede_protocol::id::PartitionId;
+
+/// The number of partitions that are polled together. As many are fetched, and as many revisited.
+pub(super) const POLLED_PARTITION_COUNT: usize = 64;
+/// The size of a page is this much, doubled once for each of its [`ReadState::page_scale`].
+const MIN_PAGE_BYTES: u32 = 32 << 10;
+const INITIAL_PAGE_SCALE: u8 = 3;
+const MAX_PAGE_SCALE: u8 = 6;
+/// Pages shrink if their fetches take longer than this, and grow below a quarter of it.
+const TARGET_FETCH_DURATION: Duration = Duration::from_secs(2);
+/// The timeout for a partition that has answered its previous request, and the longest one of a poll.
+pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A change cannot be divided, so a fetch also allows for its first one at this rate.
+const MIN_BYTES_PER_S: u32 = 32 << 10;
+/// The timeout of a poll while every partition answers, which covers a failover, and otherwise.
+const HEALTHY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_POLL_TIMEOUT: Duration = Duration::from_millis(4);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct PageCursor {
+    /// The index, within the segment, of the next partition to poll.
+    pub next_index: usize,
+    pub receipts: BTreeMap<PartitionId, Receipt>,
+    /// Some partitions whose last request has failed. They are polled with every batch.
+    pub failed_partitions: Vec<PartitionId>,
+    /// The number of rounds over the partitions that have ended since a fetch left a backlog.
+    pub round_count: u8,
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub state: ReadState,
+}
+
+/// What a consumer has learned about its feed and its connections.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadState {
+    name: String,
+    pub feed_id: Option<FeedId>,
+    /// The partitions to fetch, in order.
+    pub backlogs: VecDeque<Backlog>,
+    page_scale: u8,
+    /// The median response time of the last polls that were answered.
+    pub poll_latency: Duration,
+}
+
+impl Default for ReadState {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            feed_id: None,
+            backlogs: VecDeque::new(),
+            page_scale: INITIAL_PAGE_SCALE,
+            poll_latency: Duration::ZERO,
+        }
+    }
+}
+
+/// The unread changes of one partition.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Backlog {
+    pub partition: PartitionId,
+    pub first_change_bytes: u32,
+    pub total_bytes: u32,
+}
+
+/// What a batch asks of one partition, besides applying its receipt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum PartitionRequest {
+    Acknowledge,
+    Poll { timeout: Duration },
+    Fetch { max_bytes: u32, timeout: Duration },
+}
+
+impl PartitionRequest {
+    pub fn get_max_bytes(self) -> u32 {
+        if let Self::Fetch { max_bytes, .. } = self { max_bytes } else { 0 }
+    }
+
+    pub fn get_timeout(self) -> Duration {
+        match self {
+            Self::Acknowledge => RESPONSE_TIMEOUT,
+            Self::Poll { timeout } | Self::Fetch { timeout, .. } => timeout,
+        }
+    }
+}
+
+impl PageCursor {
+    /// Decodes a cursor of the feed `name`, or creates the first one.
+    pub fn decode(name: &str, bytes: Option<&[u8]>) -> Result<Self, Error> {
+        let is_valid = |Self { receipts, failed_partitions, state, .. }: &Self| {
+            receipts.len().max(failed_partitions.len()).max(state.backlogs.len())
+                <= 4 * POLLED_PARTITION_COUNT
+                && (state.feed_id.is_none() || state.name == name)
+        };
+        let cursor = bytes.map_or(Some(Self::default()), |bytes| decode(bytes).ok());
+        let mut cursor = cursor.filter(is_valid).ok_or_else(|| {
+            Error::new(
+                ErrorCode::InvalidRequest,
+                format!("cursor was not returned by feed {name:?}"),
+            )
+        })?;
+        if cursor.state.feed_id.is_none() {
+            cursor.receipts.clear();
+            name.clone_into(&mut cursor.state.name);
+        }
+        Ok(cursor)
+    }
+
+    /// Removes the backlogs that the next page fetches, and returns their requests.
+    pub fn plan_fetches(&mut self) -> BTreeMap<PartitionId, PartitionRequest> {
+        let ReadState { backlogs, page_scale, .. } = &mut self.state;
+        let mut free_bytes = MIN_PAGE_BYTES << MAX_PAGE_SCALE.min(*page_scale);
+        let share_bytes = free_bytes / backlogs.len().clamp(1, POLLED_PARTITION_COUNT) as u32;
+        let mut requests = BTreeMap::new();
+        while requests.len() < POLLED_PARTITION_COUNT
+            && let Some(&Backlog { partition, first_change_bytes, total_bytes }) = backlogs.front()
+        {
+            let min_bytes = first_change_bytes.clamp(1, MAX_CHANGE_PAGE_BYTES);
+            // The backlog may have grown since the poll.
+            let max_bytes = share_bytes
+                .min(total_bytes.saturating_mul(2))
+                .clamp(min_bytes, MAX_CHANGE_PAGE_BYTES);
+            if max_bytes > free_bytes && !requests.is_empty() {
+                break;
+            }
+            let timeout =
+                RESPONSE_TIMEOUT + Duration::from_secs((min_bytes / MIN_BYTES_PER_S).into());
+            requests.insert(partition, PartitionRequest::Fetch { max_bytes, timeout });
+            free_bytes = free_bytes.saturating_sub(max_bytes);
+            backlogs.pop_front();
+        }
+        requests
+    }
+
+    /// Adapts the size of a page to the `duration` of the last one's fetches.
+    pub fn record_fetch_duration(&mut self, duration: Duration) {
+        let scale = &mut self.state.page_scale;
+        if duration > TARGET_FETCH_DURATION {
+            *scale = scale.saturating_sub(1);
+        } else if duration < TARGET_FETCH_DURATION / 4 && *scale < MAX_PAGE_SCALE {
+            *scale += 1;
+        }
+    }
+
+    /// Returns the timeout for the polls of one batch, which is at least `min_timeout`.
+    ///
+    /// An unavailable partition delays its batch by the whole timeout, but a slow one needs a long
+    /// timeout. So after a failure each doubling has half the probability, and the same share of the time.
+    pub fn draw_poll_timeout(&self, min_timeout: Duration) -> Duration {
+        let timeout = if self.failed_partitions.is_empty() {
+            HEALTHY_POLL_TIMEOUT
+        } else {
+            MIN_POLL_TIMEOUT * (1 << rand::random::<u16>().trailing_zeros())
+        };
+        timeout
+            .max(self.state.poll_latency.saturating_mul(4))
+            .max(min_timeout)
+            .min(RESPONSE_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pages_fit_the_timeout_of_a_slow_link_and_grow_on_a_fast_one() {
+        for (bytes_per_s, expected_bytes) in [(60_000, 64 << 10), (100_000_000, 2 << 20)] {
+            let (mut cursor, mut page_bytes) = (PageCursor::default(), 0);
+            for _ in 0..10 {
+                let create_backlog = |number| Backlog {
+                    partition: PartitionId(number),
+                    first_change_bytes: 400,
+                    total_bytes: 1 << 20,
+                };
+                cursor.state.backlogs = (0..128).map(create_backlog).collect();
+                page_bytes = cursor
+                    .plan_fetches()
+                    .values()
+                    .map(|request| request.get_max_bytes())
+                    .sum::<u32>();
+                let duration = Duration::from_secs(page_bytes.into()) / bytes_per_s;
+                assert!(duration < RESPONSE_TIMEOUT, "{page_bytes} bytes take {duration:?}");
+                cursor.record_fetch_duration(duration);
+            }
+            assert_eq!(page_bytes, expected_bytes);
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! Reads one page of a feed, in batches of concurrent requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::feed::{ChangePage, FeedRequest, ReadOptions, validate_feed_name};
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::transaction::TransactionRequest;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::page_cursor::{
+    Backlog, POLLED_PARTITION_COUNT, PageCursor, PartitionRequest, RESPONSE_TIMEOUT,
+};
+use super::{FeedPage, decode_changes, decode_results};
+use crate::table_scan::PARTITION_TIMEOUT;
+use crate::{Client, Segment};
+
+/// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
+/// two bounds. Changes accumulate meanwhile, so that one request and one log entry serve many.
+const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(250);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// One round empties a feed, and a second finds it empty.
+const UNPACED_ROUND_COUNT: u8 = 2;
+
+/// The answer of one partition.
+struct PartitionResponse {
+    partition: PartitionId,
+    request: PartitionRequest,
+    results: Result<Vec<u8>, Error>,
+    latency: Duration,
+}
+
+pub(super) struct PageReader<'a> {
+    client: &'a Client,
+    name: &'a str,
+    partitions: Vec<PartitionId>,
+    /// The time before each batch of polls, while the consumer keeps up.
+    pause: Duration,
+    cursor: PageCursor,
+    page: FeedPage,
+    /// The partitions that may hold a commit from before this call. Each has the end of its log at its
+    /// first answer: a later intent belongs to no such commit.
+    unconfirmed_partitions: BTreeMap<PartitionId, LogIndex>,
+    /// Those whose last answer has shown such an intent.
+    waiting_partitions: Vec<PartitionId>,
+    /// Why a partition is unconfirmed.
+    last_error: Option<Error>,
+}
+
+impl<'a> PageReader<'a> {
+    pub async fn new(
+        client: &'a Client,
+        name: &'a str,
+        segment: Segment,
+        cursor: Option<&[u8]>,
+    ) -> Result<Self, Error> {
+        validate_feed_name(name)?;
+        let mut cursor = PageCursor::decode(name, cursor)?;
+        let partition_count = client.get_partition_count().await?;
+        let partitions: Vec<_> = segment.iterate_partitions(partition_count).collect();
+        // The cursor may be that of another `segment_count`.
+        cursor.failed_partitions.retain(|partition| partitions.binary_search(partition).is_ok());
+        cursor
+            .state
+            .backlogs
+            .retain(|backlog| partitions.binary_search(&backlog.partition).is_ok());
+        let interval = (POLL_TIME_PER_PARTITION * partition_count.into())
+            .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        Ok(Self {
+            client,
+            name,
+            pause: interval / partitions.len().div_ceil(POLLED_PARTITION_COUNT).max(1) as u32,
+            cursor,
+            page: FeedPage::default(),
+            unconfirmed_partitions: partitions
+                .iter()
+                .map(|&partition| (partition, LogIndex::MAX))
+                .collect(),
+            partitions,
+            waiting_partitions: Vec::new(),
+            last_error: None,
+        })
+    }
+
+    /// Returns the first changes that it finds, or an empty page once every partition is confirmed.
+    pub async fn read_page(
+        mut self,
+        mut reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
+    ) -> Result<FeedPage, Error> {
+        // A batch counts for at most its timeout, so that a pause of this process does not end the call.
+        let (mut stall_duration, mut round_count) = (Duration::ZERO, 0);
+        loop {
+            let (start_time, unconfirmed_count) =
+                (Instant::now(), self.unconfirmed_partitions.len());
+            let mut requests = self.cursor.plan_fetches();
+            reserve_bytes(requests.values().map(|request| request.get_max_bytes() as usize).sum())?;
+            let is_paced = self.cursor.round_count >= UNPACED_ROUND_COUNT;
+            if requests.is_empty()
+                || !is_paced && self.cursor.state.backlogs.len() <= POLLED_PARTITION_COUNT
+            {
+                if is_paced {
+                    sleep(self.pause).await;
+                }
+                self.plan_polls(&mut requests, stall_duration);
+                round_count += usize::from(self.cursor.next_index == 0);
+            }
+            let responses = self.send_batch(requests).await;
+            self.handle_responses(responses)?;
+            if !self.page.is_empty()
+                || self.unconfirmed_partitions.is_empty() && self.cursor.state.backlogs.is_empty()
+            {
+                encode(&mut self.page.cursor, &self.cursor);
+                return Ok(self.page);
+            }
+            stall_duration += start_time.elapsed().min(RESPONSE_TIMEOUT);
+            if self.unconfirmed_partitions.len() < unconfirmed_count {
+                stall_duration = Duration::ZERO;
+            }
+            // The first round may have begun in an earlier call.
+            if let Some(error) =
+                self.last_error.take_if(|_| stall_duration >= PARTITION_TIMEOUT && round_count >= 2)
+            {
+                return Err(error);
+            }
+        }
+    }
+
+    /// Adds the polls of the next partitions, and of those that have failed or wait, to `requests`.
+    fn plan_polls(
+        &mut self,
+        requests: &mut BTreeMap<PartitionId, PartitionRequest>,
+        stall_duration: Duration,
+    ) {
+        let cursor = &mut self.cursor;
+        let next_partitions =
+            self.partitions.iter().skip(cursor.next_index).take(POLLED_PARTITION_COUNT);
+        cursor.next_index = cursor.next_index.saturating_add(POLLED_PARTITION_COUNT);
+        let mut min_timeout = Duration::ZERO;
+        if cursor.next_index >= self.partitions.len() {
+            (cursor.next_index, cursor.round_count) = (0, cursor.round_count.saturating_add(1));
+            // The longer the other partitions have had no change, the longer a slow one may take.
+            min_timeout = stall_duration / 4;
+        }
+        let poll_timeout = cursor.draw_poll_timeout(min_timeout);
+        let revisited_partitions = self.waiting_partitions.drain(..).take(POLLED_PARTITION_COUNT);
+        for partition in
+            next_partitions.chain(&cursor.failed_partitions).copied().chain(revisited_partitions)
+        {
+            // Unlike a poll, a receipt waits for a sync.
+            let has_new_receipt = cursor.receipts.contains_key(&partition)
+                && !cursor.failed_partitions.contains(&partition);
+            let timeout = if has_new_receipt { RESPONSE_TIMEOUT } else { poll_timeout };
+            if cursor.state.backlogs.iter().all(|backlog| backlog.partition != partition) {
+                requests.entry(partition).or_insert(PartitionRequest::Poll { timeout });
+            }
+        }
+    }
+
+    /// Sends `requests` and all receipts. Returns the responses in the order of their arrival.
+    async fn send_batch(
+        &self,
+        mut requests: BTreeMap<PartitionId, PartitionRequest>,
+    ) -> Vec<PartitionResponse> {
+        let PageCursor { receipts, failed_partitions, state, .. } = &self.cursor;
+        for &partition in receipts.keys().filter(|partition| !failed_partitions.contains(partition))
+        {
+            requests.entry(partition).or_insert(PartitionRequest::Acknowledge);
+        }
+        let (mut tasks, start_time) = (JoinSet::new(), Instant::now());
+        for (partition, request) in requests {
+            let advance = FeedRequest::Advance {
+                name: self.name.to_owned(),
+                receipt: receipts.get(&partition).copied(),
+                needs_page: request != PartitionRequest::Acknowledge,
+                options: ReadOptions {
+                    feed_id: state.feed_id,
+                    max_bytes: Some(request.get_max_bytes()),
+                },
+            };
+            let (client, mut bytes) = (self.client.clone(), Vec::new());
+            encode(&mut bytes, &advance);
+            tasks.spawn(async move {
+                let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
+                let results =
+                    client.call_partition_once(partition, &body, Some(request.get_timeout())).await;
+                PartitionResponse {
+                    partition,
+                    request,
+                    results: results.flatten(),
+                    latency: start_time.elapsed(),
+                }
+            });
+        }
+        tasks.join_all().await
+    }
+
+    fn handle_responses(&mut self, responses: Vec<PartitionResponse>) -> Result<(), Error> {
+        let (mut poll_latencies, mut fetch_duration) = (Vec::new(), None);
+        for PartitionResponse { partition, request, results, latency } in responses {
+            self.cursor.failed_partitions.retain(|&other| other != partition);
+            let is_fetch = matches!(request, PartitionRequest::Fetch { .. });
+            fetch_duration = fetch_duration.max(is_fetch.then_some(latency));
+            match results {
+                Ok(_) if request == PartitionRequest::Acknowledge => {
+                    self.cursor.receipts.remove(&partition);
+                }
+                Ok(results) => {
+                    self.cursor.receipts.remove(&partition);
+                    self.handle_page(partition, decode_results(&results)?, is_fetch)?;
+                    poll_latencies.push(latency);
+                }
+                Err(error) if error.code.is_retryable() => {
+                    if is_fetch && error.code != ErrorCode::Overloaded {
+                        // Other partitions may have failed too, and a poll finds that sooner.
+                        self.cursor.state.backlogs.clear();
+                    }
+                    self.cursor.failed_partitions.push(partition);
+                    self.last_error = Some(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        if let Some(duration) = fetch_duration {
+            self.cursor.record_fetch_duration(duration);
+        } else if let Some(&latency) = poll_latencies.get(poll_latencies.len() / 2) {
+            self.cursor.state.poll_latency = latency;
+        }
+        // Discarding a receipt would repeat its page, so partitions without one are forgotten first.
+        let PageCursor { receipts, failed_partitions, .. } = &mut self.cursor;
+        failed_partitions.sort_by_cached_key(|partition| {
+            (!receipts.contains_key(partition), rand::random::<u32>())
+        });
+        for partition in
+            failed_partitions.split_off(failed_partitions.len().min(POLLED_PARTITION_COUNT))
+        {
+            receipts.remove(&partition);
+        }
+        Ok(())
+    }
+
+    fn handle_page(
+        &mut self,
+        partition: PartitionId,
+        page: ChangePage,
+        is_fetch: bool,
+    ) -> Result<(), Error> {
+        let PageCursor { receipts, round_count, state, .. } = &mut self.cursor;
+        state.feed_id.get_or_insert(page.feed_id);
+        if is_fetch && (page.lost_count > 0 || !page.changes.is_empty()) {
+            self.page.lost_count += page.lost_count;
+            decode_changes(partition, page.changes, &mut self.page.changes)?;
+            receipts.insert(partition, page.receipt);
+            if page.has_more {
+                *round_count = 0;
+            }
+            // With many backlogs it waits for its next poll, so that the polls of the others go on.
+            if !page.has_more || state.backlogs.len() >= POLLED_PARTITION_COUNT {
+                return Ok(());
+            }
+        }
+        if page.has_more || page.lost_count > 0 {
+            self.unconfirmed_partitions.entry(partition).or_insert(page.next_index);
+            let total_bytes = page.backlog_bytes.try_into().unwrap_or(u32::MAX);
+            state.backlogs.push_back(Backlog {
+                partition,
+                first_change_bytes: page.next_change_bytes,
+                total_bytes,
+            });
+        } else if let Some(start_index) = self.unconfirmed_partitions.get_mut(&partition) {
+            *start_index = page.next_index.min(*start_index);
+            if page.first_intent_index.is_some_and(|index| index < *start_index) {
+                self.waiting_partitions.push(partition);
+                let message =
+                    format!("partition {partition} waits for the outcome of a transaction");
+                self.last_error = Some(Error::new(ErrorCode::Unavailable, message));
+            } else {
+                self.unconfirmed_partitions.remove(&partition);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::feed::{FeedId, Receipt};
+
+    use super::*;
+    use crate::ClientOptions;
+
+    #[tokio::test]
+    async fn partition_is_confirmed_once_its_intents_from_before_the_call_are_resolved() {
+        let (client, partition) =
+            (Client::new(ClientOptions::new(["127.0.0.1:0"])).unwrap(), PartitionId(0));
+        let mut reader = PageReader {
+            client: &client,
+            name: "orders",
+            partitions: vec![partition],
+            pause: Duration::ZERO,
+            cursor: PageCursor::default(),
+            page: FeedPage::default(),
+            unconfirmed_partitions: [(partition, LogIndex::MAX)].into(),
+            waiting_partitions: Vec::new(),
+            last_error: None,
+        };
+        for (intent_index, next_index, is_confirmed) in
+            [(8, 10, false), (9, 12, false), (10, 14, true)]
+        {
+            let page = ChangePage {
+                lost_count: 0,
+                changes: &[],
+                receipt: Receipt { position: Default::default(), total_lost_count: 0 },
+                has_more: false,
+                feed_id: FeedId(1),
+                next_change_bytes: 0,
+                backlog_bytes: 0,
+                first_intent_index: Some(intent_index),
+                next_index,
+            };
+            reader.handle_page(partition, page, false).unwrap();
+            assert_eq!(reader.unconfirmed_partitions.is_empty(), is_confirmed);
+        }
+    }
+}

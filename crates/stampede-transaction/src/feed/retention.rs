@@ -1,0 +1,60 @@
+//! The timer that drops changes beyond a feed's retention, and deletes those that no feed needs.
+//!
+//! It has its own log entries, so the size of a transaction's entry does not depend on the backlogs.
+
+use std::time::Duration;
+
+use stampede_protocol::time::Timestamp;
+use stampede_replication::PrimaryHandle;
+
+use super::queue::StepLimit;
+use super::{FeedSlot, Feeds};
+use crate::context::Context;
+use crate::service::Timer;
+
+/// The time between two steps while work is left.
+const STEP_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Takes one bounded step, and sets [`Timer::FeedRetention`] for the next.
+pub(crate) fn enforce_retention(context: &mut Context) {
+    let Some(mut feeds) = context.service.feeds.take_feeds() else { return };
+    let (partition_count, mut deadline) =
+        (context.get_partition_count(), context.now + STEP_INTERVAL);
+    // A step that new changes have enlarged is not deferred, or they could outpace the steps.
+    if feeds.retention_limit != StepLimit::default()
+        || !context.policies.budget.is_exhausted() && !context.primary.is_congested()
+    {
+        deadline =
+            deadline.max(feeds.drop_changes(&mut context.primary, partition_count, context.now));
+        context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
+        context.primary.finish_entry();
+    }
+    context.service.feeds = FeedSlot::new(Some(feeds));
+    context.service.advance_timer(Timer::FeedRetention, deadline);
+}
+
+impl Feeds {
+    /// Returns when further changes are to be dropped or deleted.
+    fn drop_changes(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        partition_count: u16,
+        now: Timestamp,
+    ) -> Timestamp {
+        let (limit, mut deadline) = (std::mem::take(&mut self.retention_limit), Timestamp::NEVER);
+        for index in (0..self.cursors.len()).rev() {
+            let cursor = &mut self.cursors[index];
+            let is_trimmed = if cursor.incarnation.is_deleted {
+                self.continue_deletion(primary, index, limit)
+            } else {
+                deadline =
+                    deadline.min(cursor.enforce_retention(primary, partition_count, limit, now));
+                self.trim_queues(primary, index, limit)
+            };
+            if !is_trimmed {
+                deadline = now;
+            }
+        }
+        deadline
+    }
+}
