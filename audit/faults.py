@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import itertools
+import json
 import multiprocessing
 import random
 import signal
@@ -127,6 +128,7 @@ class Injector:
         damage_directory(self.rng.choice(self.servers).data_directory, self.rng)
         for server in self.servers:
             server.start_process()
+        self._recover_from_lost_disk()
 
     def exhaust_memory(self) -> None:
         """Run a server with a memory limit that it already exceeds."""
@@ -170,11 +172,28 @@ class Injector:
     def kill_all_servers(self) -> None:
         """Kill all servers at once, and restart them, in half of the cases one without its disk."""
         self._kill_processes()
-        if self.rng.random() < 0.5:
+        if is_disk_lost := self.rng.random() < 0.5:
             self.rng.choice(self.servers).replace_disk(None)
         for server in self.rng.sample(self.servers, len(self.servers)):
             server.start_process()
             time.sleep(self.rng.uniform(0, 0.3))
+        if is_disk_lost:
+            self._recover_from_lost_disk()
+
+    def _recover_from_lost_disk(self) -> None:
+        """Run `recover --trust-disks` if partitions need it although every server answers."""
+
+        def try_recovery() -> bool:
+            result = self.cluster.run_command("recover")
+            if result.returncode != 0:
+                return False
+            plan = json.loads(result.stdout)["plan"]
+            blocked = [entry for entry in plan["partitions"] if entry["remedy"] == "trust_disks"]
+            if blocked and not any(entry["unreachable_servers"] for entry in blocked):
+                self.cluster.run_command("recover", "--trust-disks", "--yes")
+            return not plan["partitions"]
+
+        wait_until(try_recovery, "every partition has a primary")
 
     def kill_all_during_repair(self) -> None:
         """Kill a server, and all others while its copies are being rebuilt."""
@@ -189,6 +208,7 @@ class Injector:
         self._kill_processes()
         for server in self.servers:
             server.start_process()
+        self._recover_from_lost_disk()
 
     def kill_during_catch_up(self) -> None:
         """Isolate a server, and kill a random one just after the links return."""

@@ -105,6 +105,8 @@ pub struct Rejection {
     pub log: Option<(LogPosition, LogPosition)>,
     /// The progress of the image that the follower is fetching or is queued to fetch.
     pub image: Option<ImageProgress>,
+    /// Whether the follower may have forgotten a vote or an acknowledged entry.
+    pub is_no_state: bool,
 }
 
 /// How far an image stream has come.

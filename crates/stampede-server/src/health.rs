@@ -119,7 +119,7 @@ pub(crate) async fn report_lost_quorums(state: Arc<ServerState>) {
             tracing::error!(
                 partition_count,
                 "partitions have no quorum and refuse work; start the servers that `stampede status` \
-                 shows as down, or run `stampede recover` if they are lost"
+                 shows as down, or run `stampede recover` if a server or its disk is lost"
             );
         }
     }

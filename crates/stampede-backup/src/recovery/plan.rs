@@ -117,10 +117,9 @@ pub fn plan_partition(
     let find_voter =
         |member: Member| replicas.get(&member.server).filter(|voter| voter.last <= newest.last);
     let is_current = |member| find_voter(member).is_some_and(|voter| voter.member == member);
-    let can_elect = configuration.has_quorum(is_current)
-        || configuration.iterate_members().all(|member| find_voter(member).is_some())
-            && plan.stateless_servers.len() <= 1;
     let has_state = |member| find_voter(member).is_some_and(|voter| !voter.is_no_state);
+    let can_elect =
+        configuration.has_quorum(is_current) || configuration.iterate_members().all(has_state);
     let max_lineage = replicas.values().map(|replica| replica.epoch.get_lineage()).max()?;
     let is_fenced = newest.last.epoch.get_lineage() < max_lineage;
     if can_elect && !is_fenced {
@@ -239,11 +238,18 @@ mod tests {
     #[test]
     fn partition_that_can_elect_needs_no_recovery() {
         assert_eq!(plan_replicas(&[Running(5), Running(4), Down]), (Remedy::Wait, None));
-        assert_eq!(plan_replicas(&[Restarted(5), Restarted(4), Empty]), (Remedy::Wait, None));
+        assert_eq!(
+            plan_replicas(&[Restarted(5), Restarted(4), Restarted(1)]),
+            (Remedy::Wait, None)
+        );
     }
 
     #[test]
     fn two_disks_are_trusted_and_the_longer_log_wins() {
+        assert_eq!(
+            plan_replicas(&[Restarted(5), Restarted(4), Empty]),
+            (Remedy::TrustDisks, Some(vec![0, 1, 2]))
+        );
         assert_eq!(
             plan_replicas(&[Restarted(4), Down, Restarted(5)]),
             (Remedy::TrustDisks, Some(vec![2, 0]))

@@ -48,12 +48,15 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
     let summary = summarize_partitions(status, PartitionState::Unavailable)?;
     let advice = match list_missing_servers(status) {
         Some(servers) => format!(
-            "No primary has a quorum, so requests are refused. Start {servers}. Only if their disks \
-             are lost, run `stampede recover`."
+            "No primary has a quorum, so requests are refused. Start {servers}. Only if a disk \
+             is lost, run `stampede recover`."
         ),
-        None => "No primary has a quorum, although every server runs. If this outlasts an election, \
-                 check the network between the servers; `stampede recover` shows what each copy holds."
-            .to_owned(),
+        None => {
+            "No primary has a quorum, although every server runs. If this outlasts an election, \
+                 check the network between the servers. If one has lost or damaged data, run \
+                 `stampede recover`, which shows whether --trust-disks is needed."
+                .to_owned()
+        }
     };
     Some(Problem { severity: Severity::Critical, summary, advice })
 }

@@ -1,7 +1,7 @@
 //! Counting the votes of one election (R3, R6, R19).
 
 use smallvec::SmallVec;
-use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId};
+use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 
@@ -129,19 +129,19 @@ impl Candidate {
             .has_quorum(|member| self.grants.iter().any(|(voter, _)| *voter == member))
     }
 
-    /// Returns whether every server granted, at most one of them no-state (R6).
+    /// Returns whether every server granted, all with state (R6). Two of them then hold each commit
+    /// and each later configuration, so one old disk hides neither.
     fn has_all_servers(&self) -> bool {
-        let has_server = |server| self.grants.iter().any(|(voter, _)| voter.server == server);
-        let no_state_count = self.grants.iter().filter(|(_, is_no_state)| *is_no_state).count();
-        self.configuration.iterate_servers().all(has_server) && no_state_count <= 1
+        self.configuration.iterate_servers().all(|server| self.has_grant_with_state(server))
     }
 
     /// Returns whether a quorum of the servers granted, all with state (R19).
     fn has_disk_quorum(&self) -> bool {
-        self.configuration.has_quorum(|member| {
-            let mut grants = self.grants.iter();
-            grants.any(|&(voter, is_no_state)| voter.server == member.server && !is_no_state)
-        })
+        self.configuration.has_quorum(|member| self.has_grant_with_state(member.server))
+    }
+
+    fn has_grant_with_state(&self, server: ServerId) -> bool {
+        self.grants.iter().any(|&(voter, is_no_state)| voter.server == server && !is_no_state)
     }
 
     /// Returns the configuration with the current process of each server that has state. The winner

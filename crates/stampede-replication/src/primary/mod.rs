@@ -250,6 +250,13 @@ impl Primary {
         let now = context.turn.now;
         let next_round = self.schedule.get_round() + 1;
         self.is_steady = false;
+        // A no-state member blocks a restart election (R6), so a new server first learns that it was none.
+        let mut configurations = copy.log.get_configurations().iter();
+        if rejection.is_no_state
+            && !configurations.any(|(_, known)| known.has_server(sender.server))
+        {
+            return self.send_removal(sender, copy);
+        }
         if rejection.round < next_round
             && let Some(follower) = self.tracker.record_response(sender, now)
             && follower.record_rejection(rejection, &copy.log, next_round, now)
@@ -275,19 +282,17 @@ impl Primary {
         if self.tracker.find_server(sender.server).is_some() {
             self.schedule.request_round();
         } else if sender.server != context.turn.member.server {
-            // The notice is held, so the position is committed and the primary current when it leaves.
-            let position = copy.log.get_last_position();
-            let notice =
-                PeerMessage::Replication(ReplicationMessage::Removed { member: sender, position });
-            let destination = Destination::Server(sender.server);
-            self.hold_output(
-                destination,
-                copy.get_partition(),
-                &notice,
-                Delivery::Direct,
-                &copy.log,
-            );
+            self.send_removal(sender, copy);
         }
+    }
+
+    /// Tells `member` that no configuration names its server.
+    fn send_removal(&mut self, member: Member, copy: &LocalCopy) {
+        // The notice is held, so the position is committed and the primary current when it leaves.
+        let position = copy.log.get_last_position();
+        let notice = PeerMessage::Replication(ReplicationMessage::Removed { member, position });
+        let destination = Destination::Server(member.server);
+        self.hold_output(destination, copy.get_partition(), &notice, Delivery::Direct, &copy.log);
     }
 
     /// Repeats unacknowledged rounds and requests for images, and keeps idle followers informed.

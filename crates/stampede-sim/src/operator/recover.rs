@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use stampede_backup::recovery::{Remedy, plan_partition};
+use stampede_backup::recovery::{PartitionPlan, Remedy, plan_partition};
 use stampede_client::Target;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -37,9 +37,7 @@ impl Recovery {
         partition: PartitionId,
         servers: &[ServerId],
     ) -> Option<Self> {
-        let inspect = |&server| Some((server, simulation.get_replica_status(server, partition)?));
-        let replicas = servers.iter().filter_map(inspect).collect();
-        let plan = plan_partition(partition, &replicas, &BTreeMap::new())?;
+        let plan = inspect_partition(simulation, partition, servers)?;
         let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
         let election = plan.create_election(get_unix_time(simulation), rng)?;
         Some(Self {
@@ -64,6 +62,61 @@ impl Recovery {
             status.primary.is_some() && status.committed.epoch == status.epoch
         })
     }
+}
+
+impl Simulation {
+    /// Sends `--trust-disks` once for each partition that has no primary although all of its servers run,
+    /// because `damaged_server` alone has no state (R6).
+    pub fn trust_remaining_disks(&mut self, damaged_server: ServerId) {
+        let servers = self.list_servers();
+        for partition in PartitionId::iterate_all(self.get_options().partition_count) {
+            let is_blocked = inspect_partition(self, partition, &servers).is_some_and(|plan| {
+                plan.remedy == Remedy::TrustDisks
+                    && plan.unreachable_servers.is_empty()
+                    && plan.stateless_servers == [damaged_server]
+            });
+            if is_blocked && let Some(recovery) = Recovery::plan(self, partition, &servers) {
+                recovery.start_request(self);
+            }
+        }
+    }
+
+    /// Repairs every fault, and repeats [`Self::trust_remaining_disks`] while a partition may need it.
+    #[track_caller]
+    pub fn recover_from_lost_disk(&mut self, damaged_server: ServerId) {
+        self.repair_all_faults();
+        let is_complete = |simulation: &Self| {
+            let mut partitions = PartitionId::iterate_all(simulation.get_options().partition_count);
+            !simulation.list_servers().into_iter().any(|server| simulation.is_stopping(server))
+                && partitions.all(|partition| has_running_quorum(simulation, partition))
+        };
+        let deadline = self.get_time() + LIVENESS_TIMEOUT;
+        while !is_complete(self) {
+            let is_in_time = self.get_time() < deadline;
+            assert!(is_in_time, "a partition has no quorum\n{}", self.describe_cluster());
+            self.trust_remaining_disks(damaged_server);
+            self.run_for(RETRY_INTERVAL);
+        }
+    }
+}
+
+/// Returns whether `partition` has a primary, and a quorum of its member processes runs.
+fn has_running_quorum(simulation: &Simulation, partition: PartitionId) -> bool {
+    let get_status = |server| simulation.get_replica_status(server, partition);
+    let primary = simulation.find_primary(partition).and_then(get_status);
+    primary.and_then(|primary| primary.configuration).is_some_and(|configuration| {
+        configuration
+            .has_quorum(|member| get_status(member.server).is_some_and(|own| own.member == member))
+    })
+}
+
+fn inspect_partition(
+    simulation: &Simulation,
+    partition: PartitionId,
+    servers: &[ServerId],
+) -> Option<PartitionPlan> {
+    let inspect = |&server| Some((server, simulation.get_replica_status(server, partition)?));
+    plan_partition(partition, &servers.iter().filter_map(inspect).collect(), &BTreeMap::new())
 }
 
 /// Recovers `partition` from `servers` without interruption, and asserts that it needs `remedy`.

@@ -2,6 +2,7 @@
 //!
 //! Any number of processes may crash and any link may fail. But only one server at a time loses
 //! state that it had acknowledged: by damage to its disk, or by a crash with memory durability.
+//! If another process ends before it has caught up, the operator runs `recover --trust-disks`.
 //! And while partitions have a member that is lost for good, no other process ends, because only an
 //! operator can recover a partition with one member (R6).
 
@@ -132,6 +133,9 @@ impl FaultInjector {
         while simulation.get_time() < deadline {
             let server = self.wait_for_opportunity(simulation);
             self.confirm_recovery(simulation);
+            if let Some(damaged_server) = self.damaged_server {
+                simulation.trust_remaining_disks(damaged_server);
+            }
             if !self.snapshots.contains_key(&server) || self.rng.random_bool(0.3) {
                 self.snapshots.insert(server, simulation.snapshot_disk(server));
             }
@@ -140,6 +144,9 @@ impl FaultInjector {
             self.inject_fault(fault, server, simulation);
         }
         self.repairs.into_iter().for_each(|(_, repair)| repair(simulation));
+        if let Some(damaged_server) = self.damaged_server {
+            simulation.recover_from_lost_disk(damaged_server);
+        }
     }
 
     /// Runs for a random time, or until just after a rare branch. Returns the next fault's target.

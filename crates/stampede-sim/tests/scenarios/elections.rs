@@ -104,6 +104,8 @@ fn removed_server_with_the_longest_log_wins_the_restart_election() {
     let mut simulation = create_cluster(Options::new(1, 4));
     simulation.execute(1, &create_transfer(&simulation)).unwrap();
     let ([source, ..], target) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
+    simulation.run_for(to_millis(20));
+    let old_disk = simulation.snapshot_disk(target);
     // After the barrier of the target, only the source receives entries: the final configuration.
     intercept(&mut simulation, Verdict::Drop, move |message| {
         message.source == target.into()
@@ -117,7 +119,7 @@ fn removed_server_with_the_longest_log_wins_the_restart_election() {
     });
     simulation.run_for(to_millis(5));
     simulation.list_servers().into_iter().for_each(|server| simulation.kill_server(server));
-    simulation.damage_disk(target, DiskDamage::Erase);
+    simulation.damage_disk(target, DiskDamage::RollBack(old_disk));
     simulation.audit();
     assert_eq!(read_balances(&mut simulation), [1, 1]);
 }

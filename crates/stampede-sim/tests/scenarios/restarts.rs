@@ -1,6 +1,7 @@
 //! Restarts with damaged disks, and power cuts (P5, P6, R5, R6).
 
 mod log_damage;
+mod old_and_empty_disks;
 
 mod lifetimes;
 mod slow_disk;
@@ -58,6 +59,7 @@ fn damaged_disk_and_a_lagging_backup_never_outvote_the_only_complete_copy() {
                 .is_some())
         );
         simulation.start_server(complete);
+        simulation.recover_from_lost_disk(server);
         assert_eq!(read_balances(simulation), [1, 1]);
     });
 }
@@ -66,8 +68,12 @@ fn damaged_disk_and_a_lagging_backup_never_outvote_the_only_complete_copy() {
 fn cluster_resumes_when_all_servers_restart_and_one_disk_is_damaged() {
     test_each_damage(|simulation, server, damage| {
         simulation.list_servers().into_iter().for_each(|server| simulation.cut_power(server));
+        let is_rolled_back = matches!(damage, DiskDamage::RollBack(_));
         simulation.damage_disk(server, damage);
         simulation.repair_all_faults();
+        if !is_rolled_back {
+            simulation.recover_from_lost_disk(server);
+        }
         assert_commits_continue(simulation, 0);
     });
 }

@@ -127,9 +127,8 @@ async fn server_with_another_durability_is_refused_and_keeps_its_data() {
     arguments.push("--durability=memory".to_owned());
     assert_command_fails(&arguments, "the seeds have --durability disk").await;
 
-    // A restart election tolerates one server without state, so it fails if server 0 has none.
+    // A restart election needs the state of every server, so it fails if server 0 has none.
     cluster.kill_all();
-    std::fs::remove_dir_all(&cluster.get_servers()[1].data_dir).unwrap();
     cluster.restart_all_and_wait().await;
     load.stop_and_audit().await;
 }

@@ -3,6 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use stampede_backup::recovery::Remedy;
+use stampede_protocol::id::ServerId;
 
 use super::race::Race;
 use crate::operator::Recovery;
@@ -11,7 +12,9 @@ use crate::{DiskDamage, FAILOVER_LIMIT, LIVENESS_TIMEOUT};
 /// Asserts that `--trust-disks` loses no commit, even if one disk is empty.
 pub fn recover_without_loss(race: &mut Race) {
     let erased_count = race.rng.random_range(0..=1);
-    run_outages(race, erased_count, Remedy::TrustDisks);
+    if let [erased_server] = run_outages(race, erased_count, Remedy::TrustDisks)[..] {
+        race.simulation.recover_from_lost_disk(erased_server);
+    }
     race.audit_orders();
 }
 
@@ -35,11 +38,12 @@ pub fn recover_with_loss(race: &mut Race) {
 }
 
 /// Erases `erased_count` disks, and repeatedly cuts all power and recovers with some of the servers.
-fn run_outages(race: &mut Race, erased_count: usize, max_remedy: Remedy) {
+/// Returns the servers of those disks.
+fn run_outages(race: &mut Race, erased_count: usize, max_remedy: Remedy) -> Vec<ServerId> {
     // The logs are synced by now, so every partition keeps a copy.
     race.simulation.run_for(FAILOVER_LIMIT);
-    for _ in 0..erased_count {
-        let server = race.draw_server();
+    let erased_servers: Vec<_> = (0..erased_count).map(|_| race.draw_server()).collect();
+    for &server in &erased_servers {
         race.simulation.damage_disk(server, DiskDamage::Erase);
     }
     let mut earlier_recoveries = Vec::<Recovery>::new();
@@ -66,6 +70,7 @@ fn run_outages(race: &mut Race, erased_count: usize, max_remedy: Remedy) {
         }
     }
     race.interrupt_command();
+    erased_servers
 }
 
 fn plan_recoveries(race: &mut Race, max_remedy: Remedy) -> Vec<Recovery> {

@@ -150,6 +150,7 @@ fn voter_without_state_does_not_count() {
     simulation.damage_disk(erased, DiskDamage::Erase);
     restart_only(&mut simulation, &[erased, lagging]);
     assert_election_is_lost(&mut simulation, lagging, &[erased, lagging]);
+    simulation.recover_from_lost_disk(erased);
     simulation.audit();
     assert_eq!(read_balances(&mut simulation)[0], 1);
 }
@@ -246,7 +247,7 @@ fn assert_two_lineages_converge(seed: u64) {
         status.is_some_and(|status| status.primary == Some(server))
     };
     assert_eq!(all_servers.into_iter().filter(is_planner).count(), 1);
-    simulation.clear_filter();
+    simulation.recover_from_lost_disk(members[1]);
     simulation.audit();
 }
 
@@ -261,6 +262,7 @@ fn repeated_lossy_recovery_supersedes_the_interrupted_one() {
         restart_only(&mut simulation, &[erased, second]);
         recover_partition(&mut simulation, HOME, &[erased, second], Remedy::AcceptDataLoss);
         commit_deposit(&mut simulation);
+        simulation.recover_from_lost_disk(erased);
         simulation.audit();
         assert_eq!(read_balances(&mut simulation)[0], 1, "seed {seed}");
     }
@@ -328,6 +330,7 @@ fn copies_that_have_heard_of_a_higher_lineage_do_not_elect_each_other() {
     });
     voters.into_iter().for_each(|server| simulation.start_server(server));
     simulation.run_for(3 * FAILOVER_LIMIT);
+    let old_disk = simulation.snapshot_disk(winner);
     let quorum = ForcedQuorum::NewLineage {
         lineage: get_status(&simulation, winner).epoch.get_lineage().to_next(0).unwrap(),
         voters: [winner, voters[0], voters[1]].map(|server| get_status(&simulation, server).member),
@@ -337,7 +340,7 @@ fn copies_that_have_heard_of_a_higher_lineage_do_not_elect_each_other() {
         .start_request(&mut simulation);
     simulation.wait_until("the candidate wins", |simulation| is_primary(simulation, winner));
 
-    simulation.damage_disk(winner, DiskDamage::Erase);
+    simulation.damage_disk(winner, DiskDamage::RollBack(old_disk));
     let servers = simulation.list_servers();
     restart_only(&mut simulation, &servers);
     assert!(

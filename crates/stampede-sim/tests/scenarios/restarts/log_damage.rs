@@ -52,6 +52,9 @@ fn one_bit_on_each_server_in_different_partitions_loses_nothing() {
         corrupt_record(&mut simulation, server, partition);
         assert_eq!(list_lost_partitions(&simulation, server), [partition]);
     }
+    for server in simulation.list_servers() {
+        simulation.trust_remaining_disks(server);
+    }
     simulation.wait_until_healthy();
     assert_eq!(read_balances(&mut simulation), [1, 1]);
 

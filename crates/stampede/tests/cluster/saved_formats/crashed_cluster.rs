@@ -6,9 +6,11 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use serde_json::Value;
+use stampede_backup::recovery::{Remedy, plan_recovery};
 use stampede_backup::{Backup, BackupInfo};
 use stampede_client::{
-    Client, Comparison, Row, Segment, Status, StatusQuery, Transaction, TransactionOptions,
+    Client, ClientOptions, Comparison, Row, Segment, Status, StatusQuery, Transaction,
+    TransactionOptions,
 };
 use stampede_protocol::frame::encode;
 use tempfile::NamedTempFile;
@@ -17,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::FIXTURE_DIRECTORY;
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
-use crate::harness::{TestCluster, run_on_cluster, wait_until};
+use crate::harness::{TEST_TIMEOUT, TestCluster, run_on_cluster, wait_until};
 
 const FORMAT_3_FIXTURE: &str = "release-0.1.0";
 const FORMAT_4_FIXTURE: &str = "format-4";
@@ -183,6 +185,11 @@ async fn audit_feed(fixture: &str, cluster: &TestCluster, orders: &BTreeSet<usiz
 
 async fn check_upgrade(fixture: &str, mut cluster: TestCluster) {
     cluster.restart_all_and_wait().await;
+    check_upgraded_cluster(fixture, cluster).await;
+}
+
+async fn check_upgraded_cluster(fixture: &str, mut cluster: TestCluster) {
+    cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
     let orders = audit_rows(&cluster).await;
     assert!(orders.is_superset(&select_numbers(fixture, &["saved", "acknowledged"])));
     let client = cluster.connect().await;
@@ -215,12 +222,22 @@ async fn crashed_cluster_of_format_4_opens_whole() {
 
 #[tokio::test]
 async fn crashed_cluster_opens_whole_with_one_damaged_log() {
-    let cluster = install_fixture(FORMAT_3_FIXTURE).await;
+    let mut cluster = install_fixture(FORMAT_3_FIXTURE).await;
     let path = cluster.get_servers()[0].data_dir.join("wal-000002.log");
     let mut content = fs::read(&path).unwrap();
     content[40] ^= 1;
     fs::write(&path, content).unwrap();
-    check_upgrade(FORMAT_3_FIXTURE, cluster).await;
+    (0..cluster.get_servers().len()).for_each(|index| cluster.restart_server(index).unwrap());
+    let client = Client::new(ClientOptions::new(cluster.get_addresses())).unwrap();
+    wait_until("every server answers, and a damaged copy blocks an election", async || {
+        plan_recovery(&client, &|_, _, _| ()).await.is_ok_and(|plan| {
+            plan.unreachable_servers.is_empty()
+                && plan.partitions.iter().any(|partition| partition.remedy == Remedy::TrustDisks)
+        })
+    })
+    .await;
+    run_on_cluster(&cluster, &["recover", "--trust-disks", "--yes"]).await;
+    check_upgraded_cluster(FORMAT_3_FIXTURE, cluster).await;
 }
 
 /// Returns the saved backup with the present as its time. A restore keeps the outcomes of transaction
