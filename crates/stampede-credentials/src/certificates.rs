@@ -14,7 +14,9 @@ use rustls::sign::CertifiedKey;
 use rustls::{DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
 use crate::pki::{create_provider, parse_certificates, parse_roots, verify_name};
-use crate::{CA_FILE, CERTIFICATE_FILE, CredentialsError, KEY_FILE, read_file};
+use crate::{
+    CA_FILE, CERTIFICATE_FILE, CredentialsError, KEY_FILE, get_tls_server_name, read_file,
+};
 
 /// The content of the three PEM files.
 #[derive(Debug)]
@@ -42,12 +44,16 @@ impl Certificates {
         })
     }
 
-    /// Checks that a peer with the same authorities would accept this server.
+    /// Checks that peers and clients with the same authorities would accept this server.
     pub fn verify_own_chain(&self) -> Result<(), CredentialsError> {
         let chain = &self.certified_key.cert;
-        let result =
-            self.client_verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
-        result.map(drop).map_err(CredentialsError::UntrustedCertificate)
+        let (name, now) = (get_tls_server_name(), UnixTime::now());
+        (self.client_verifier.verify_client_cert(&chain[0], &chain[1..], now))
+            .and_then(|_| {
+                self.server_verifier.verify_server_cert(&chain[0], &chain[1..], &name, &[], now)
+            })
+            .map(drop)
+            .map_err(CredentialsError::UntrustedCertificate)
     }
 }
 

@@ -74,3 +74,31 @@ fn create_server_parameters(hosts: &[String]) -> Result<CertificateParams, rcgen
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     Ok(parameters)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Credentials;
+
+    #[test]
+    fn reload_requires_both_key_usages() {
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let directory = tempfile::tempdir().unwrap();
+        generate_credentials(directory.path(), &[]).unwrap();
+        let credentials = Credentials::load(directory.path()).unwrap();
+        for usages in [vec![ClientAuth], vec![ServerAuth], vec![ClientAuth, ServerAuth]] {
+            let (authority, key) = (create_authority().unwrap(), generate_key().unwrap());
+            let mut parameters = create_server_parameters(&[]).unwrap();
+            parameters.extended_key_usages.clone_from(&usages);
+            let certificate = parameters.signed_by(&key, &authority).unwrap();
+            for (name, content) in [
+                (CA_FILE, authority.pem()),
+                (CERTIFICATE_FILE, certificate.pem()),
+                (KEY_FILE, key.serialize_pem()),
+            ] {
+                fs::write(directory.path().join(name), content).unwrap();
+            }
+            assert_eq!(credentials.reload_files().is_ok(), usages.len() == 2, "{usages:?}");
+        }
+    }
+}

@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::allocator::postpone_purging;
 use crate::budgets::Budgets;
 use crate::data_directory::{load_workers, open_data_directory};
-use crate::disk::DiskQueue;
+use crate::disk::{DiskQueue, read_free_bytes};
 use crate::error::ServerError;
 use crate::http::HttpService;
 use crate::mailbox::{Mailbox, create_mailbox};
@@ -151,6 +151,9 @@ async fn start_threads(
         }
     }
 
+    if recovery.reclaim_damaged_segments(read_free_bytes(&state.options.data_directory))? {
+        tracing::warn!("removed the damaged-* files, because the log needs their space");
+    }
     // With memory durability this invalidates the saved checkpoint, so nothing after it may fail.
     state.disk.open_log(recovery.finish()?, state.info.worker_count);
     state.join.record_start();

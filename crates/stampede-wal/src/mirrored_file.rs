@@ -30,18 +30,26 @@ impl MirroredFile {
 
     /// Returns the content of the last completed write or of a later one, or `None` if both copies
     /// are missing or damaged. It must precede the first write.
+    ///
+    /// A read error counts only if no copy is intact. It may be transient, so it proves no loss.
     pub(crate) fn read_content(
         &mut self,
         file_system: &impl FileSystem,
     ) -> Result<Option<Envelope>, WalError> {
+        let mut result = Ok(None);
         for (index, name) in self.names.iter().enumerate() {
-            if let Some(envelope) = Envelope::read_file(file_system, name)? {
-                sync_existing_file(file_system, name)?;
-                self.intact_index = index;
-                return Ok(Some(envelope));
+            match Envelope::read_file(file_system, name) {
+                Ok(Some(envelope)) => {
+                    sync_existing_file(file_system, name)?;
+                    self.intact_index = index;
+                    return Ok(Some(envelope));
+                }
+                Ok(None) => {}
+                Err(error @ WalError::Io { .. }) => result = Err(error),
+                Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        result
     }
 
     /// Replaces the content by `payload`, atomically and durably.

@@ -28,7 +28,7 @@ use stampede_wal::{
 
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
-pub(crate) use self::space::monitor_disk_space;
+pub(crate) use self::space::{monitor_disk_space, read_free_bytes};
 
 /// The backlog may take this part of the memory limit, within the bounds below.
 const BACKLOG_DIVISOR: u64 = 8;

@@ -91,7 +91,7 @@ fn compute_max_checkpoint_bytes(capacity_bytes: u64) -> u64 {
 }
 
 /// Returns the free space of `directory`, or `u64::MAX` if its file system reports no size.
-fn read_free_bytes(directory: &Path) -> u64 {
+pub(crate) fn read_free_bytes(directory: &Path) -> u64 {
     let statistics = rustix::fs::statvfs(directory).ok();
     (statistics.filter(|statistics| statistics.f_blocks > 0))
         .map_or(u64::MAX, |statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))

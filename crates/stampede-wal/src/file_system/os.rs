@@ -14,6 +14,8 @@ use crate::error::{IoContext, WalError};
 const LOCK_FILE: &str = "lock";
 /// Only the owner may read the rows.
 const FILE_MODE: u32 = 0o600;
+/// A file with more unreadable blocks indicates a failed or detached device, not bad sectors.
+const MAX_UNREADABLE_BLOCK_COUNT: usize = 16;
 
 /// A data directory, locked against other processes until it is dropped.
 #[derive(Debug)]
@@ -68,6 +70,36 @@ fn probe_features(file: &File) -> DiskFeatures {
     DiskFeatures { has_direct_io, has_preallocation, has_nonblocking_writes }
 }
 
+/// Fills the first `length` bytes of `buffer` through `read_at`. An unreadable block becomes zeros, which
+/// fail their checksum like any other damage.
+fn read_blocks(
+    buffer: &mut [u8],
+    length: usize,
+    read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>,
+) -> io::Result<()> {
+    let (mut offset, mut max_read_bytes, mut unreadable_count) = (0, usize::MAX, 0);
+    while offset < length {
+        let read_length = max_read_bytes.min(buffer.len() - offset);
+        let blocks = &mut buffer[offset..][..read_length];
+        match read_at(blocks, offset as u64) {
+            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            Ok(read_bytes) => offset += read_bytes,
+            Err(error)
+                if Errno::from_io_error(&error) != Some(Errno::IO)
+                    || unreadable_count == MAX_UNREADABLE_BLOCK_COUNT =>
+            {
+                return Err(error);
+            }
+            Err(_) if max_read_bytes > MAX_BLOCK_BYTES => max_read_bytes = MAX_BLOCK_BYTES,
+            Err(_) => {
+                blocks.fill(0);
+                (offset, unreadable_count) = (offset + read_length, unreadable_count + 1);
+            }
+        }
+    }
+    Ok(())
+}
+
 impl FileSystem for OsFileSystem {
     type File = File;
 
@@ -91,13 +123,7 @@ impl FileSystem for OsFileSystem {
         let file = self.open_with_options(name, File::options().read(true))?;
         let length = file.metadata()?.len().min(max_length) as usize;
         buffer.set_length(length.next_multiple_of(MAX_BLOCK_BYTES));
-        let mut offset = 0;
-        while offset < length {
-            match file.read_at(&mut buffer[offset..], offset as u64)? {
-                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-                read_bytes => offset += read_bytes,
-            }
-        }
+        read_blocks(buffer, length, |blocks, offset| file.read_at(blocks, offset))?;
         buffer.set_length(length);
         Ok(())
     }
@@ -139,5 +165,30 @@ impl BlockFile for File {
 
     fn sync_content(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_unreadable_blocks_become_zeros_and_many_are_an_error() {
+        for unreadable_count in [1, MAX_UNREADABLE_BLOCK_COUNT, MAX_UNREADABLE_BLOCK_COUNT + 1] {
+            let unreadable = 3 * MAX_BLOCK_BYTES..(3 + unreadable_count) * MAX_BLOCK_BYTES;
+            let read_at = |blocks: &mut [u8], offset: u64| {
+                let start = offset as usize;
+                blocks.fill(1);
+                let is_readable =
+                    start + blocks.len() <= unreadable.start || unreadable.end <= start;
+                if is_readable { Ok(blocks.len()) } else { Err(Errno::IO.into()) }
+            };
+            let length = 32 * MAX_BLOCK_BYTES;
+            let (mut buffer, mut expected) = (vec![2; length], vec![1; length]);
+            expected[unreadable.clone()].fill(0);
+            let result = read_blocks(&mut buffer, length, read_at);
+            assert_eq!(result.is_ok(), unreadable_count <= MAX_UNREADABLE_BLOCK_COUNT);
+            assert!(result.is_err() || buffer == expected);
+        }
     }
 }

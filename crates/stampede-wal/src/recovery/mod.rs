@@ -171,12 +171,28 @@ impl<F: FileSystem> Recovery<F> {
         Ok(WalWriter::new(directory, options, manifest, file_numbers, history))
     }
 
+    /// Removes the segments that were set aside, unless a log of twice their size fits `free_bytes`.
+    /// Returns whether it removed any.
+    pub fn reclaim_damaged_segments(&self, free_bytes: u64) -> Result<bool, WalError> {
+        let names = self.file_system.list_files().add_context("list", DIRECTORY)?;
+        let count = names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX)).count() as u64;
+        let is_space_needed = free_bytes < 2 * count * self.options.segment_bytes;
+        if is_space_needed {
+            self.remove_damaged_segments(&names)?;
+        }
+        Ok(is_space_needed)
+    }
+
+    fn remove_damaged_segments(&self, names: &[String]) -> Result<(), WalError> {
+        let mut damaged_names = names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
+        damaged_names
+            .try_for_each(|name| self.file_system.remove_file(name).add_context("remove", name))
+    }
+
     /// Empties the log. Its files are renamed for inspection, replacing those of an earlier call.
     fn set_segments_aside(&mut self) -> Result<(), WalError> {
         let names = self.file_system.list_files().add_context("list", DIRECTORY)?;
-        for name in names.iter().filter(|name| name.starts_with(DAMAGED_PREFIX)) {
-            self.file_system.remove_file(name).add_context("remove", name)?;
-        }
+        self.remove_damaged_segments(&names)?;
         for name in names.iter().filter(|name| parse_segment_name(name).is_some()) {
             let new_name = format!("{DAMAGED_PREFIX}{name}");
             self.file_system.rename_file(name, &new_name).add_context("rename", name)?;
@@ -205,9 +221,14 @@ fn seal_open_segments(
     let mut sealed_segments = Vec::new();
     // The groups before this one were durable, and no later segment has them.
     let mut min_end_group = watermark;
+    let mut truncated_entry = None;
     while let Some(entry) = manifest.open_segments.pop() {
         sync_existing_file(file_system, &entry.get_file_name())?;
         segment.load_groups(file_system, entry)?;
+        // The file had its full length before the manifest listed it.
+        if segment.get_length() < entry.length && sealed_segments.is_empty() {
+            truncated_entry = Some(entry);
+        }
         let groups = &mut segment.groups;
         let first_group = groups.first().map(|group| group.number);
         let mut end_group = min_end_group;
@@ -226,5 +247,13 @@ fn seal_open_segments(
         manifest.seal_segment(entry, end_group);
     }
     manifest.extend_to_group(watermark);
+    // One missing group with unknown partitions stands for whatever the end of the log has lost.
+    if let Some(entry) = truncated_entry {
+        let end_group = manifest.get_end_group() + 1;
+        if manifest.sealed_segments.iter().all(|sealed| sealed.entry.marker != entry.marker) {
+            manifest.seal_segment(SegmentEntry { length: 0, ..entry }, end_group);
+        }
+        manifest.extend_to_group(end_group);
+    }
     Ok(())
 }

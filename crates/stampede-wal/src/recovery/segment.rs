@@ -89,6 +89,11 @@ impl Segment {
         Ok(())
     }
 
+    /// Returns the number of bytes that were read from the file.
+    pub(super) fn get_length(&self) -> u64 {
+        self.content.len() as u64
+    }
+
     /// Returns the partition history that `group` holds.
     pub(super) fn get_history(&self, group: &LoadedGroup) -> &[u8] {
         group.layout.as_ref().map_or(&[], |layout| layout.get_history(&self.content))

@@ -269,3 +269,53 @@ fn misdirected_write_costs_only_the_block_that_it_replaces() {
         assert_eq!(replay.numbers, erased_log.replay_log().numbers);
     }
 }
+
+#[test]
+fn missing_or_truncated_open_segment_is_reported_without_the_watermark() {
+    for length in [None, Some(0), Some(10 * BLOCK_BYTES as u64)] {
+        let real_log = RealLog::new();
+        let path = real_log.0.path().join(FIRST_SEGMENT);
+        match length {
+            Some(length) => {
+                std::fs::File::options().write(true).open(path).unwrap().set_len(length)
+            }
+            None => std::fs::remove_file(path),
+        }
+        .unwrap();
+        std::fs::remove_file(real_log.0.path().join("watermark")).unwrap();
+        let expected = Vec::from_iter(1..=RealLog::BATCH_COUNT);
+        let mut replay = real_log.replay_log();
+        assert_eq!(replay.list_lost_numbers(RealLog::BATCH_COUNT), expected);
+        sync_batch(&mut replay.log, create_batch(41));
+        drop(replay);
+        assert_eq!(real_log.replay_log().list_lost_numbers(41), expected);
+    }
+}
+
+#[test]
+fn one_unreadable_copy_loses_nothing_and_two_prevent_the_start() {
+    let real_log = RealLog::new();
+    let replay_without_copy = |name| {
+        // Reading a directory fails for any user.
+        let path = real_log.0.path().join(name);
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+        let file_system = OsFileSystem::open(real_log.0.path()).unwrap();
+        replay_numbers(&mut Recovery::open(file_system, create_options(true, 2))?)
+    };
+    assert_eq!(replay_without_copy("manifest").unwrap(), Vec::from_iter(1..=RealLog::BATCH_COUNT));
+    assert!(matches!(replay_without_copy("manifest.copy"), Err(WalError::Io { .. })));
+}
+
+#[test]
+fn segments_that_were_set_aside_are_removed_only_if_a_new_log_needs_their_space() {
+    let disk = MemoryFileSystem::new(0);
+    write_batches(disk.clone(), true, 30);
+    ["manifest", "manifest.copy"].into_iter().for_each(|name| disk.remove_file(name).unwrap());
+    let mut recovery = Recovery::open(disk.clone(), create_options(true, 2)).unwrap();
+    replay_numbers(&mut recovery).unwrap_err();
+    for (free_bytes, is_removal_expected) in [(1 << 20, false), (SEGMENT_BYTES, true)] {
+        assert_eq!(recovery.reclaim_damaged_segments(free_bytes).unwrap(), is_removal_expected);
+        let names = disk.list_files().unwrap();
+        assert_eq!(names.iter().any(|name| name.starts_with("damaged-")), !is_removal_expected);
+    }
+}
