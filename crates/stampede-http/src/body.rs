@@ -114,6 +114,10 @@ impl FromRequest<Arc<Gateway>> for JsonBody {
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let Ok(account) = Account::from_request_parts(&mut parts, gateway).await;
-        Self::read_request(&parts.headers, body, &account).await
+        let access = gateway.policy.authenticate_caller(&parts.headers)?;
+        let body = Self::read_request(&parts.headers, body, &account).await?;
+        // The token may have been revoked while the body arrived.
+        gateway.policy.authenticate_caller(&parts.headers)?.require_level(access)?;
+        Ok(body)
     }
 }

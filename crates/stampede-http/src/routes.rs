@@ -77,8 +77,10 @@ impl Dispatcher {
         account: &Account,
     ) -> Result<Response, ApiError> {
         let (parts, body) = request.into_parts();
-        let caller = Caller(self.gateway.policy.authenticate_caller(&parts.headers)?);
+        self.gateway.policy.authenticate_caller(&parts.headers)?;
         let body = JsonBody::read_request(&parts.headers, body, account).await?;
+        // The token may have been revoked while the body arrived.
+        let caller = Caller(self.gateway.policy.authenticate_caller(&parts.headers)?);
         // The headers share the connection's read buffer, which is reallocated while they exist.
         drop(parts);
         let state = State(Arc::clone(&self.gateway));

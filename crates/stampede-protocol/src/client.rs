@@ -17,6 +17,9 @@ use crate::transaction::{DeclineReason, TransactionRequest, TransactionResponse}
 
 /// The `request_id` of a response that answers no request.
 pub const NOTIFICATION_ID: u64 = 0;
+/// The group of the metadata record that a restore adds to each partition. It is the encoded list of the
+/// [`ClusterId`](crate::id::ClusterId)s from which the partition descends, oldest first.
+pub const SOURCE_CLUSTERS_GROUP: &[u8] = b"source clusters";
 /// The variant indexes of [`RequestBody::Transaction`] and [`TransactionRequest::Prepare`].
 pub(crate) const PREPARE_TAGS: [u8; 2] = [0, 9];
 
@@ -82,6 +85,9 @@ pub enum RequestBody<'a> {
     RegisterKey(ResponseKey),
     /// Like [`Self::GetRoute`], but not answered unless the route is newer than this version.
     CheckRoute(LogPosition),
+    /// For any replica of the addressed partition. Answered by [`TransactionResponse::Committed`], whose
+    /// results are the record of [`SOURCE_CLUSTERS_GROUP`], or empty.
+    GetSourceClusters,
 }
 
 /// A frame to a client. Its header repeats the partition of the request.

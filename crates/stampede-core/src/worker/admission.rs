@@ -4,7 +4,9 @@
 //! here, where it holds no lock and no timer, and is shed if it waits too long. See
 //! `journal/overload.md`.
 
+pub(super) mod access;
 mod limit;
+pub(super) mod metadata;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -14,6 +16,7 @@ use stampede_base::ByteQueue;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
+use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
@@ -21,6 +24,7 @@ use stampede_protocol::transaction::TransactionRequest;
 use stampede_transport::RequestSource;
 
 use self::limit::InFlightLimit;
+use self::metadata::MetadataQueue;
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
 
@@ -49,8 +53,8 @@ const PARTITION_BUCKET_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Class {
-    /// Learns the outcome of an earlier request. It takes its turn, because each timeout causes one
-    /// and it may write, but only [`MAX_QUEUED_BYTES`] sheds it.
+    /// Learns the outcome of an earlier request, or has no timeout, like a page of a table or a feed.
+    /// It takes its turn, because it needs a round, but only [`MAX_QUEUED_BYTES`] sheds it.
     Settlement,
     Ordinary,
     /// New work for a hot partition.
@@ -104,6 +108,7 @@ pub(super) struct AdmissionQueue {
     pub shed_count: u64,
     /// Admitted requests that wait for their client to read its responses.
     pub throttle: OutputThrottle,
+    pub metadata: MetadataQueue,
 }
 
 impl Default for AdmissionQueue {
@@ -124,6 +129,7 @@ impl Default for AdmissionQueue {
             refusal: Response { request_id: 0, body: ResponseBody::Refused(error) },
             shed_count: 0,
             throttle: OutputThrottle::default(),
+            metadata: MetadataQueue::default(),
         }
     }
 }
@@ -159,7 +165,7 @@ impl AdmissionQueue {
             return true;
         }
         let Ok(request) = frame.decode() else { return true };
-        let Some(class) = classify_request(&request) else { return true };
+        let Some(class) = classify_request(&request, source.client.access) else { return true };
         self.enqueue_request(source, frame, &request, class, environment);
         false
     }
@@ -294,18 +300,21 @@ impl AdmissionQueue {
             (_, 0) => now + MAX_READ_DELAY,
             _ => now,
         };
-        deadline.min(self.throttle.get_deadline()).max(now)
+        deadline.min(self.throttle.get_deadline()).min(self.metadata.get_deadline()).max(now)
     }
 }
 
 /// Returns the class of `request`, or `None` if it starts no work. One that ends a reservation never
 /// waits.
 #[inline]
-fn classify_request(request: &Request<'_>) -> Option<Class> {
+fn classify_request(request: &Request<'_>, access: AccessLevel) -> Option<Class> {
     let RequestBody::Transaction(request) = &request.body else { return None };
     match request {
-        TransactionRequest::QueryStatus(_) => Some(Class::Settlement),
-        TransactionRequest::Execute(execute) if execute.reservation.is_some() => None,
+        TransactionRequest::Execute(execute)
+            if execute.reservation.is_some() && access > AccessLevel::ReadOnly =>
+        {
+            None
+        }
         TransactionRequest::Execute(execute) if is_key_settlement(execute.operations) => {
             Some(Class::Settlement)
         }
@@ -315,7 +324,11 @@ fn classify_request(request: &Request<'_>) -> Option<Class> {
         {
             Some(Class::Ordinary)
         }
-        _ => None,
+        TransactionRequest::Reserve(_)
+        | TransactionRequest::ReserveUnconfirmed(_)
+        | TransactionRequest::Schedule(_)
+        | TransactionRequest::Prepare(_) => None,
+        _ => Some(Class::Settlement),
     }
 }
 

@@ -1,6 +1,8 @@
 //! Passes each message that this worker owns to its handler.
 
-use stampede_protocol::client::{NOTIFICATION_ID, Request, RequestBody, ResponseBody};
+use stampede_protocol::client::{
+    NOTIFICATION_ID, Request, RequestBody, ResponseBody, SOURCE_CLUSTERS_GROUP,
+};
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError};
@@ -8,11 +10,15 @@ use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::image::ImageAction;
 use stampede_protocol::membership::Member;
+use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{Heartbeat, PeerMessage, Relay};
 use stampede_protocol::recovery::ReplicaRequest;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::TransactionRequest;
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
+use stampede_store::Key;
 
+use super::admission::access::{check_operation_access, check_table_access};
+use super::admission::metadata::MetadataKind;
 use super::forwarding::publish_response_key;
 use super::marks::Mark;
 use super::restore::handle_restore_request;
@@ -199,9 +205,10 @@ impl Worker {
         while let Some((client, byte_count)) = engine.statistics.large_results.pop() {
             admission.throttle.record_result(client, byte_count, environment);
         }
-        let is_deferred = match admission.throttle.is_empty() {
-            true => Ok(false),
-            false => admission.throttle.try_defer(client, frame.bytes, environment.turn.now),
+        let is_deferred = match check_operation_access(client.access, request) {
+            Err(error) => Err(error),
+            Ok(()) if admission.throttle.is_empty() => Ok(false),
+            Ok(()) => admission.throttle.try_defer(client, frame.bytes, environment.turn.now),
         };
         let partition = partitions
             .get_and_mark_dirty(frame.partition)
@@ -239,7 +246,43 @@ impl Worker {
         frame: Frame<'_>,
         Request { request_id, body }: Request<'_>,
     ) {
-        let response = match self.handle_request((client, frame), request_id, body) {
+        let Self { admission, environment, .. } = self;
+        let is_admitted = MetadataKind::from_request(&body).map_or(Ok(true), |kind| {
+            let request = (client, frame, request_id);
+            admission.metadata.admit_request(kind, request, &admission.throttle, environment)
+        });
+        let result = match is_admitted {
+            Ok(true) => self.handle_request((client, frame), request_id, body),
+            other => other.map(|_| None),
+        };
+        self.send_result((client, frame), request_id, result);
+    }
+
+    /// Handles those of the queued metadata requests that are due.
+    #[inline]
+    pub(super) fn resume_metadata_requests(&mut self) {
+        let Self { admission, environment, .. } = self;
+        if environment.turn.now < admission.metadata.get_deadline() {
+            return;
+        }
+        for request in admission.metadata.dequeue_requests(&admission.throttle, environment) {
+            let (client, frame) = (request.client, request.get_frame());
+            if !self.forward_to_owner(Origin::Client(client), frame)
+                && let Ok(Request { request_id, body }) = frame.decode()
+            {
+                let result = self.handle_request((client, frame), request_id, body);
+                self.send_result((client, frame), request_id, result);
+            }
+        }
+    }
+
+    fn send_result(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        request_id: u64,
+        result: Result<Option<ResponseBody<'_>>, Error>,
+    ) {
+        let response = match result {
             Ok(None) => return,
             Ok(Some(response)) => response,
             Err(error) => ResponseBody::Refused(error),
@@ -254,7 +297,7 @@ impl Worker {
         request_id: u64,
         body: RequestBody<'_>,
     ) -> Result<Option<ResponseBody<'static>>, Error> {
-        let Self { environment, engine, partitions, .. } = self;
+        let environment = &mut self.environment;
         let generation = environment.view.client_generation;
         let body = match body {
             RequestBody::Ping => return Ok(Some(ResponseBody::Pong(generation))),
@@ -290,6 +333,17 @@ impl Worker {
             }
             body => body,
         };
+        self.handle_replica_request((client, frame), request_id, body)
+    }
+
+    /// Like [`Self::handle_request`], for a request that is addressed to a partition.
+    fn handle_replica_request(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        request_id: u64,
+        body: RequestBody<'_>,
+    ) -> Result<Option<ResponseBody<'static>>, Error> {
+        let Self { environment, engine, partitions, .. } = self;
         let is_addressable = is_addressable(frame.partition, &body);
         let Some(partition) =
             partitions.get_and_mark_dirty(frame.partition).filter(|_| is_addressable)
@@ -307,6 +361,13 @@ impl Worker {
                 return Ok(Some(ResponseBody::Replica(
                     environment.inspect(&partition.replica).get_status(),
                 )));
+            }
+            RequestBody::GetSourceClusters => {
+                let key = Key { group: SOURCE_CLUSTERS_GROUP, sort_key: &[] };
+                let record = partition.replica.get_store(Space::Metadata).get(key);
+                let results = record.map(|record| record.value).unwrap_or_default();
+                let body = ResponseBody::Transaction(TransactionResponse::Committed { results });
+                environment.outbox.respond(client, frame.partition, request_id, body);
             }
             RequestBody::CompareCopies(minimum) if partition.replica.is_serving() => {
                 require_admin(client, "comparing copies")?;
@@ -327,6 +388,9 @@ impl Worker {
                 );
             }
             RequestBody::StartTableImage { stream_id, tables } => {
+                tables
+                    .iter()
+                    .try_for_each(|name| check_table_access(client.access, name.as_bytes()))?;
                 let (receiver, context) =
                     (Destination::Client(client), &mut environment.borrow_context());
                 partition

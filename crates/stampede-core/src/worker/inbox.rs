@@ -141,6 +141,7 @@ impl Worker {
     /// Starts as many of the queued requests as have room, now that the partitions are flushed.
     #[inline]
     pub(super) fn admit_queued_requests(&mut self) {
+        self.resume_metadata_requests();
         self.admission.update_limit(
             self.partitions.get_in_flight_count() + self.engine.get_active_task_count(),
             &self.environment,

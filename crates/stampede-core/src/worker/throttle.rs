@@ -89,6 +89,10 @@ impl OutputThrottle {
         self.clients.entry(client).or_default().is_congested = is_congested;
     }
 
+    pub fn is_congested(&self, client: ClientHandle) -> bool {
+        self.clients.get(&client).is_some_and(|state| state.is_congested)
+    }
+
     /// Keeps `frame` if `client` has to wait, and returns whether it did.
     pub fn try_defer(
         &mut self,

@@ -11,6 +11,7 @@ use stampede_protocol::transaction::TransactionRequest;
 use stampede_transaction::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 
 use super::Worker;
+use super::admission::access::decode_request;
 use crate::{ClientHandle, Origin};
 
 /// A decoded frame for the engine, and its sender.
@@ -76,15 +77,18 @@ impl Worker {
                     self.handle_peer_message(sender, frame, message);
                 }
             }),
-            Origin::Client(client) => frame.decode().map(|Request { request_id, body }| {
-                if let RequestBody::Transaction(request) = body {
-                    return window.push((frame, Message::Transaction(client, request_id, request)));
-                }
-                self.handle_window(window);
-                if !self.forward_to_owner(origin, frame) {
-                    self.handle_client_request(client, frame, Request { request_id, body });
-                }
-            }),
+            Origin::Client(client) => {
+                decode_request(client.access, frame).map(|Request { request_id, body }| {
+                    if let RequestBody::Transaction(request) = body {
+                        return window
+                            .push((frame, Message::Transaction(client, request_id, request)));
+                    }
+                    self.handle_window(window);
+                    if !self.forward_to_owner(origin, frame) {
+                        self.handle_client_request(client, frame, Request { request_id, body });
+                    }
+                })
+            }
         };
         if let Err(error) = result {
             self.report_bad_frame(origin, Some(frame), &error);

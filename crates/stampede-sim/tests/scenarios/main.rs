@@ -18,6 +18,7 @@ mod heartbeats;
 mod hot_rows;
 mod large_transactions;
 mod log_space;
+mod metadata_requests;
 mod migration;
 mod outcomes;
 mod packet_cost;

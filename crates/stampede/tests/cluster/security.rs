@@ -1,5 +1,6 @@
 //! TLS, tokens and peer certificates.
 
+mod readers;
 mod reload;
 
 use std::sync::Arc;

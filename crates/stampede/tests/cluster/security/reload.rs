@@ -84,3 +84,33 @@ async fn revoked_token_loses_its_open_connections() {
     let result = Connection::connect(&options.addresses[0], &options).await;
     assert_eq!(result.err().unwrap().code, ErrorCode::Unauthenticated);
 }
+
+#[tokio::test]
+async fn http_body_that_arrives_after_the_revocation_of_its_token_is_refused() {
+    let mut cluster = start_secure_cluster().await;
+    let options = cluster.create_client_options(AccessLevel::ReadWrite);
+    let write = r#"{"idempotency_key":"k","operations":[{"op":"delete","table":"t","key":"k"}]}"#;
+    let mut requests = Vec::new();
+    for (path, body) in [("", write), ("/status", r#"{"idempotency_key":"k"}"#)] {
+        let address = &cluster.get_servers()[0].http_address;
+        let mut stream = connect_tls(address, options.tls.clone().unwrap()).await;
+        let headers = format!(
+            "POST /v1/transactions{path} HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\n\
+             Authorization: Bearer {}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+            options.token,
+            body.len()
+        );
+        stream.write_all(headers.as_bytes()).await.unwrap();
+        stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+        requests.push((stream, body));
+    }
+    let path = cluster.get_options().get_credentials_directory().join("read-write.token");
+    fs::write(path, "a-replacement-token").unwrap();
+    reload_servers(&mut cluster, "credentials reloaded").await;
+    for (mut stream, body) in requests {
+        stream.write_all(body.as_bytes()).await.unwrap();
+        let mut status_line = [0; "HTTP/1.1 401".len()];
+        stream.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 401");
+    }
+}
