@@ -20,6 +20,25 @@ use crate::request::{Request, Runtime, lock_mutex};
 use crate::table_scan::TableScan;
 use crate::value::convert_seconds;
 
+/// What the clients of one Python object, in a process and its forks, know of their cluster.
+#[pyclass(module = "stampede._native", frozen)]
+#[derive(Default)]
+pub struct ClusterBinding(stampede_client::machine::ClusterBinding);
+
+#[pymethods]
+impl ClusterBinding {
+    #[new]
+    fn new() -> Self {
+        Self::default()
+    }
+
+    /// Bind the new `client`, and return it.
+    fn bind_client(&self, client: Py<Client>) -> Py<Client> {
+        client.get().client.bind_cluster(self.0.clone());
+        client
+    }
+}
+
 /// A Rust client with its own runtime.
 #[pyclass(module = "stampede._native", frozen)]
 pub struct Client {

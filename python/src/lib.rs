@@ -17,7 +17,7 @@ mod value;
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]
-    use crate::client::{Client, Handle, Prepared};
+    use crate::client::{Client, ClusterBinding, Handle, Prepared};
     #[pymodule_export]
     use crate::operations::Operations;
     #[pymodule_export]

@@ -51,7 +51,7 @@ class BaseClient:
         if token is None:
             token = os.environ.get("STAMPEDE_TOKEN", "")
             token_path = _resolve_file(os.environ.get("STAMPEDE_TOKEN_FILE"))
-        self._create_client = functools.partial(
+        create_unbound_client = functools.partial(
             _native.Client,
             addresses,
             token.strip(),
@@ -61,6 +61,12 @@ class BaseClient:
             key_retention,
             self._needs_thread,
         )
+        binding = _native.ClusterBinding()
+
+        def create_client() -> _native.Client:
+            return binding.bind_client(create_unbound_client())
+
+        self._create_client = create_client
         # A forked process cannot use the thread and the sockets of its parent.
         self._clients_by_process = {_native.get_process_identity(): self._create_client()}
         self._is_closed = False

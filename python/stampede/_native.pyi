@@ -100,6 +100,9 @@ class Handle:
 class TableScan:
     def read_rows(self) -> Request[list[TableRow]]: ...
 
+class ClusterBinding:
+    def bind_client(self, client: Client) -> Client: ...
+
 class Client:
     def __init__(
         self,

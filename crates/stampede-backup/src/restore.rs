@@ -10,9 +10,11 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
 use stampede_core::transaction::Snapshot;
-use stampede_protocol::client::RequestBody;
+use stampede_protocol::client::{RequestBody, SOURCE_CLUSTERS_GROUP};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
+use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::id::{ClientGeneration, ClusterId, LogPosition, PartitionId};
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{ReplicaStatus, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
 
@@ -91,7 +93,7 @@ pub async fn restore_backup(
 
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
-        Ok(encode_image(snapshot, source.get_position(partition)))
+        Ok(encode_image(snapshot, source.get_position(partition), info.cluster.id))
     });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {
@@ -212,16 +214,29 @@ async fn inspect_partition(
     }
 }
 
-fn encode_image(snapshot: &Snapshot, cut: LogPosition) -> Image {
+fn encode_image(snapshot: &Snapshot, cut: LogPosition, source: ClusterId) -> Image {
     let index = choose_first_index(cut.index, get_unix_time(), &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
-    for record in snapshot.iterate_records(index) {
+    let mut add_record = |record: VersionedMutation| {
         let record_offset = part.len();
         record.write(&mut part);
         if part.len() > PART_BYTES && record_offset > 0 {
             parts.push(part.drain(..record_offset).collect());
         }
+    };
+    let (space, group) = (Space::Metadata, SOURCE_CLUSTERS_GROUP);
+    let (mut sources, mut value) = (Vec::new(), Vec::new());
+    for record in snapshot.iterate_records(index) {
+        if (record.mutation.space, record.mutation.group) == (space, group) {
+            sources = decode(record.mutation.value.unwrap_or_default()).unwrap_or_default();
+        } else {
+            add_record(record);
+        }
     }
+    sources.push(source);
+    encode(&mut value, &sources);
+    let mutation = Mutation { space, group, sort_key: &[], value: Some(&value) };
+    add_record(VersionedMutation { version: index, mutation });
     parts.push(part);
     Image { position: LogPosition { index, ..cut }, parts, row_count: snapshot.get_row_count() }
 }

@@ -1,4 +1,4 @@
-//! The task that runs a [`PollClient`] for the callers of a [`Client`](super::Client).
+//! The task that runs a [`PollClient`] for the callers of a [`Client`].
 
 use std::io;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::machine::{ClientMachine, Reply};
+use super::Client;
+use crate::machine::{ClientMachine, ClusterBinding, Reply};
 use crate::options::ClientOptions;
 use crate::poll::PollClient;
 
@@ -22,6 +23,14 @@ const MAX_UNPOLLED_TIME: Duration = Duration::from_millis(10);
 pub(super) type ReplySender = oneshot::Sender<Reply>;
 pub(super) type Machine = ClientMachine<ReplySender>;
 pub(super) type Command = Box<dyn FnOnce(&mut Machine) + Send>;
+
+impl Client {
+    /// Makes the client continue the last one that used `binding`: it accepts only that client's cluster,
+    /// or a restore of it. Call this before the first request.
+    pub fn bind_cluster(&self, binding: ClusterBinding) {
+        self.send_command(move |machine| machine.bind_cluster(binding));
+    }
+}
 
 /// Starts the task, which ends when every sender has been dropped.
 pub(super) fn spawn_driver(options: ClientOptions) -> io::Result<mpsc::UnboundedSender<Command>> {

@@ -1,68 +1,207 @@
-//! What a client does when its seed addresses lead to another cluster.
+//! What a client does when its addresses lead to another cluster.
 //!
-//! Requests fail with `cluster_changed` until every partition of the new cluster has been restored
-//! from a backup. Before that, reads would find nothing, and a write would make the restore fail.
+//! It first connects to every address that it knows, to learn whether its own cluster is gone. Requests
+//! then fail with `cluster_changed` until every partition of the new cluster has been restored from a
+//! backup of the own one. Before that, reads would find nothing, and a write would make the restore fail.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
+use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{ClusterId, PartitionId};
-use stampede_protocol::idempotency::KeyHorizon;
 use stampede_protocol::time::Timestamp;
 
-use super::ClientMachine;
 use super::continuation::Continuation;
 use super::executor::{Answer, Submission};
+use super::known_cluster::{ClusterBinding, KnownCluster};
+use super::links::{LinkIndex, Links};
 use super::requests::Kind;
+use super::{ClientMachine, ConnectionId};
 
-/// The shortest time between two checks. A check starts only in a turn that runs anyway.
+/// How long requests fail without a new check.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The age at which the results of a probe are discarded. It advances only while the client has turns.
+const MAX_PROBE_AGE: Duration = Duration::from_secs(30);
+const PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(super) struct ClusterChange {
-    previous_cluster: Option<ClusterId>,
+    known: KnownCluster,
+    phase: Phase,
+    binding: Option<ClusterBinding>,
+    next_publication_at: Timestamp,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Unchanged,
+    Probing(AddressProbe),
+    Checking(RestoreCheck),
+}
+
+/// One connection attempt to every known address.
+struct AddressProbe {
+    started_at: Timestamp,
+    /// The links whose attempt has not failed yet, each with its connection from before the probe.
+    pending_links: BTreeMap<LinkIndex, ConnectionId>,
+    /// The other clusters that have answered, by address.
+    found_clusters: BTreeMap<String, ClusterId>,
+}
+
+struct RestoreCheck {
     error: Error,
-    next_check_at: Timestamp,
-    /// The number of partitions that have not answered the running check.
+    /// The number of partitions that have not answered.
     pending_count: usize,
-    /// Whether every answer of the running check was acceptable.
-    is_acceptable: bool,
+    /// Whether a partition has answered that it is not restored from the own cluster.
+    is_refuted: bool,
+    /// Whether a partition was unreachable.
+    is_incomplete: bool,
+}
+
+fn list_seeds(links: &Links) -> Vec<&str> {
+    let seeds = (0..links.get_link_count()).take_while(|&link| links.get_server(link).is_none());
+    seeds.map(|link| links.get_address(link)).collect()
 }
 
 impl<T> ClientMachine<T> {
-    /// Leaves the known cluster if another one has taken its addresses.
-    pub(super) fn detect_cluster_change(&mut self) {
-        let Some(cause) = self.executor.router.find_cluster_change() else { return };
-        if self.cluster_change.is_some() {
-            return;
+    /// Makes a new client expect the cluster in `binding`, if any, and keep `binding` current.
+    pub fn bind_cluster(&mut self, binding: ClusterBinding) {
+        if let Some(known) = binding.0.load_full()
+            && self.executor.router.get_cluster().is_none()
+        {
+            self.cluster_change.known = KnownCluster::clone(&known);
+            self.expect_known_cluster();
         }
-        let message = format!(
-            "{}; this client continues once a backup is restored there, and a new client uses it as it is",
-            cause.message
-        );
-        let error = Error::new(ErrorCode::ClusterChanged, message);
-        let previous_cluster = self.executor.router.get_cluster();
-        self.executor.forget_cluster(&error);
-        self.executor.rejection = Some(error.clone());
-        let next_check_at = self.executor.now;
-        self.cluster_change = Some(ClusterChange {
-            previous_cluster,
-            error,
-            next_check_at,
-            pending_count: 0,
-            is_acceptable: true,
-        });
+        self.cluster_change.binding = Some(binding);
     }
 
-    /// Starts a check of the new cluster if one is due.
-    pub(super) fn check_new_cluster(&mut self) {
-        if let Some(change) = &mut self.cluster_change
-            && change.pending_count == 0
-            && change.next_check_at <= self.executor.now
-        {
-            (change.pending_count, change.is_acceptable) = (1, true);
-            self.submit_restore_check(PartitionId(0));
+    /// No request may be outstanding.
+    fn expect_known_cluster(&mut self) {
+        let KnownCluster { ids, servers, .. } = &self.cluster_change.known;
+        self.executor.router.expect_cluster(ids.last().copied(), servers);
+    }
+
+    fn update_known_cluster(&mut self) {
+        let (router, known) = (&self.executor.router, &mut self.cluster_change.known);
+        known.ids.extend(router.get_cluster().filter(|id| known.ids.last() != Some(id)));
+        if !router.get_table().routes.is_empty() {
+            known.update_servers(router.get_table(), &list_seeds(&router.links));
         }
+    }
+
+    /// Records who has answered on `connection`, before the router accepts or closes it.
+    pub(super) fn detect_cluster_change(
+        &mut self,
+        connection: ConnectionId,
+        identity: &ServerIdentity,
+    ) {
+        let (router, change) = (&self.executor.router, &mut self.cluster_change);
+        let links = &router.links;
+        let Some((link, cluster)) = links.find_link(connection).zip(identity.cluster) else {
+            return;
+        };
+        let address = links.get_address(link).to_owned();
+        match change.phase {
+            Phase::Checking(_) => return,
+            _ if router.get_cluster().is_none_or(|id| id == cluster.id) => {
+                change.phase = Phase::Unchanged;
+                if links.get_server(link).is_none() {
+                    change.known.seed_targets.insert(address, identity.info.address.clone());
+                }
+                return;
+            }
+            Phase::Unchanged => {
+                let direct_links =
+                    (0..links.get_link_count()).filter(|&link| links.get_direct(link) == link);
+                change.phase = Phase::Probing(AddressProbe {
+                    started_at: self.executor.now,
+                    pending_links: direct_links
+                        .map(|link| (link, links.get_connection(link)))
+                        .collect(),
+                    found_clusters: BTreeMap::new(),
+                });
+            }
+            Phase::Probing(_) => {}
+        }
+        if let Phase::Probing(probe) = &mut change.phase {
+            probe.pending_links.remove(&link);
+            probe.found_clusters.insert(address, cluster.id);
+        }
+    }
+
+    /// Advances a probe, and publishes the known cluster if that is due.
+    #[inline]
+    pub(super) fn check_new_cluster(&mut self) {
+        let change = &self.cluster_change;
+        match change.phase {
+            Phase::Probing(_) => self.continue_probe(),
+            Phase::Unchanged
+                if change.binding.is_some()
+                    && change.next_publication_at <= self.executor.now
+                    && !self.executor.router.get_table().routes.is_empty() =>
+            {
+                self.publish_known_cluster();
+            }
+            _ => {}
+        }
+    }
+
+    fn publish_known_cluster(&mut self) {
+        self.update_known_cluster();
+        let change = &mut self.cluster_change;
+        change.next_publication_at = self.executor.now + PUBLICATION_INTERVAL;
+        if let Some(binding) = &change.binding {
+            binding.0.store(Some(Arc::new(change.known.clone())));
+        }
+    }
+
+    #[cold]
+    fn continue_probe(&mut self) {
+        let Phase::Probing(mut probe) = std::mem::take(&mut self.cluster_change.phase) else {
+            return;
+        };
+        let (links, now) = (&mut self.executor.router.links, self.executor.now);
+        if links.has_responsive_link() || now - probe.started_at > MAX_PROBE_AGE {
+            return;
+        }
+        probe.pending_links.retain(|&link, earlier_connection| {
+            !links.is_closed(link) || links.get_connection(link) == *earlier_connection
+        });
+        if !probe.pending_links.is_empty() {
+            probe.pending_links.keys().for_each(|&link| _ = links.acquire_link(link, now));
+            self.cluster_change.phase = Phase::Probing(probe);
+            return;
+        }
+        self.update_known_cluster();
+        let (seeds, found) = (list_seeds(&self.executor.router.links), &probe.found_clusters);
+        let successor = seeds.iter().filter_map(|seed| found.get(*seed)).find(|&id| {
+            self.cluster_change.known.is_replaced(&seeds, |address| found.get(address) == Some(id))
+        });
+        if let Some((own, &successor)) = self.executor.router.get_cluster().zip(successor) {
+            self.start_restore_check(own, successor);
+        }
+    }
+
+    fn start_restore_check(&mut self, own: ClusterId, successor: ClusterId) {
+        let message = format!(
+            "expected cluster {own}, found cluster {successor}; this client continues once a backup of \
+             cluster {own} is restored there, and a new client uses it as it is"
+        );
+        let error = Error::new(ErrorCode::ClusterChanged, message);
+        // Without a table no request has been sent, so each can wait for the result of the check.
+        if !self.executor.router.get_table().routes.is_empty() {
+            self.executor.forget_cluster(&error);
+        }
+        self.executor.router.expect_cluster(Some(successor), &BTreeMap::new());
+        self.executor.is_checking_cluster = true;
+        let check =
+            RestoreCheck { error, pending_count: 1, is_refuted: false, is_incomplete: false };
+        self.cluster_change.phase = Phase::Checking(check);
+        self.submit_restore_check(PartitionId(0));
     }
 
     fn submit_restore_check(&mut self, partition: PartitionId) {
@@ -75,28 +214,42 @@ impl<T> ClientMachine<T> {
 
     /// Visits the partitions as a binary tree, so that a cluster without a restore gets one request.
     pub(super) fn continue_restore_check(&mut self, partition: PartitionId, answer: Answer) {
-        let Some(mut change) = self.cluster_change.take() else { return };
-        let has_returned = self.executor.router.get_cluster() == change.previous_cluster;
-        let is_restored = |results: &[u8]| {
-            decode(results).is_ok_and(|horizon: KeyHorizon| horizon.time_since_recovery.is_some())
+        let Phase::Checking(mut check) = std::mem::take(&mut self.cluster_change.phase) else {
+            return;
         };
-        change.is_acceptable &=
-            matches!(answer, Answer::Success(results) if has_returned || is_restored(&results));
-        change.pending_count -= 1;
-        if change.is_acceptable {
-            for child in (2 * partition.0 + 1..self.get_partition_count()).take(2) {
-                change.pending_count += 1;
+        let is_own = |id: &ClusterId| self.cluster_change.known.ids.contains(id);
+        let is_restored = |results: &[u8]| {
+            decode(results).is_ok_and(|ids: Vec<ClusterId>| ids.iter().any(is_own))
+        };
+        match answer {
+            Answer::Success(results) if is_restored(&results) => {}
+            Answer::Failed(Error { code: ErrorCode::Timeout | ErrorCode::Unavailable, .. }) => {
+                check.is_incomplete = true;
+            }
+            _ => check.is_refuted = true,
+        }
+        check.pending_count -= 1;
+        let is_acceptable = !check.is_refuted && !check.is_incomplete;
+        if is_acceptable {
+            let first_child = partition.0.saturating_mul(2).saturating_add(1);
+            for child in (first_child..self.get_partition_count()).take(2) {
+                check.pending_count += 1;
                 self.submit_restore_check(PartitionId(child));
             }
         }
-        if change.pending_count == 0 {
-            if change.is_acceptable {
-                self.executor.rejection = None;
-                return;
-            }
-            self.executor.forget_cluster(&change.error);
-            change.next_check_at = self.executor.now + CHECK_INTERVAL;
+        if check.pending_count > 0 {
+            self.cluster_change.phase = Phase::Checking(check);
+            return;
         }
-        self.cluster_change = Some(change);
+        self.executor.is_checking_cluster = false;
+        if is_acceptable {
+            self.cluster_change.known.seed_targets.clear();
+            return self.publish_known_cluster();
+        }
+        if check.is_refuted {
+            self.executor.forget_cluster(&check.error);
+            self.executor.rejection = Some((check.error, self.executor.now + CHECK_INTERVAL));
+        }
+        self.expect_known_cluster();
     }
 }

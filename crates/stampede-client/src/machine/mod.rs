@@ -19,6 +19,7 @@ mod idempotency;
 mod ids;
 mod interactive;
 mod key_query;
+mod known_cluster;
 mod links;
 mod one_shot;
 mod pacer;
@@ -53,6 +54,7 @@ use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
 use self::key_query::KeyQuery;
+pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
 use self::requests::{Kind, Session};
@@ -109,7 +111,7 @@ pub struct ClientMachine<T> {
     replies: VecDeque<(T, Reply)>,
     reservations: BTreeMap<u64, PendingReservation<T>>,
     contended_rows: ContendedRows,
-    cluster_change: Option<ClusterChange>,
+    cluster_change: ClusterChange,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
     settings: Settings,
@@ -128,7 +130,7 @@ impl<T> ClientMachine<T> {
             replies: VecDeque::new(),
             reservations: BTreeMap::new(),
             contended_rows: ContendedRows::default(),
-            cluster_change: None,
+            cluster_change: ClusterChange::default(),
             buffer: Transaction::new(),
             settings,
             rng,
@@ -277,8 +279,8 @@ impl<T> ClientMachine<T> {
 
     /// Reports that the handshake on `connection` has succeeded.
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
+        self.detect_cluster_change(connection, identity);
         self.executor.handle_connected(connection, identity);
-        self.detect_cluster_change();
     }
 
     /// Handles the complete frames at the start of `input` and returns their length. Call it for

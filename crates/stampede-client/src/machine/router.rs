@@ -95,6 +95,19 @@ impl Router {
         *self = Self::from_seeds(self.links.take_seeds());
     }
 
+    /// Like [`Self::reset`], but accepts only `cluster`, and also looks for it at `servers`.
+    pub fn expect_cluster(
+        &mut self,
+        cluster: Option<ClusterId>,
+        servers: &BTreeMap<ServerId, String>,
+    ) {
+        self.reset();
+        self.cluster = cluster;
+        for (&server, address) in servers {
+            self.server_links.insert(server, self.links.add_link(Some(server), address.clone()));
+        }
+    }
+
     pub fn get_cluster(&self) -> Option<ClusterId> {
         self.cluster
     }
@@ -324,9 +337,7 @@ impl Router {
         let actual_cluster = identity.cluster.map(|cluster| cluster.id);
         let mismatch = match (self.cluster, actual_cluster, self.links.get_server(link)) {
             (Some(expected), Some(actual), _) if expected != actual => {
-                let message = format!("expected cluster {expected}, found cluster {actual}");
-                let error = Error::new(ErrorCode::ClusterChanged, message);
-                return self.links.record_failure(link, error, now);
+                format!("expected cluster {expected}, found cluster {actual}")
             }
             // The server could join another cluster while the connection stays open.
             (Some(expected), None, _) => format!("the server has not joined cluster {expected}"),
@@ -483,13 +494,6 @@ impl Router {
                     || self.find_link_error(link, ErrorCode::Unauthenticated).is_none());
         }
         is_confirmed.then_some(error)
-    }
-
-    /// Returns the error of a seed that belongs to another cluster, if the known one does not answer.
-    pub fn find_cluster_change(&self) -> Option<&Error> {
-        let error = (0..self.seed_count)
-            .find_map(|seed| self.find_link_error(seed, ErrorCode::ClusterChanged));
-        error.filter(|_| !self.links.has_responsive_link())
     }
 
     /// Describes why a request for `partition` could not be sent.

@@ -4,6 +4,7 @@ mod backup;
 mod bad_input;
 mod bench;
 mod client;
+mod cluster_change;
 mod data_commands;
 mod descriptors;
 mod disks;

@@ -19,6 +19,7 @@ pub(super) struct WaitKey {
     partition: Option<PartitionId>,
     server: Option<ServerId>,
     needs_generation: bool,
+    is_restore_check: bool,
 }
 
 /// The result of looking for the recipient of a request.
@@ -127,7 +128,8 @@ impl<C> Executor<C> {
         };
         let needs_generation = request.kind == Kind::AwaitReadiness
             || (request.kind == Kind::Write && request.id.is_none());
-        WaitKey { partition: request.partition, server, needs_generation }
+        let is_restore_check = request.kind == Kind::RestoreCheck;
+        WaitKey { partition: request.partition, server, needs_generation, is_restore_check }
     }
 
     /// Dispatches the requests of each queue, up to the first one that must still wait.
@@ -155,8 +157,11 @@ impl<C> Executor<C> {
 
     #[inline]
     fn route_request(&mut self, slot: Slot) -> Routing {
-        if let Some(error) = &self.rejection
-            && self.requests[slot].kind != Kind::RestoreCheck
+        if self.is_checking_cluster {
+            if self.requests[slot].kind != Kind::RestoreCheck {
+                return Routing::Wait;
+            }
+        } else if let Some((error, _)) = self.rejection.as_ref().filter(|(_, end)| self.now < *end)
         {
             return Routing::Finish(Answer::Failed(error.clone()));
         }
@@ -261,7 +266,10 @@ impl<C> Executor<C> {
                 TransactionRequest::QueryStatus(id)
             }
             (Kind::KeyHorizon, _) => TransactionRequest::InspectKey(operations),
-            (Kind::RestoreCheck, _) => TransactionRequest::GetKeyHorizon,
+            (Kind::RestoreCheck, _) => {
+                let frame = (request_id, RequestBody::GetSourceClusters);
+                return self.router.links.send_request(link, partition, &frame, self.now);
+            }
             (Kind::ReserveUnconfirmed, _) => {
                 TransactionRequest::ReserveUnconfirmed(create_reserve())
             }

@@ -79,8 +79,10 @@ pub(super) struct Executor<C> {
     pub now: Timestamp,
     pub router: Router,
     pub completions: VecDeque<(C, Completion)>,
-    /// While this is set, every request but a [`Kind::RestoreCheck`] fails with it.
-    pub rejection: Option<Error>,
+    /// Until this time, every request fails with this error.
+    pub rejection: Option<(Error, Timestamp)>,
+    /// While this is set, every request but a [`Kind::RestoreCheck`] waits.
+    pub is_checking_cluster: bool,
     requests: RequestTable<C>,
     max_request_count: usize,
     ids: IdAllocator,
@@ -120,6 +122,7 @@ impl<C> Executor<C> {
             router: Router::new(addresses, settings),
             completions: VecDeque::new(),
             rejection: None,
+            is_checking_cluster: false,
             requests: RequestTable::new(),
             // The other half is for the status queries of abandoned writes.
             max_request_count: settings.max_pending_requests.min(MAX_REQUEST_COUNT / 2),

@@ -1,0 +1,129 @@
+//! A running client whose addresses lead to another cluster.
+
+use std::time::Duration;
+
+use stampede_client::machine::ClusterBinding;
+use stampede_client::{Client, ClientOptions, ErrorCode};
+use stampede_local::LocalServer;
+use tempfile::TempDir;
+
+use crate::harness::{
+    TestCluster, create_increment, read_counter, run_command, run_on_cluster, wait_until,
+};
+use crate::identity::{ExtraServer, build_arguments};
+
+/// A new cluster at the addresses of some stopped servers.
+struct OtherCluster {
+    addresses: Vec<String>,
+    _servers: Vec<(ExtraServer, TempDir)>,
+}
+
+impl OtherCluster {
+    async fn start(templates: &[LocalServer]) -> Self {
+        let addresses = Vec::from_iter(templates.iter().map(|server| server.address.clone()));
+        let spawn_server = |template| {
+            let directory = tempfile::tempdir().unwrap();
+            (
+                ExtraServer::spawn(&build_arguments(template, &addresses, directory.path())),
+                directory,
+            )
+        };
+        let cluster = Self { _servers: templates.iter().map(spawn_server).collect(), addresses };
+        cluster.run_command(&["init", "--partitions", "16"]).await;
+        cluster
+    }
+
+    async fn run_command(&self, arguments: &[&str]) {
+        let output =
+            run_command(&[arguments, &["--cluster", &self.addresses.join(",")]].concat()).await;
+        assert!(output.status.success(), "{output:?}");
+    }
+}
+
+/// Increments the counter `key`, and returns the path of a backup in `directory`.
+async fn create_backup(cluster: &TestCluster, directory: &TempDir) -> String {
+    cluster.connect().await.execute(&create_increment("key")).await.unwrap();
+    let path = directory.path().join(&cluster.get_addresses()[0]).display().to_string();
+    run_on_cluster(cluster, &["backup", "--output", &path]).await;
+    path
+}
+
+fn create_client(addresses: &[String], binding: &ClusterBinding) -> Client {
+    let mut options = ClientOptions::new(addresses);
+    options.settings.timeout = Duration::from_secs(1);
+    let client = Client::new(options).unwrap();
+    client.bind_cluster(binding.clone());
+    client
+}
+
+/// Reads the counter `key` until the result is `expected`. No other value may be read.
+async fn wait_for_result(client: &Client, expected: Result<i64, ErrorCode>) {
+    wait_until(&format!("the client gets {expected:?}"), async || {
+        let result = read_counter(client, "key").await.map_err(|failure| failure.error.code);
+        assert!(result.is_err() || result == expected, "{result:?}");
+        result == expected
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restored_copy_at_one_address_is_not_used_while_the_own_cluster_restarts() {
+    let (mut cluster, mut unused) = (TestCluster::start().await, TestCluster::start().await);
+    unused.kill_all();
+    let directory = tempfile::tempdir().unwrap();
+    let path = create_backup(&cluster, &directory).await;
+    cluster.connect().await.execute(&create_increment("key")).await.unwrap();
+    let clients = [1, 3].map(|seed_count| {
+        create_client(&cluster.get_addresses()[..seed_count], &Default::default())
+    });
+    for client in &clients {
+        wait_for_result(client, Ok(2)).await;
+    }
+    cluster.shut_down().await;
+    let templates = [&cluster.get_servers()[..1], &unused.get_servers()[1..]].concat();
+    let staging = OtherCluster::start(&templates).await;
+    staging.run_command(&["restore", "--input", &path]).await;
+    for _ in 0..3 {
+        let results =
+            tokio::join!(read_counter(&clients[0], "key"), read_counter(&clients[1], "key"));
+        for result in [results.0, results.1] {
+            assert_eq!(result.unwrap_err().error.code, ErrorCode::Unavailable);
+        }
+    }
+    drop(staging);
+    wait_until("the address is free", async || {
+        tokio::net::TcpStream::connect(&templates[0].address).await.is_err()
+            && tokio::net::TcpStream::connect(&templates[0].http_address).await.is_err()
+    })
+    .await;
+    cluster.restart_all_and_wait().await;
+    for client in &clients {
+        wait_for_result(client, Ok(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn replacement_is_used_only_with_a_backup_of_the_own_cluster() {
+    for is_own_backup in [false, true] {
+        let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+        let mut path = create_backup(&cluster, &directory).await;
+        if !is_own_backup {
+            path = create_backup(&TestCluster::start().await, &directory).await;
+        }
+        let binding = ClusterBinding::default();
+        let client = create_client(&cluster.get_addresses(), &binding);
+        wait_for_result(&client, Ok(1)).await;
+        cluster.kill_all();
+        let replacement = OtherCluster::start(cluster.get_servers()).await;
+        let forked_client = create_client(&cluster.get_addresses(), &binding);
+        wait_for_result(&forked_client, Err(ErrorCode::ClusterChanged)).await;
+        replacement.run_command(&["restore", "--input", &path]).await;
+        let expected = if is_own_backup { Ok(1) } else { Err(ErrorCode::ClusterChanged) };
+        for client in [&client, &forked_client] {
+            // The first failure precedes the check of the new cluster, and a result is cached for 500 ms.
+            wait_for_result(client, expected).await;
+            tokio::time::sleep(Duration::from_millis(600)).await;
+            wait_for_result(client, expected).await;
+        }
+    }
+}
