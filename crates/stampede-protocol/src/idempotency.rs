@@ -32,7 +32,7 @@ impl KeyHorizon {
     /// Returns the period for which the partition has every key that was written with `retention`,
     /// or with any retention.
     pub fn get_covered_period(self, retention: Option<Duration>) -> Duration {
-        let unexpired_period = retention.unwrap_or(self.unexpired_period);
+        let unexpired_period = retention.unwrap_or_default().max(self.unexpired_period);
         [self.time_since_recovery, self.time_since_key_loss]
             .into_iter()
             .flatten()

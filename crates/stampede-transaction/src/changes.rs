@@ -3,6 +3,7 @@
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{LogIndex, TransactionId};
 
+use crate::admission::charge_key_reserve;
 use crate::context::Context;
 use crate::execution::Execution;
 use crate::expiry;
@@ -25,6 +26,7 @@ pub(crate) fn write_changes(
         }
     });
     watch_expiring_rows(context, execution);
+    charge_key_reserve(context, execution);
     if has_changes {
         context.queue_changes(iterate_writes().map(|access| access.key), ChangeKind::Delete, id);
     }

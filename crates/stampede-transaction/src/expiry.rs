@@ -54,7 +54,7 @@ pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
 pub(crate) fn record_expiring_row(context: &mut Context, key: Key, expiry_ms: u64) {
     let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
     if is_key_group(key.group) {
-        if history.record_key(expiry_ms.saturating_sub(clock_ms), clock_ms) {
+        if history.record_key(key, expiry_ms.saturating_sub(clock_ms), clock_ms) {
             write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
         }
         context.service.advance_timer(Timer::KeyExpiry, context.now + KEY_SWEEP_PERIOD);

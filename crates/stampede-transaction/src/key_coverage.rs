@@ -107,7 +107,7 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
         let wall_age = unix_time.saturating_sub(Duration::from_millis(created_unix_ms));
         wall_age.max(Duration::from_millis(clock_ms))
     });
-    let horizon = context.service.key_history.get_horizon(clock_ms);
+    let horizon = context.service.key_history.get_key_horizon(key, clock_ms);
     let results = &mut Vec::new();
     encode(results, &KeyReport { row, horizon, cluster_age });
     caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });

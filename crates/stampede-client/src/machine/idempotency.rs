@@ -67,7 +67,7 @@ impl KeyClaim {
 
     /// Returns the period for which a partition with `horizon` would have this key.
     pub fn get_covered_period(&self, horizon: KeyHorizon) -> Duration {
-        horizon.get_covered_period(self.key.retention).min(self.retention)
+        horizon.get_covered_period(self.key.retention)
     }
 
     pub fn get_row_key(&self) -> RowKey<'_> {

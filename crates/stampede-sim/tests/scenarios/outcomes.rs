@@ -1,5 +1,6 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
+mod key_reserve;
 mod lifetimes;
 
 use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};

@@ -2,6 +2,7 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{
     OperationKind, is_reserved_table, iterate_operations, split_group,
@@ -9,7 +10,7 @@ use stampede_protocol::operation::{
 use stampede_protocol::peer::GrowthLimit;
 
 use crate::context::Context;
-use crate::execution::Execution;
+use crate::execution::{Access, Execution};
 
 /// The idempotency keys that all partitions together admit while they are at a limit.
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
@@ -51,8 +52,23 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
         }
         used_bytes += access.count_staged_bytes() as u32;
     }
-    context.service.load.key_reserve_used_bytes = used_bytes;
     Ok(())
+}
+
+/// Charges the reserve for the idempotency keys of `execution`, which commits, and refunds the rows that
+/// it deletes. An attempt that waits or aborts takes nothing.
+#[inline]
+pub(crate) fn charge_key_reserve(context: &mut Context, execution: &Execution) {
+    if find_reached_limit(context).is_none() {
+        return;
+    }
+    let accesses = execution.get_accesses().iter();
+    let keys =
+        accesses.clone().filter(|access| is_key_group(access.key.group) && access.is_growth());
+    let key_bytes: usize = keys.map(Access::count_staged_bytes).sum();
+    let deleted_bytes: usize = accesses.map(Access::count_deleted_bytes).sum();
+    let used_bytes = &mut context.service.load.key_reserve_used_bytes;
+    *used_bytes = used_bytes.saturating_add(key_bytes as u32).saturating_sub(deleted_bytes as u32);
 }
 
 /// At a limit, refuses `operations` before they add to a reserve that is used up, or that is kept for

@@ -6,7 +6,9 @@ mod log_credit;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 
-pub(crate) use self::growth::{check_growth, check_reply_growth, check_reserves};
+pub(crate) use self::growth::{
+    charge_key_reserve, check_growth, check_reply_growth, check_reserves,
+};
 pub(crate) use self::log_credit::{Deferral, find_log_deferral, is_log_credit_exhausted};
 use crate::context::Context;
 use crate::marks::Mark;

@@ -77,6 +77,24 @@ fn aborted_key_does_not_commit_after_its_retention() {
 }
 
 #[test]
+fn short_retention_of_one_key_expires_no_other_key() {
+    let mut options = Options::new(1, 3);
+    options.client_settings.key_retention = RETENTION;
+    let mut simulation = create_cluster(options);
+    let deposit = create_deposit(&simulation, &[HOME]);
+    let ticket = start_keyed_transaction(&mut simulation, &deposit);
+    simulation.wait_for_transaction(ticket).unwrap();
+    simulation.run_for(100 * SECOND);
+    simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
+    let [short_status, other_status] = ["cart", "payment"].map(|name| {
+        let key = IdempotencyKey::new(name).with_scope(simulation.find_key(PARTICIPANT));
+        simulation.query_status(2, &StatusQuery::Key { key, age: Some(101 * SECOND) }).unwrap()
+    });
+    assert!(matches!(short_status, Status::Expired { .. }), "{short_status:?}");
+    assert!(matches!(other_status, Status::Aborted { .. }), "{other_status:?}");
+}
+
+#[test]
 fn lifetime_in_an_intent_starts_at_its_commit() {
     for has_failover in [false, true] {
         let mut simulation = create_cluster(Options::new(1, 5));

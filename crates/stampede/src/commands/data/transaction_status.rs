@@ -3,6 +3,7 @@
 use clap::{ArgGroup, Args};
 use stampede_client::{IdempotencyKey, Status};
 use stampede_json::{StatusRequest, TransactionResponse};
+use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
 use super::RequestArguments;
 use crate::cluster_arguments::ClusterArguments;
@@ -64,10 +65,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Returns the shell command that settles `key` in `cluster`, or `None` if an argument has a NUL byte.
 pub(super) fn format_command(key: &IdempotencyKey, cluster: &ClusterArguments) -> Option<String> {
+    let retention = key.get_retention().unwrap_or(DEFAULT_KEY_RETENTION);
     let flags = [
         ("--idempotency-key", Some(String::from_utf8_lossy(key.get_name()))),
         ("--key-scope", key.get_scope().map(String::from_utf8_lossy)),
-        ("--key-retention-ms", key.get_retention().map(|time| time.as_millis().to_string().into())),
+        ("--key-retention-ms", Some(retention.as_millis().to_string().into())),
         ("--cluster", Some(cluster.cluster.join(",").into())),
         ("--ca-file", cluster.ca_file.as_ref().map(|path| path.to_string_lossy())),
         ("--token-file", cluster.token_file.as_ref().map(|path| path.to_string_lossy())),
