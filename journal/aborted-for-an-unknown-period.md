@@ -19,6 +19,11 @@ Skips would have expired every outcome at once, so records are now dated by thei
 keeps the outcome of a prepared or stale id for a full hour after its commit, which two other testers had seen expire within minutes.
 `recover --trust-disks` no longer counts as a loss.
 
+A model tester of this change found that the last point had removed a guard. One `--accept-data-loss` can lose a decision in one partition
+and trust the disks of the key's partition, which then recorded no loss. Every partition now records one when it sees the skip, within ten
+seconds or at its next primary or query. That also covers the partitions that stay unavailable during the command
+(`partition_that_was_unavailable_during_a_lossy_recovery_expires_earlier_keys`).
+
 ## What was rejected
 
 - The age of a cluster on the partition's clock alone: it omits downtime, so a restart of a young cluster expired the keys in flight.

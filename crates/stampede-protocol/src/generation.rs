@@ -29,6 +29,11 @@ impl ClientGeneration {
         let random_count = xxh3_64(&seed.to_le_bytes()) % u64::from(3 * min_count + 1);
         Self(self.0 + min_count + random_count as u32)
     }
+
+    /// Returns whether generations have been skipped since `earlier`, which is under a year old.
+    pub fn has_skipped_since(self, earlier: Self) -> bool {
+        self.0.saturating_sub(earlier.0) > (u32::MAX - self.0) / SKIP_DIVISOR / 2
+    }
 }
 
 #[cfg(test)]

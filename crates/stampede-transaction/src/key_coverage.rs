@@ -20,6 +20,10 @@ use crate::records::{read_metadata, write_metadata};
 
 /// The group of the metadata record with the Unix time of the partition's first primary, in ms.
 pub(crate) const CREATION_GROUP: &[u8] = b"created";
+/// The group of the metadata record with a client generation, up to which every skip is recorded.
+pub(crate) const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
+/// That record is renewed after this many generations, so that their regular advance is no skip.
+const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
 /// Exceeds the size of every valid `get`.
 const MAX_INSPECTION_BYTES: usize = 4 << 10;
 
@@ -43,6 +47,24 @@ pub(crate) fn record_history_start(context: &mut Context) {
         write_history(context);
     } else if is_upgraded {
         record_loss(context);
+    }
+}
+
+/// Logs a loss if the cluster has skipped generations. A lossy recovery of any partition can abort the
+/// intent of a committed key, and its command cannot tell the partitions that have no primary.
+pub(crate) fn record_generation_skip(context: &mut Context) {
+    let view = &context.messenger.view;
+    let Some((cluster, current)) = view.cluster.zip(view.client_generation) else { return };
+    // Older versions started every cluster at generation 1.
+    let first = Some(ClientGeneration::from_cluster(cluster.id)).filter(|&first| first <= current);
+    let seen = read_metadata(context.primary.get_state(), SEEN_GENERATION_GROUP);
+    let seen = seen.or(first).unwrap_or_default();
+    if current.0.saturating_sub(seen.0) >= SEEN_GENERATION_INTERVAL {
+        write_metadata(&mut context.primary, SEEN_GENERATION_GROUP, &current);
+        if current.has_skipped_since(seen) {
+            record_loss(context);
+        }
+        context.primary.finish_entry();
     }
 }
 
@@ -88,6 +110,7 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
         .ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "InspectKey takes one get on $keys")
         })?;
+    record_generation_skip(context);
     let key = Key { group: operation.group, sort_key: operation.sort_key };
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     let mut buffer = Vec::new();

@@ -23,7 +23,7 @@ pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::key_coverage::CREATION_GROUP;
+use crate::key_coverage::{CREATION_GROUP, SEEN_GENERATION_GROUP, record_generation_skip};
 use crate::marks::Mark;
 use crate::records::{decode_record, delete_record, write_metadata, write_record};
 use crate::service::Timer;
@@ -101,6 +101,7 @@ pub(crate) fn record_outcome(
 
 /// Deletes expired replies, advances the floor, takes a step of the sweep, and sets the timer.
 pub(crate) fn advance_floor(context: &mut Context) {
+    record_generation_skip(context);
     delete_expired_replies(context);
     let Some(ClientGeneration(generation)) = context.messenger.view.client_generation else {
         return context.service.advance_timer(Timer::Outcomes, context.now + FLOOR_INTERVAL / 10);
@@ -198,6 +199,7 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
         }
         Space::Metadata if group == OUTCOME_AGES_GROUP => decode(value)
             .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
+        Space::Metadata if group == SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
         Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
         _ => true,
     }

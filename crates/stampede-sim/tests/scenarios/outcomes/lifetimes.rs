@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
-use stampede_protocol::admin::PlannerRequest;
+use stampede_client::{IdempotencyKey, Status, StatusQuery, Target, TransactionOptions};
+use stampede_protocol::admin::{PlannerRequest, ServerRequest};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, TransactionId};
@@ -154,6 +155,26 @@ fn skip_of_generations_expires_no_outcome() {
     assert_eq!(simulation.query_status(1, &StatusQuery::Id(id)), Ok(Status::Committed));
     let unsent_id = StatusQuery::Id(TransactionId { sequence: 9, ..id });
     assert!(matches!(simulation.query_status(1, &unsent_id), Ok(Status::Aborted { .. })));
+}
+
+#[test]
+fn partition_that_was_unavailable_during_a_lossy_recovery_expires_earlier_keys() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let generation = commit_deposit(&mut simulation).generation.skip_lost_generations(1);
+    let [primary, backups @ ..] = simulation.get_members(PARTICIPANT);
+    backups.into_iter().for_each(|server| simulation.pause_server(server));
+    simulation.run_for(5 * SECOND);
+    // This is all that `recover --accept-data-loss` can tell the partition.
+    let request = RequestBody::Server(ServerRequest::AdvanceClientGeneration(generation));
+    simulation.call(Target::Server(primary), &request).unwrap();
+    simulation.repair_all_faults();
+    simulation.run_for(20 * SECOND);
+    let [earlier_status, later_status] = [21, 5].map(|age_s| {
+        let key = create_key(&simulation).with_retention(None);
+        simulation.query_status(2, &StatusQuery::Key { key, age: Some(age_s * SECOND) }).unwrap()
+    });
+    assert!(matches!(earlier_status, Status::Expired { .. }), "{earlier_status:?}");
+    assert!(matches!(later_status, Status::Aborted { .. }), "{later_status:?}");
 }
 
 #[test]
