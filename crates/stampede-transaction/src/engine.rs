@@ -355,7 +355,10 @@ fn check_request(
     request: &TransactionRequest,
 ) -> Result<(), Error> {
     access.require_level(get_required_access(request))?;
-    if matches!(request, TransactionRequest::SetAwaitingRestore(_)) {
+    if matches!(
+        request,
+        TransactionRequest::SetAwaitingRestore(_) | TransactionRequest::RecordKeyLoss
+    ) {
         return Ok(());
     }
     bulk_requests::check_restored(context)

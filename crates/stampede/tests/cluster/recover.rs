@@ -4,8 +4,10 @@ use std::time::Instant;
 
 use serde_json::Value;
 use stampede_backup::recovery::{PartitionPlan, Remedy, plan_recovery};
-use stampede_client::{Client, ErrorCode, PartitionId, Status, StatusQuery};
+use stampede_client::{Client, ErrorCode, PartitionId, Status, StatusQuery, Target};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::ClientGeneration;
+use stampede_protocol::transaction::TransactionRequest;
 
 use crate::harness::{
     PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
@@ -150,18 +152,7 @@ async fn no_earlier_key_is_aborted_after_any_partition_has_accepted_data_loss() 
     let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
     let sent_at = Instant::now();
     let client = cluster.connect().await;
-    let routing = client.get_routing().await.unwrap();
-    for &id in &routing.get_route(PartitionId(0)).unwrap().replicas[..2] {
-        let index = cluster.get_servers().iter().position(|server| server.id == id).unwrap();
-        cluster.kill_server(index);
-    }
-    wait_until("only the partitions with two lost copies have no primary", async || {
-        let plan = plan_recovery(&client, &|_, _, _| ()).await.unwrap();
-        let is_lossy = |plan: &PartitionPlan| plan.remedy == Remedy::AcceptDataLoss;
-        (1..PARTITION_COUNT.into()).contains(&plan.iterate_intact_partitions().count())
-            && plan.partitions.iter().all(is_lossy)
-    })
-    .await;
+    lose_two_copies(&mut cluster, &client).await;
     run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     let client = cluster.connect().await;
     for key in iterate_keys() {
@@ -169,4 +160,34 @@ async fn no_earlier_key_is_aborted_after_any_partition_has_accepted_data_loss() 
         let status = client.get_status(query).await.unwrap();
         assert!(matches!(status, Status::Expired { .. }), "{key}: {status:?}");
     }
+}
+
+/// Kills two servers of partition 0, and waits until that blocks only the partitions that they share.
+async fn lose_two_copies(cluster: &mut TestCluster, client: &Client) {
+    let routing = client.get_routing().await.unwrap();
+    for &id in &routing.get_route(PartitionId(0)).unwrap().replicas[..2] {
+        let index = cluster.get_servers().iter().position(|server| server.id == id).unwrap();
+        cluster.kill_server(index);
+    }
+    wait_until("only the partitions with two lost copies have no primary", async || {
+        let plan = plan_recovery(client, &|_, _, _| ()).await.unwrap();
+        let is_lossy = |plan: &PartitionPlan| plan.remedy == Remedy::AcceptDataLoss;
+        (1..PARTITION_COUNT.into()).contains(&plan.iterate_intact_partitions().count())
+            && plan.partitions.iter().all(is_lossy)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn data_loss_can_be_accepted_while_partitions_await_their_restore() {
+    let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
+    let client = cluster.connect().await;
+    let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore(true));
+    for partition in (0..PARTITION_COUNT).map(PartitionId) {
+        let is_closed = async || client.call(Target::Primary(partition), &request).await.is_ok();
+        wait_until("the partition awaits its restore", is_closed).await;
+    }
+    lose_two_copies(&mut cluster, &client).await;
+    let output = run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
+    assert!(output.contains("Recovered"), "{output}");
 }
