@@ -128,6 +128,14 @@ impl Lineage {
         Some(Self(first + random_bits % generation_size))
     }
 
+    /// Returns whether two recoveries that knew nothing of each other started this lineage and `other`.
+    /// Generation 0 holds the ordered lineages of release 0.1.0.
+    pub fn is_concurrent_with(self, other: Self) -> bool {
+        self != other
+            && self.get_generation() == other.get_generation()
+            && self.get_generation() > 0
+    }
+
     /// Returns the lowest epoch of the lineage.
     pub fn get_first_epoch(self) -> Epoch {
         Epoch(u64::from(self.0) << 32)

@@ -1,10 +1,13 @@
 //! The role of a replica, and the epochs and votes that change it (R3, R6, R19).
 
+use rand::Rng;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::image::ImageEnd;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
+use stampede_protocol::replication::{
+    ElectionKind, Rejection, ReplicationMessage, Vote, VoteRequest,
+};
 use stampede_protocol::time::Timestamp;
 
 use crate::election::{Candidate, CandidateOrder, ElectionTimer, Purpose};
@@ -145,6 +148,35 @@ impl Consensus {
         }
     }
 
+    /// Like [`Self::observe_epoch`], for the replica that has sent `rejection`.
+    ///
+    /// If that replica is left from an earlier, concurrent recovery, a primary supersedes its lineage by
+    /// an ordinary election, which loses no commit. A later recovery has skipped to higher indexes (R19).
+    pub fn observe_rejection(
+        &mut self,
+        rejection: &Rejection,
+        copy: &mut LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        let epoch = rejection.epoch;
+        if self.get_primary().is_some()
+            && epoch > copy.get_epoch()
+            && epoch.get_lineage().is_concurrent_with(copy.get_epoch().get_lineage())
+            && let Some((last, _)) = rejection.log
+            && last.epoch.get_lineage() == epoch.get_lineage()
+            && last.index < copy.log.get_commit_index()
+            && let Some(lineage) = epoch.get_lineage().to_next(context.turn.rng.random())
+        {
+            self.step_down(copy, context);
+            let candidate = Candidate {
+                epoch: lineage.get_first_epoch(),
+                ..Candidate::new(ElectionKind::Ordinary, copy)
+            };
+            return self.start_election(candidate, copy, context);
+        }
+        self.observe_epoch(epoch, copy, context);
+    }
+
     /// Becomes a follower without a primary.
     pub fn step_down(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let role = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
@@ -220,6 +252,11 @@ impl Consensus {
         context: &mut Context<'_>,
     ) {
         let is_pre_vote = request.kind == ElectionKind::PreVote;
+        // The order of concurrent lineages is random, so it must not decide whose commits are lost (R19).
+        let own_lineage = copy.log.get_last_position().epoch.get_lineage();
+        if request.last.epoch.get_lineage().is_concurrent_with(own_lineage) {
+            return;
+        }
         let pre_vote = is_pre_vote.then(|| self.decide_pre_vote(candidate, request, copy, context));
         let is_granted = match pre_vote {
             Some(decision) => decision != PreVoteDecision::Refuse,

@@ -37,6 +37,9 @@ pub struct Continuation {
     pub server: ServerId,
     /// The last log entry of that copy. Later commits, if there are any, are lost.
     pub last: LogPosition,
+    /// The last entry that this copy knows to be committed. A loss of data commits the later ones too,
+    /// although a lost primary may have reported their transactions as aborted.
+    pub committed: LogPosition,
     /// The number of rows in that copy.
     pub row_count: u64,
     /// The processes that would vote. After a loss of data they are the new members.
@@ -99,12 +102,7 @@ pub fn plan_partition(
         unreachable_servers: Vec::new(),
         stateless_servers: Vec::new(),
     };
-    let copies = replicas.values().filter_map(|replica| Some((replica, replica.configuration?)));
-    let Some((newest, configuration)) =
-        copies.max_by_key(|(copy, _)| (copy.last, !copy.is_no_state))
-    else {
-        return Some(plan);
-    };
+    let Some((newest, configuration)) = find_newest_copy(replicas) else { return Some(plan) };
     for server in configuration.iterate_servers() {
         match replicas.get(&server) {
             None => plan.unreachable_servers.push(server),
@@ -114,14 +112,18 @@ pub fn plan_partition(
     }
 
     // These are the rules of the two elections (R3, R6), and then the first without incarnations.
-    let find_voter =
-        |member: Member| replicas.get(&member.server).filter(|voter| voter.last <= newest.last);
+    let lineage = newest.last.epoch.get_lineage();
+    let find_voter = |member: Member| {
+        replicas.get(&member.server).filter(|voter| {
+            voter.last <= newest.last && !voter.last.epoch.get_lineage().is_concurrent_with(lineage)
+        })
+    };
     let is_current = |member| find_voter(member).is_some_and(|voter| voter.member == member);
     let has_state = |member| find_voter(member).is_some_and(|voter| !voter.is_no_state);
     let can_elect =
         configuration.has_quorum(is_current) || configuration.iterate_members().all(has_state);
     let max_lineage = replicas.values().map(|replica| replica.epoch.get_lineage()).max()?;
-    let is_fenced = newest.last.epoch.get_lineage() < max_lineage;
+    let is_fenced = lineage < max_lineage;
     if can_elect && !is_fenced {
         return Some(PartitionPlan { remedy: Remedy::Wait, ..plan });
     }
@@ -139,12 +141,27 @@ pub fn plan_partition(
     let continuation = Continuation {
         server: newest.member.server,
         last: newest.last,
+        committed: newest.committed,
         row_count: newest.row_count,
         voters,
         max_lineage,
         max_index: replicas.values().map(|replica| replica.last.index).max()?,
     };
     Some(PartitionPlan { remedy, continuation: Some(continuation), ..plan })
+}
+
+/// Returns the newest copy with its configuration. Of concurrent lineages, that of the later recovery
+/// has the higher log indexes.
+fn find_newest_copy(
+    replicas: &BTreeMap<ServerId, ReplicaStatus>,
+) -> Option<(&ReplicaStatus, Configuration)> {
+    let copies = replicas.values().filter_map(|replica| Some((replica, replica.configuration?)));
+    let get_lineage = |copy: &ReplicaStatus| copy.last.epoch.get_lineage();
+    let (latest, _) = (copies.clone())
+        .max_by_key(|(copy, _)| (get_lineage(copy).get_generation(), copy.last.index))?;
+    copies
+        .filter(|(copy, _)| !get_lineage(copy).is_concurrent_with(get_lineage(latest)))
+        .max_by_key(|(copy, _)| (copy.last, !copy.is_no_state))
 }
 
 /// Iterates over the processes that answer for the servers of `configuration`, except `primary`.

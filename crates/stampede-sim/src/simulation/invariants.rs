@@ -73,7 +73,8 @@ impl PartitionHistory {
             self.record_primary(status)?;
         }
         self.is_restored |= status.restore_stream_id.is_some();
-        if self.is_restored {
+        // A new lineage commits the survivor's last entries, which the old one may have replaced.
+        if self.is_restored || !is_same_lineage(committed.epoch, epoch) {
             return Ok(());
         }
         let known_commit = self.known_commits.entry(epoch).or_insert(committed);

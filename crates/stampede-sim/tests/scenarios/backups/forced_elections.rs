@@ -3,6 +3,8 @@
 //! A request may rest on a stale plan, so the tests that bypass the plan show what the replicas
 //! enforce themselves.
 
+mod returning_servers;
+
 use stampede_backup::recovery::Remedy;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};

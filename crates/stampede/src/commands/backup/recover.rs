@@ -133,7 +133,8 @@ fn describe_remedy(remedy: Remedy) -> &'static str {
         }
         Remedy::AcceptDataLoss => {
             "need --accept-data-loss. Acknowledged commits after the listed log index are\n\
-             LOST, and a transaction over several partitions may then be applied in part."
+             LOST, and a transaction over several partitions may then be applied in part. Entries in\n\
+             doubt are committed, even if a lost server has reported their transactions as aborted."
         }
         Remedy::StartServer => "have a copy, but need a second running server to replicate it to.",
         Remedy::RestoreBackup => {
@@ -149,9 +150,14 @@ fn format_partition(plan: &PartitionPlan) -> String {
         partition => format!("partition {partition}"),
     };
     let Some(copy) = &plan.continuation else { return format!("  {name}") };
+    let doubt = if plan.remedy == Remedy::AcceptDataLoss && copy.committed < copy.last {
+        format!("; in doubt: the entries after index {}", copy.committed.index)
+    } else {
+        String::new()
+    };
     format!(
         "  {name}: continue from server {} at log index {} with {} rows; unreachable: {}; \
-         without state: {}",
+         without state: {}{doubt}",
         copy.server,
         copy.last.index,
         copy.row_count,

@@ -1,0 +1,91 @@
+//! What `--accept-data-loss` does to the servers that it leaves out, and they to later commits.
+
+use stampede_client::{Status, StatusQuery};
+use stampede_protocol::id::Lineage;
+
+use super::*;
+
+/// Recovers `HOME` from `servers` into the first generation's lineage with `random_bits`.
+fn recover_into_lineage(simulation: &mut Simulation, servers: &[ServerId], random_bits: u32) {
+    restart_only(simulation, servers);
+    let mut recovery = Recovery::plan(simulation, HOME, servers).unwrap();
+    let ForcedQuorum::NewLineage { lineage, .. } = &mut recovery.election.quorum else {
+        panic!("{recovery:?} loses no data");
+    };
+    assert_eq!(lineage.get_generation(), 1);
+    *lineage = Lineage::default().to_next(random_bits).unwrap();
+    recovery.start_request(simulation);
+    simulation
+        .wait_until("the recovery is complete", |simulation| recovery.is_complete(simulation));
+}
+
+/// Recovers `HOME` twice, and commits a deposit after the second recovery, which knows nothing of the
+/// first. Returns the stopped server of the first, and the server whose disk was erased.
+fn create_rival_lineages(random_bits: [u32; 2]) -> (Simulation, [ServerId; 2]) {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [first, erased, second] = simulation.get_members(HOME);
+    for (survivor, random_bits) in [first, second].into_iter().zip(random_bits) {
+        simulation.run_for(to_millis(20));
+        simulation.damage_disk(erased, DiskDamage::Erase);
+        recover_into_lineage(&mut simulation, &[survivor, erased], random_bits);
+    }
+    commit_deposit(&mut simulation);
+    (simulation, [first, erased])
+}
+
+#[test]
+fn server_of_an_earlier_recovery_rejoins_the_later_one() {
+    for random_bits in [[1, 2], [2, 1]] {
+        let (mut simulation, [returning, erased]) = create_rival_lineages(random_bits);
+        simulation.start_server(returning);
+        simulation
+            .wait_until("it has rejoined", |simulation| simulation.is_partition_healthy(HOME));
+        simulation.recover_from_lost_disk(erased);
+        simulation.audit();
+        commit_deposit(&mut simulation);
+        assert_eq!(read_balances(&mut simulation)[0], 2, "{random_bits:?}");
+    }
+}
+
+#[test]
+fn server_of_an_earlier_recovery_discards_no_commit_after_a_power_cut() {
+    for random_bits in [[1, 2], [2, 1]] {
+        let (mut simulation, [_, erased]) = create_rival_lineages(random_bits);
+        let servers = simulation.list_servers();
+        restart_only(&mut simulation, &servers);
+        if let Some(recovery) = Recovery::plan(&simulation, HOME, &servers) {
+            recover_partition(&mut simulation, HOME, &servers, recovery.remedy);
+        }
+        simulation.recover_from_lost_disk(erased);
+        simulation.audit();
+        assert_eq!(read_balances(&mut simulation)[0], 1, "{random_bits:?}");
+    }
+}
+
+/// Logs a deposit on the primary of `HOME` alone, and has the next primary report it as aborted.
+/// Then recovers from the first primary and a spare server.
+fn recover_from_deposed_primary() -> Simulation {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    let ([deposed, ..], spare) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
+    assert_eq!(read_balances(&mut simulation)[0], 0);
+    simulation.isolate_from_servers(deposed);
+    let (_, id) = simulation.start_prepared_transaction(0, &create_deposit(&simulation, &[HOME]));
+    simulation.run_for(to_millis(20));
+    simulation.cut_power(deposed);
+    simulation.restart_client(0, 0);
+    let status = simulation.query_status(1, &StatusQuery::Id(id));
+    assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+    restart_only(&mut simulation, &[deposed, spare]);
+    recover_partition(&mut simulation, HOME, &[deposed, spare], Remedy::AcceptDataLoss);
+    simulation.audit();
+    simulation
+}
+
+/// The survivor's disk would be the same if a backup had acknowledged the entry. See
+/// `journal/recovery-commits-aborted-transaction.md`.
+#[test]
+#[should_panic = "the aborted deposit is committed"]
+fn lossy_recovery_commits_no_transaction_that_was_reported_as_aborted() {
+    let balances = read_balances(&mut recover_from_deposed_primary());
+    assert_eq!(balances[0], 0, "the aborted deposit is committed");
+}
