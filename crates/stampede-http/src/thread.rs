@@ -159,7 +159,6 @@ impl Session {
         };
         let connection = http1::Builder::new()
             .keep_alive(refusal.is_none())
-            .half_close(true)
             .max_buf_size(MAX_BUFFER_BYTES)
             // A response is then queued, not copied, so its charge lasts until it is sent.
             .writev(true)

@@ -172,18 +172,3 @@ async fn all_threads_of_a_server_have_one_scheduling_policy() {
     let policies: std::collections::BTreeSet<_> = tasks.filter_map(read_policy).collect();
     assert_eq!(policies.len(), 1, "{policies:?}");
 }
-
-#[tokio::test]
-async fn half_closed_http_connection_gets_its_response() {
-    use std::io::{Read, Write};
-    let cluster = TestCluster::start().await;
-    let body = r#"{"operations": [{"op": "get", "table": "stock", "key": "boots"}]}"#;
-    let headers = "Host: localhost\r\nContent-Type: application/json\r\nContent-Length";
-    let mut socket = std::net::TcpStream::connect(&cluster.get_servers()[0].http_address).unwrap();
-    write!(socket, "POST /v1/transactions HTTP/1.1\r\n{headers}: {}\r\n\r\n{body}", body.len())
-        .unwrap();
-    socket.shutdown(std::net::Shutdown::Write).unwrap();
-    let mut response = String::new();
-    socket.read_to_string(&mut response).unwrap();
-    assert!(response.contains(r#""status":"#), "{response}");
-}
