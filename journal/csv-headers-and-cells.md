@@ -14,7 +14,8 @@ be a row or a header, or a row or a title, the import stops and names the line. 
 `--encoding ascii` meant windows-1252, so `café` in UTF-8 became `cafÃ©`. It now means UTF-8 (`encoding_ascii_is_not_windows_1252`).
 
 A title of the header's width cannot be told from a header above a row that holds the key column's name, so that case is an error.
+A first version suspected only the first row. A model tester of the fix then found titles of two lines and a renamed key column that it missed.
 
 **Tests.** `only_headers_and_titles_are_skipped`, `ambiguous_headers_titles_and_totals_are_errors`, `exponents_and_quoted_padding_are_kept`.
 
-**Cost.** A valid file is refused if a row's key, or a cell of its first row, is the key column's name, until that cell is quoted.
+**Cost.** A valid file is refused if a row's key, or a cell of its first 20 rows, is the key column's name, until that cell is quoted.

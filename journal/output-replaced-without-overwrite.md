@@ -8,4 +8,7 @@
 replaced, and for that case the test and the rename are two system calls. A lock on the empty file was rejected, because `flock FILE backup
 --output FILE` would then fail.
 
+The first version failed on file systems that have neither that rename nor hard links, as a model tester of the fix showed. There too, the test
+and the rename are two calls.
+
 **Test:** `file_that_appears_during_the_command_is_replaced_only_if_allowed`. **Cost:** none.

@@ -213,7 +213,7 @@ fn only_headers_and_titles_are_skipped() {
     for text in [
         "sku,tags\na,winter\nb,metal|sku|gift\n",
         "sku\ttags\na\tmetal, sku, gift\nb\tleather, winter, shoe\n",
-        "sku,kind\na,name\nb,sku\n",
+        "brand,sku\nShell,a\nTotal,b\n",
         "sku,kind\na,\"sku\"\nb,name\n",
         "Sorted by,SKU\nsku,name,n\na,Boots,12\nb,Hat,7\n",
         "sku,n\na,12\nSKU,N\nb,7\n",
@@ -224,6 +224,8 @@ fn only_headers_and_titles_are_skipped() {
     ] {
         assert_eq!(read_keys(text).as_deref(), Ok("a b"), "{text}");
     }
+    assert_eq!(read_keys("sku\na\n\"SKU\"\n").as_deref(), Ok("a SKU"));
+    read_keys(&format!("sku,kind\n{}b,sku\n", "a,name\n".repeat(20))).unwrap();
 }
 
 #[test]
@@ -236,10 +238,13 @@ fn ambiguous_headers_titles_and_totals_are_errors() {
             "sku,name,color\na,Boots,red\nsku,color,name\nb,blue,Hat\n",
             "line 3: this may be a header",
         ),
+        ("Sorted by,sku\nDate,2026-01-01\n\nsku,n\na,5\n", "line 4: this may be a header"),
+        ("sku,name,n\na,Boots,5\nid,n,name\nb,7,Hat\n", "line 3: this may be a header"),
+        ("May,\nAll,\nsku,n\na,5\nJune,\nAll,\nsku,n\n", "line 5: this may be the title"),
         ("sku,name\na,Boots\nname,sku\nHat,b\n", "line 3: this may be a header"),
         ("sku,2026\na,1\nsku,2027\nb,2\n", "line 3: this may be a header"),
         ("sku\na\nmetal|sku|gift\n", "line 3: this may be a header"),
-        ("sku,tags\na,winter\nb,metal,sku\n", "line 3: \"sku\" is in column 3"),
+        ("sku,tags\na,winter\nb,metal,sku\n", "line 3: this may be a header"),
         ("May,\nsku,n\na,12\nJune,\nsku,n\nb,7\n", "line 4: this may be the title"),
         ("name,sku,n\nBoots,a,12\nTotal,1,12\n", "line 3: the last record, \"Total\""),
         ("sku,n\na,3\nb,-$1.00\n", "line 3: \"-$1.00\" in column"),

@@ -18,10 +18,8 @@ pub(super) struct DataRecordReader<R> {
     pub header: Record,
     /// The records above the header.
     titles: Vec<Record>,
-    /// The name of the key column as the user spelled it.
-    key_column: String,
     row_count: usize,
-    /// The line of the last record, if it has the empty cells of the last title.
+    /// The line of the last row, if it has the empty cells of a title.
     possible_title_line: Option<u64>,
     pub key_index: usize,
     pub sort_key_index: Option<usize>,
@@ -48,7 +46,7 @@ impl<R: Read> DataRecordReader<R> {
             records,
             delimiter,
             titles,
-            key_column: options.key_column.clone(),
+
             row_count: 0,
             possible_title_line: None,
             key_index: find_column(&header, &options.key_column)?,
@@ -63,7 +61,7 @@ impl<R: Read> DataRecordReader<R> {
     pub fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
         while let Some(record) = self.records.read_record()? {
             let possible_title_line = self.possible_title_line.take();
-            if is_repetition(&record, &self.header) {
+            if self.is_header(&record) {
                 if let Some(line) = possible_title_line {
                     let advice = "delete it, or delete that header if this is a row";
                     let message = format!("this may be the title of the header below it; {advice}");
@@ -75,6 +73,7 @@ impl<R: Read> DataRecordReader<R> {
             } else if self.titles.iter().any(|title| is_repetition(&record, title)) {
                 self.skipped_headers
                     .add_occurrence(record.line, || "skipped, because it repeats a title".into());
+                self.possible_title_line = possible_title_line;
             } else if self.is_possible_header(&record) {
                 return Err(create_ambiguity_error(&self.header, &record));
             } else {
@@ -86,30 +85,47 @@ impl<R: Read> DataRecordReader<R> {
         Ok(None)
     }
 
-    /// Returns whether `record` names the key column where a row is unlikely to.
+    /// Returns whether the cell at `index` is marked as content, by quotes that the header lacks. A record
+    /// with several cells that are all quoted may be the header of another program.
+    fn is_escaped(&self, record: &Record, index: usize) -> bool {
+        let mut other_cells =
+            record.iterate_filled_cells().filter(|(other, _)| *other != index).peekable();
+        record.is_quoted(index)
+            && !self.header.is_quoted(self.key_index)
+            && (other_cells.peek().is_none()
+                || other_cells.any(|(other, _)| !record.is_quoted(other)))
+    }
+
+    fn is_header(&self, record: &Record) -> bool {
+        is_repetition(record, &self.header)
+            && (record.iterate_filled_cells().count() > 1
+                || !self.is_escaped(record, self.key_index))
+    }
+
+    /// Returns whether `record` has names of the header where a row is unlikely to.
     fn is_possible_header(&self, record: &Record) -> bool {
-        let header = &self.header;
-        let is_key_name = |&(index, cell): &(usize, &str)| {
-            let is_escaped = record.is_quoted(index) && !header.is_quoted(self.key_index);
-            is_same_name(cell, &self.key_column) && !is_escaped
+        let find_name = |name| {
+            let mut cells = record.iterate_filled_cells();
+            cells.find(|&(index, cell)| is_same_name(cell, name) && !self.is_escaped(record, index))
         };
-        let has_name = |name| record.iterate_trimmed_cells().any(|cell| is_same_name(cell, name));
-        let Some((index, name)) = record.iterate_filled_cells().find(is_key_name) else {
-            return header.iterate_filled_cells().all(|(_, name)| has_name(name));
+        let other_names =
+            self.header.iterate_filled_cells().filter(|(index, _)| *index != self.key_index);
+        let mut other_matches = other_names.map(|(_, name)| find_name(name));
+        let Some((index, _)) = find_name(self.header.get_cell(self.key_index).trim()) else {
+            return other_matches.try_fold(0, |count, cell| cell.map(|_| count + 1)) > Some(1);
         };
-        let is_better_match = name == self.key_column && name != header.get_cell(self.key_index);
         index == self.key_index
-            || self.row_count == 0
-            || is_better_match && self.row_count < HEADER_SEARCH_RECORD_COUNT
-            || header.iterate_filled_cells().filter(|(_, name)| has_name(name)).nth(1).is_some()
+            || self.row_count < HEADER_SEARCH_RECORD_COUNT
+            || other_matches.any(|cell| cell.is_some())
     }
 
     fn is_possible_title(&self, record: &Record) -> bool {
         let list_columns =
             |record: &Record| Vec::from_iter(record.iterate_filled_cells().map(|(index, _)| index));
-        self.titles.last().map(list_columns).is_some_and(|columns| {
-            columns == list_columns(record) && columns != list_columns(&self.header)
-        })
+        self.titles
+            .iter()
+            .map(list_columns)
+            .any(|columns| columns == list_columns(record) && columns != list_columns(&self.header))
     }
 
     fn check_shape(&self, record: &Record) -> Result<(), ImportError> {

@@ -85,7 +85,7 @@ pub(super) fn check_columns(header: &Record, record: &Record) -> Result<(), Impo
 /// Returns the error for a `record` that could be a row, or a header that differs from `header`.
 pub(super) fn create_ambiguity_error(header: &Record, record: &Record) -> ImportError {
     let message = format!(
-        "this may be a header, because it names the key column, but it differs from line {}; delete \
+        "this may be a header, because it names a column, but it differs from line {}; delete \
          that line if it is a title, and import parts with different columns separately; if this is \
          a row, quote the column's name here and not in the header",
         header.line

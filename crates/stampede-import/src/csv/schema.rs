@@ -56,8 +56,11 @@ impl CsvSchema {
         }
         if let Some(record) = last_record {
             reject_total(record.get_cell(records.key_index), record.line)?;
-            let first_cell = record.iterate_filled_cells().next();
-            first_cell.map_or(Ok(()), |(_, cell)| reject_total(cell, record.line))?;
+            let texts =
+                record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
+            if let [label] = Vec::from_iter(texts)[..] {
+                reject_total(label, record.line)?;
+            }
         }
 
         let mut notices = Vec::from_iter(records.skipped_titles.0);

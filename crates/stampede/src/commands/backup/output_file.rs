@@ -54,12 +54,10 @@ impl OutputFile {
         let Self { temporary_file, path, may_overwrite } = self;
         let commit_steps = || {
             temporary_file.as_file().sync_all()?;
-            let is_present = path.symlink_metadata().is_ok();
-            check_replaceable(&path, may_overwrite)?;
-            if may_overwrite || is_present {
-                temporary_file.persist(&path)?;
-            } else {
-                temporary_file.persist_noclobber(&path)?;
+            // This also fails on a file system without hard links.
+            if let Err(failure) = temporary_file.persist_noclobber(&path) {
+                check_replaceable(&path, may_overwrite)?;
+                failure.file.persist(&path)?;
             }
             anyhow::Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
         };
