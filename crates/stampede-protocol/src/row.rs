@@ -7,8 +7,8 @@ use std::fmt;
 use std::ops::Range;
 
 use crate::encoding::{
-    ShortBuffer, encode_zigzag, insert_with, is_same_name, read_byte, read_sequence, read_signed,
-    read_slice, write_slice,
+    ShortBuffer, compare_names, encode_zigzag, insert_with, is_same_name, read_byte, read_sequence,
+    read_signed, read_slice, write_slice,
 };
 use crate::id::LogIndex;
 use crate::value::{EncodeValue, INTEGER_TAG, Value, ValueRef, skip_value};
@@ -92,6 +92,18 @@ impl<'a> RowRef<'a> {
         }
         sum.push_varint(encode_zigzag(read_signed(&mut input)?.wrapping_add(delta)));
         Some(start..self.0.len() - input.len())
+    }
+
+    /// Drops the fields that sort before `name`, so that a search for ascending names takes one pass.
+    #[inline(always)]
+    pub fn skip_fields_before(&mut self, name: &[u8]) -> Self {
+        let mut input = self.0;
+        while read_slice(&mut input).is_some_and(|other| compare_names(other, name).is_lt())
+            && skip_value(&mut input).is_some()
+        {
+            self.0 = input;
+        }
+        *self
     }
 
     /// Returns the encoding from the value of the field `name` on.

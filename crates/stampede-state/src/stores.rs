@@ -154,15 +154,19 @@ impl Stores {
                 row.splice_value(index, 0..header_length, &header);
                 header_length = header.len();
             }
+            // The terms of one update ascend, so each search continues at the previous field.
+            let (mut previous_field, mut offset) = (None, header_length);
             for term in Term::iterate(access.body) {
-                let fields = RowRef::from_trusted_bytes(&row.get_record().value[header_length..]);
+                if previous_field.replace(term.field) > Some(term.field) {
+                    offset = header_length;
+                }
+                let value = row.get_record().value;
+                let fields =
+                    RowRef::from_trusted_bytes(&value[offset..]).skip_fields_before(term.field);
+                offset = value.len() - fields.as_bytes().len();
                 let mut sum = ShortBuffer::default();
                 let range = fields.compute_addition(term.field, term.delta, &mut sum)?;
-                row.splice_value(
-                    index,
-                    header_length + range.start..header_length + range.end,
-                    &sum,
-                );
+                row.splice_value(index, offset + range.start..offset + range.end, &sum);
             }
             Some(())
         });

@@ -8,6 +8,8 @@ use stampede_protocol::mutation::Space;
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
+use crate::TICK_PERIOD;
+use crate::admission::is_log_credit_exhausted;
 use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
@@ -27,6 +29,10 @@ const MAX_CLOCK_LOG_INTERVAL_MS: u64 = 60_000;
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// The number of rows that one sweep deletes.
 const MAX_SWEEP_ROW_COUNT: usize = 256;
+/// A sweep also ends after this much work.
+const MAX_SWEEP_WORK_BYTES: usize = 1 << 20;
+/// What a deletion adds to the work of a turn, beside its row, which is copied to the undo queue.
+const WORK_BYTES_PER_DELETION: usize = 1 << 10;
 /// Packed keys are in random order, so those that one sweep visits are a sample. If more than one in
 /// this many is overdue, the next sweep follows at once.
 const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
@@ -74,18 +80,40 @@ pub(crate) fn log_clock(context: &mut Context) {
     write_metadata(&mut context.primary, CLOCK_GROUP, &context.service.expiry.logged_ms);
 }
 
+/// Moves `timer` to a later turn if this one has no budget left for a sweep. Returns whether it did.
+fn defer_sweep(context: &mut Context, timer: Timer) -> bool {
+    let is_deferred = context.policies.budget.is_exhausted() || is_log_credit_exhausted(context);
+    if is_deferred {
+        // Deferred executions take the budget at the start of each tick.
+        let deadline = context.now.round_up(TICK_PERIOD) + TICK_PERIOD / 2;
+        context.service.advance_timer(timer, deadline);
+    }
+    is_deferred
+}
+
 /// Deletes a bounded number of overdue rows, except those that are locked (R14).
 pub(crate) fn sweep_overdue_rows(context: &mut Context) {
+    if defer_sweep(context, Timer::Expiry) {
+        return;
+    }
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     let requester = Requester { partition: context.service.partition, ..Requester::default() };
     let is_free = |&key: &Key| {
         let hash = state.get_store(Space::Rows).hash_group(key.group);
         context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
     };
+    let mut work_bytes = 0;
+    let charge_row = |&key: &Key| {
+        let row_bytes = state.get_store(Space::Rows).get(key).map_or(0, |row| row.value.len());
+        let has_budget = work_bytes < MAX_SWEEP_WORK_BYTES;
+        work_bytes += usize::from(has_budget) * (WORK_BYTES_PER_DELETION + row_bytes);
+        has_budget
+    };
     let overdue_rows: Vec<_> = (state.iterate_expiring_rows())
         .map_while(|(expiry_ms, key)| (expiry_ms <= clock_ms).then_some(key))
         .filter(is_free)
         .take(MAX_SWEEP_ROW_COUNT)
+        .take_while(charge_row)
         .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
         .collect();
     for (group, sort_key) in &overdue_rows {
@@ -96,7 +124,8 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         watch_expiry(context, expiry_ms);
     }
     watch_covered_period(context);
-    if overdue_rows.len() == MAX_SWEEP_ROW_COUNT {
+    context.policies.budget.charge_work(work_bytes);
+    if overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
     }
     context.primary.finish_entry();
@@ -105,6 +134,9 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
 /// Visits the next packed keys, and deletes those that are overdue. No lock can protect one, because a
 /// transaction locks its key only while that is absent.
 pub(crate) fn sweep_overdue_keys(context: &mut Context) {
+    if defer_sweep(context, Timer::KeyExpiry) {
+        return;
+    }
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     // An inherited intent may insert a key.
     if state.get_keys().get_key_count() == 0 && state.count_records(Space::Intents) == 0 {
@@ -123,6 +155,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
         watch_expiry(context, expiry_ms);
     }
     let overdue_count = visited_count - keys.len();
+    context.policies.budget.charge_work(overdue_count * WORK_BYTES_PER_DELETION);
     let deadline = if overdue_count * MAX_OVERDUE_KEY_DIVISOR > visited_count {
         context.now + Duration::from_millis(1)
     } else {

@@ -164,3 +164,63 @@ fn oversized_read_of_many_partitions_sends_no_results() {
     simulation.run_for(to_millis(2000));
     assert_eq!(large_vote_count.get(), 0);
 }
+
+/// Returns how many times more processor time it takes to add to the last `change_count` fields of each
+/// row than to set them.
+fn compare_add_with_set(row_count: usize, field_count: usize, change_count: usize) -> f64 {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let names: Vec<_> = (0..field_count).map(|index| format!("{index:04x}")).collect();
+    let (key, row) =
+        (simulation.find_key(HOME), Row::from_iter(names.iter().map(|name| (name, 0))));
+    let [mut puts, mut adds, mut sets] = [(); 3].map(|()| Transaction::new());
+    for sort_key in (0..row_count).map(|index| index.to_string()) {
+        puts.put((TABLE, &key, &sort_key), &row);
+        let mut add = adds.update((TABLE, &key, &sort_key));
+        let mut set = sets.update((TABLE, &key, &sort_key));
+        for name in &names[field_count - change_count..] {
+            add.add(name, 1);
+            set.set(name, 1);
+        }
+    }
+    simulation.execute(0, &puts).unwrap();
+    let mut measure_seconds = |transaction| {
+        let start = cpu_time::ThreadTime::now();
+        simulation.execute(0, transaction).unwrap();
+        simulation.run_for(to_millis(100));
+        start.elapsed().as_secs_f64()
+    };
+    (0..3).map(|_| measure_seconds(&adds) / measure_seconds(&sets)).fold(f64::MAX, f64::min)
+}
+
+/// An update is charged one traversal of its row.
+#[test]
+fn additions_traverse_their_row_once() {
+    let ratios = [compare_add_with_set(1, 20_000, 1000), compare_add_with_set(1000, 580, 16)];
+    assert!(ratios.iter().all(|&ratio| ratio < 1.5), "{ratios:?}");
+}
+
+#[test]
+fn rows_that_expire_together_are_deleted_in_several_turns() {
+    const ROWS_PER_PARTITION: u64 = 256;
+    let options = Options { partition_count: 384, worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let (partitions, end) = (simulation.list_partitions(), simulation.get_time() + to_millis(5000));
+    for &partition in &partitions {
+        let (key, mut puts) = (simulation.find_key(partition), Transaction::new());
+        for sort_key in (0..ROWS_PER_PARTITION).map(|index| index.to_string()) {
+            puts.put((TABLE, &key, &sort_key), &Row::new()).set_ttl(end - simulation.get_time());
+        }
+        simulation.execute(0, &puts).unwrap();
+    }
+    let (mut expired_count, mut max_turn_count) = (0_u64, 0_u64);
+    simulation.run_for(end - simulation.get_time() - to_millis(100));
+    let is_complete = simulation.run_until(to_millis(1000), |simulation| {
+        let servers = simulation.list_servers().into_iter();
+        let workers = servers.flat_map(|server| simulation.iterate_workers(server));
+        let count = workers.map(|worker| worker.get_metrics().transactions.expired_row_count).sum();
+        max_turn_count = max_turn_count.max(count - std::mem::replace(&mut expired_count, count));
+        count == partitions.len() as u64 * ROWS_PER_PARTITION
+    });
+    assert!(max_turn_count <= 10_000, "one turn deleted {max_turn_count} rows");
+    assert!(is_complete, "only {expired_count} rows are deleted");
+}

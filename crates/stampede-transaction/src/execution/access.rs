@@ -188,11 +188,13 @@ impl<'a> Access<'a> {
     /// Records the changes of the update `operation` of `row` as additions, or else locks the row.
     #[inline(always)]
     pub(super) fn claim_changes(&mut self, operation: &Operation<'a>, row: RowRef) {
+        let mut remainder = row;
         let is_shared = self.mode == Mode::Add
             && (1..=MAX_ESCROW_ROW_BYTES).contains(&row.as_bytes().len())
             && operation.iterate_changes().all(|(field, change)| {
                 let Change::Add(delta) = change else { return false };
-                let claim = self.claim_field(field, || row.get_integer(field));
+                let claim = self
+                    .claim_field(field, || remainder.skip_fields_before(field).get_integer(field));
                 claim.is_some_and(|claim| claim.record_addition(delta))
             });
         if !is_shared {
@@ -282,9 +284,11 @@ impl<'a> Access<'a> {
 }
 
 /// Returns whether the update `operation` only adds, and to a field that `row` lacks.
-fn is_first_addition(operation: &Operation, row: RowRef) -> bool {
+fn is_first_addition(operation: &Operation, mut row: RowRef) -> bool {
     operation.iterate_changes().all(|(_, change)| matches!(change, Change::Add(_)))
-        && operation.iterate_changes().any(|(field, _)| row.get_field(field).is_none())
+        && operation
+            .iterate_changes()
+            .any(|(field, _)| row.skip_fields_before(field).get_field(field).is_none())
 }
 
 /// Returns `key` as text, for reports.

@@ -5,6 +5,7 @@
 //! its rows at once or none. A grant locks nothing and depends on no replicated state: it only times
 //! the `Reserve` requests.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ use crate::caller::Caller;
 
 /// The number of a row's waiters that are tested when it becomes free.
 const MAX_TESTED_WAITER_COUNT: usize = 128;
+/// Bounds the rows of those waiters that are tested for one request's rows together. A waiter that is
+/// left out is granted when another of its rows becomes free, or when it is the oldest.
+const MAX_TESTED_ROW_COUNT: u64 = 1 << 15;
 
 /// The hash of a row's key. A collision only serializes two transactions.
 type RowHash = u64;
@@ -51,6 +55,7 @@ pub(crate) struct Scheduler {
     waiters: BTreeSet<Position>,
     rows: FxHashMap<RowHash, RowQueue>,
     pub claim_count: usize,
+    tested_row_count: Cell<u64>,
     /// The callers whose grant is yet to be sent.
     pub granted_callers: Vec<Caller>,
     /// The traces of the waits that have just ended.
@@ -99,6 +104,7 @@ impl Scheduler {
     fn is_grantable(&self, position: Position) -> bool {
         let oldest = self.waiters.first();
         self.requests[&position.1].rows.iter().all(|row| {
+            self.tested_row_count.update(|count| count + 1);
             let queue = &self.rows[row];
             !queue.is_granted && (oldest == Some(&position) || queue.waiters.first() != oldest)
         })
@@ -113,11 +119,13 @@ impl Scheduler {
 
     /// Grants each free one of `rows` to its oldest waiter whose other rows are free too.
     fn grant_rows(&mut self, rows: &[RowHash], now: Timestamp) {
+        let max_count = self.tested_row_count.get() + MAX_TESTED_ROW_COUNT;
         for row in rows {
             let Some(queue) = self.rows.get(row).filter(|queue| !queue.is_granted) else {
                 continue;
             };
-            let mut waiters = queue.waiters.iter().copied().take(MAX_TESTED_WAITER_COUNT);
+            let waiters = queue.waiters.iter().copied().take(MAX_TESTED_WAITER_COUNT);
+            let mut waiters = waiters.take_while(|_| self.tested_row_count.get() < max_count);
             if let Some(position) = waiters.find(|&position| self.is_grantable(position)) {
                 self.grant_request(position, now);
             }
@@ -219,6 +227,21 @@ mod tests {
                 false => assert!(scheduler.remove(3, NOW).is_some()),
             }
             assert_eq!(take_grants(&mut scheduler), [2, 4]);
+        }
+    }
+
+    #[test]
+    fn removal_tests_a_bounded_number_of_rows_and_every_waiter_is_granted() {
+        let (mut scheduler, rows) = (Scheduler::default(), Vec::from_iter(0..=200));
+        insert_request(&mut scheduler, 0, &[200]);
+        insert_request(&mut scheduler, 1, &[200]);
+        (2..=100).for_each(|number| insert_request(&mut scheduler, number, &rows));
+        scheduler.tested_row_count.take();
+        scheduler.remove(100, NOW);
+        assert!(scheduler.tested_row_count.get() < 50_000, "{:?}", scheduler.tested_row_count);
+        for number in 0..100 {
+            assert_eq!(take_grants(&mut scheduler), [number]);
+            scheduler.remove(number, NOW);
         }
     }
 }
