@@ -16,3 +16,7 @@ invalid write. The failure has the key as a field, and an id only if exactly one
 fix. The unit tests of `asynchronous/resend.rs` use the new fields.
 
 **Cost.** Rust's `Failure` has two more fields, and `ResendPolicy::handle_error` takes a `Failure`.
+
+**A defect of the first version**, which a model tester of the fix found: after one lost request, a function that always failed transiently was rerun for
+up to 12 hours. Python now queries the ids in doubt, and raises the exception once all are aborted
+(`test_lasting_transient_exception_ends_the_call_once_its_commit_is_known_to_have_failed`).

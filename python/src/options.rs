@@ -57,6 +57,14 @@ impl ResendPolicy {
         self.0.is_in_doubt()
     }
 
+    fn clear_doubt(&mut self) {
+        self.0.clear_doubt();
+    }
+
+    fn get_request_timeout(&self) -> Option<f64> {
+        self.0.get_options().timeout.map(|timeout| timeout.as_secs_f64())
+    }
+
     /// Returns the seconds before the next request, or `None` if the caller is to raise its error.
     fn handle_error(
         &mut self,

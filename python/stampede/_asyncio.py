@@ -1,6 +1,7 @@
 """The asyncio interface."""
 
 import asyncio
+import contextlib
 import itertools
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -8,6 +9,7 @@ from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
 from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
+from stampede._errors import StampedeError
 from stampede._operations import Condition, IdempotencyKey, Key, ScanOptions, Transaction
 from stampede._results import (
     Commit,
@@ -222,6 +224,9 @@ class AsyncClient(BaseClient):
             try:
                 return await send(call.start_request())
             except Exception as error:
+                with contextlib.suppress(StampedeError, RuntimeError):
+                    while query := call.create_status_query():
+                        call.record_status(await _run_request(query))
                 delay = call.compute_resend_delay(error)
                 if delay is None:
                     raise

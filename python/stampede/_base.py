@@ -8,6 +8,7 @@ from pathlib import Path
 from stampede import _native
 from stampede._errors import OutcomeUnknownError, RetryableError, StampedeError
 from stampede._operations import WriteBuffer
+from stampede._results import Status
 
 _TRANSIENT_ERRORS = (RetryableError, OutcomeUnknownError, ConnectionError, TimeoutError)
 
@@ -99,10 +100,14 @@ class CallState:
     def __init__(
         self, client: _native.Client, options: _native.Options, until_settled: bool
     ) -> None:
+        self._client = client
         self._options = options
         self._policy = client.create_resend_policy(options) if until_settled else None
         # Whether the function's exception is transient, and whether it has closed the key.
         self._abort: tuple[bool, bool] | None = None
+        # The requests whose outcome is unknown, and the statuses of those that were queried.
+        self._unsettled_ids: list[str] = []
+        self._statuses: set[str] = set()
 
     def start_request(self) -> _native.Options:
         """Return the options of the next request."""
@@ -113,6 +118,20 @@ class CallState:
         """Record that the request ends with an exception of its function."""
         self._abort = is_transient, is_key_closed
 
+    def create_status_query(self) -> "_native.Request[Status] | None":
+        """Return the next query that must precede raising a transient exception of the function."""
+        if not (self._policy and self._unsettled_ids and self._abort and self._abort[0]):
+            return None
+        timeout = self._policy.get_request_timeout()
+        return self._client.get_status(self._unsettled_ids[-1], None, None, timeout)
+
+    def record_status(self, status: Status) -> None:
+        """Take the answer to the last query of `create_status_query`."""
+        self._unsettled_ids.pop()
+        self._statuses.add(status.status)
+        if self._policy and not self._unsettled_ids and self._statuses == {"aborted"}:
+            self._policy.clear_doubt()
+
     def compute_resend_delay(self, error: Exception) -> float | None:
         """Return the seconds to wait before a resend, or None if the call ends with `error`.
 
@@ -122,12 +141,17 @@ class CallState:
         if policy is None:
             return None
         if isinstance(error, StampedeError) and self._abort is None:
+            if isinstance(error, OutcomeUnknownError) and error.transaction_id:
+                self._unsettled_ids.append(error.transaction_id)
+            elif isinstance(error, OutcomeUnknownError):
+                self._statuses.add("unknown")
             return policy.handle_error(
                 error.code, error.message, error.transaction_id, error._is_key_closed
             )
         is_transient, is_key_closed = self._abort or (False, False)
         if policy.is_in_doubt():
-            code = "unavailable" if is_transient else "function_failed"
+            can_settle = bool(self._unsettled_ids) or "committed" in self._statuses
+            code = "unavailable" if is_transient and can_settle else "function_failed"
             return policy.handle_error(code, repr(error), None, is_key_closed)
         if isinstance(error, StampedeError):
             return policy.handle_error(error.code, error.message, None, is_key_closed)
@@ -157,4 +181,20 @@ class BaseInteractiveTransaction(WriteBuffer):
         self._keeps_key_open = True
 
     def _is_transient(self, error: Exception) -> bool:
-        return self._keeps_key_open or isinstance(error, _TRANSIENT_ERRORS)
+        return self._keeps_key_open or _wraps_transient_error(error)
+
+
+def _wraps_transient_error(error: BaseException) -> bool:
+    """Return whether `error`, one of its causes, or a member of such a group is transient."""
+    pending_errors, visited_ids = [error], set()
+    while pending_errors:
+        error = pending_errors.pop()
+        if isinstance(error, _TRANSIENT_ERRORS):
+            return True
+        if id(error) not in visited_ids:
+            visited_ids.add(id(error))
+            if isinstance(error, BaseExceptionGroup):
+                pending_errors += error.exceptions
+            if error.__cause__ is not None:
+                pending_errors.append(error.__cause__)
+    return False

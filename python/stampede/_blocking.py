@@ -1,5 +1,6 @@
 """The blocking interface."""
 
+import contextlib
 import itertools
 import time
 from collections.abc import Callable, Iterable, Iterator
@@ -7,6 +8,7 @@ from typing import Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
 from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
+from stampede._errors import StampedeError
 from stampede._operations import Condition, IdempotencyKey, Key, ScanOptions, Transaction
 from stampede._results import (
     Commit,
@@ -191,6 +193,9 @@ class Client(BaseClient):
             try:
                 return send(call.start_request())
             except Exception as error:
+                with contextlib.suppress(StampedeError, RuntimeError):
+                    while query := call.create_status_query():
+                        call.record_status(query.wait())
                 delay = call.compute_resend_delay(error)
                 if delay is None:
                     raise

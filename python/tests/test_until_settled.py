@@ -100,3 +100,22 @@ def test_no_request_is_sent_once_the_timeout_has_passed(client, table):
     with pytest.raises(stampede.RetryableError):
         client.execute(write, idempotency_key=key, until_settled=True, timeout=0)
     assert client.get(table, "k") is None
+
+
+def test_lasting_transient_exception_ends_the_call_once_its_commit_is_known_to_have_failed(payment):
+    def fail_always(transaction):
+        payment.resume_servers()
+        transaction.keep_key_open()
+        raise LookupError
+
+    def pay_with_a_false_condition(transaction):
+        transaction.check("accounts", "ada", conditions=[{"exists": False}])
+        payment(transaction)
+
+    payment.run_resend = fail_always
+    client = stampede.Client(payment.addresses, timeout=0.5)
+    client.execute(payment.initial_write, timeout=30)
+    with pytest.raises(LookupError):
+        client.transact(
+            pay_with_a_false_condition, idempotency_key=payment.key, until_settled=True, timeout=20
+        )

@@ -41,6 +41,11 @@ impl ResendPolicy {
         self.is_in_doubt
     }
 
+    /// Records that status queries have answered `aborted` for every request that was in doubt.
+    pub fn clear_doubt(&mut self) {
+        (self.is_in_doubt, self.unsettled_id) = (false, None);
+    }
+
     /// Returns the delay before the next request, or the failure to report in place of `failure`.
     ///
     /// Once a request may have committed, only a failure that has closed the key is definite.

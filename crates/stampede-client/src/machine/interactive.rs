@@ -415,6 +415,7 @@ impl InteractiveState {
     }
 
     fn finish_with_failure(&mut self, failure: Failure, key_index: Option<u32>) -> Step {
+        let failure = failure.with_label_from(self.workspace.get_writes());
         let settlement = match self.claim.clone() {
             Some(claim) => Settlement::from_failure(claim, failure, key_index),
             None => Err(failure),

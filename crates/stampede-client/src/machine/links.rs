@@ -34,6 +34,8 @@ const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const PROXY_DELAY: Duration = Duration::from_millis(250);
 /// A link takes no new requests while the driver leaves this much output unsent.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
+/// The progress of a shorter upload postpones no suspicion.
+const MIN_UPLOAD_BYTES: usize = 4 << 10;
 /// Further links wait while this many are connecting and not suspected.
 const MAX_CONNECTING_COUNT: usize = 64;
 /// A link is closed after this time without input or output.
@@ -118,6 +120,10 @@ struct Link {
     unanswered_bytes: usize,
     silent_since: Timestamp,
     ping_sent_at: Option<Timestamp>,
+    /// The value of `unanswered_bytes` before that ping.
+    bytes_before_ping: usize,
+    /// The bytes before that ping that had not reached the server at the last sample.
+    upload_bytes: usize,
     /// When the oldest ping without a pong was sent. Other input does not clear it.
     pong_awaited_since: Option<Timestamp>,
     /// The longest recent wait for input, which halves with each input. Pings wait for twice this
@@ -514,6 +520,35 @@ impl Links {
         due_times.filter(|&time| time > now).fold(self.next_check_at, Timestamp::min)
     }
 
+    /// Restarts the timeouts of each ping that waits behind an advancing upload. Later bytes do not count,
+    /// because the kernel of a frozen server acknowledges them too.
+    pub fn sample_uploads(
+        &mut self,
+        now: Timestamp,
+        mut count_unacknowledged_bytes: impl FnMut(ConnectionId) -> usize,
+    ) {
+        if now < self.next_check_at {
+            return;
+        }
+        for (index, link) in (0..).zip(&mut self.links) {
+            let is_due = link.is_suspected || now >= link.get_silence_deadline(&self.settings);
+            if link.state != State::Connected || !link.is_expecting_input() || !is_due {
+                continue;
+            }
+            let connection = ConnectionId { link: index, serial: link.serial };
+            let later_bytes = link
+                .ping_sent_at
+                .map_or(0, |_| link.unanswered_bytes.saturating_sub(link.bytes_before_ping));
+            let upload_bytes = (count_unacknowledged_bytes(connection) + link.output.len())
+                .saturating_sub(later_bytes);
+            let previous_bytes = std::mem::replace(&mut link.upload_bytes, upload_bytes);
+            if link.ping_sent_at.is_some() && previous_bytes > upload_bytes.max(MIN_UPLOAD_BYTES) {
+                (link.ping_sent_at, link.pong_awaited_since) = (Some(now), Some(now));
+                link.suspected_since = now;
+            }
+        }
+    }
+
     /// Pings, suspects or closes silent links, and closes idle ones.
     /// Returns whether a suspected link has outstanding
     /// requests, or `None` if no check was due.
@@ -556,6 +591,7 @@ impl Links {
         match link.ping_sent_at {
             None => {
                 link.ping_sent_at = Some(now);
+                link.bytes_before_ping = link.unanswered_bytes;
                 if link.state == State::Connected {
                     link.pong_awaited_since.get_or_insert(now);
                     self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
@@ -614,6 +650,23 @@ mod tests {
             links.acquire_link(index, Timestamp(0));
         }
         links
+    }
+
+    #[test]
+    fn link_is_suspected_only_once_its_upload_has_stopped() {
+        let (mut links, mut now) = (create_links(1), Timestamp(0));
+        links.handle_connected(0, now);
+        links.send_request(0, PartitionId(0), &(), now);
+        while links.check_silence(now) != Some(true) {
+            links.drain_output(now, |output| {
+                if let Output::Send(_, bytes) = output {
+                    bytes.clear();
+                }
+            });
+            now = now + STALLED_CHECK_INTERVAL;
+            links.sample_uploads(now, |_| 7_000_000 - now.0.min(5_000_000) as usize);
+        }
+        assert!((5_000_000..5_200_000).contains(&now.0), "{now:?}");
     }
 
     #[test]

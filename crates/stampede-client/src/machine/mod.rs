@@ -194,7 +194,12 @@ impl<T> ClientMachine<T> {
         }
         let session = self.create_session(timeout);
         let submission = Submission::new(Kind::PreparedWrite, session, transaction.as_bytes());
-        self.executor.submit_request(submission.with_id(id.0), Continuation::Transaction(token));
+        let continuation = if transaction.has_labels() {
+            Continuation::OneShot(token, Box::new(OneShot::from_prepared(transaction, session)))
+        } else {
+            Continuation::Transaction(token)
+        };
+        self.executor.submit_request(submission.with_id(id.0), continuation);
     }
 
     /// Discards an id that will not be sent.
@@ -298,6 +303,16 @@ impl<T> ClientMachine<T> {
     /// Reports that `connection` or its handshake has failed.
     pub fn handle_disconnected(&mut self, connection: ConnectionId, error: Error) {
         self.executor.handle_disconnected(connection, error);
+    }
+
+    /// Lets the machine tell a slow upload from a silent server. A driver that knows its sockets' send
+    /// queues calls it before [`Self::finish_turn`].
+    #[inline]
+    pub fn sample_uploads(
+        &mut self,
+        count_unacknowledged_bytes: impl FnMut(ConnectionId) -> usize,
+    ) {
+        self.executor.router.links.sample_uploads(self.executor.now, count_unacknowledged_bytes);
     }
 
     /// Runs timers and follow-up requests. Returns the time at which the next turn is due.

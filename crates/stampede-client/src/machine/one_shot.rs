@@ -37,6 +37,11 @@ impl OneShot {
         }
     }
 
+    /// For a transaction that the caller submits under its prepared id.
+    pub fn from_prepared(transaction: &Transaction, session: Session) -> Self {
+        Self { is_prepared: true, ..Self::new(transaction, None, session) }
+    }
+
     /// Returns the next request, whose operations overwrite `buffer`.
     pub fn create_submission<'a>(&self, buffer: &'a mut Transaction) -> Submission<'a> {
         let mut session = self.session;
@@ -95,7 +100,8 @@ impl OneShot {
             return Some(Err(Failure { error, ..failure }));
         }
         let key_index = Some(self.operations.get_operation_count() as u32);
-        let settlement = Settlement::from_failure(claim, failure, key_index);
+        let settlement =
+            Settlement::from_failure(claim, failure.with_label_from(&self.operations), key_index);
         settlement.map(|settlement| self.phase = Phase::Settling(settlement)).err().map(Err)
     }
 }

@@ -1,5 +1,7 @@
 //! The table of unfinished requests.
 
+use std::time::Duration;
+
 use serde::Serialize;
 use stampede_prefetch::prefetch_elements;
 use stampede_protocol::commit::AttemptId;
@@ -17,6 +19,9 @@ pub(super) const MAX_REQUEST_COUNT: usize = 1 << SLOT_BITS;
 /// A freed slot keeps a body buffer up to this capacity.
 const MAX_RETAINED_BYTES: usize = 2048;
 const MAX_PREFETCHED_BODY_BYTES: usize = 384;
+
+/// The time that a request stays on a suspected link after its first stall, plus 1 us per byte.
+const MIN_STALL_TIMEOUT: Duration = Duration::from_millis(240);
 
 /// The position of a request in the table.
 pub(super) type Slot = usize;
@@ -104,6 +109,8 @@ pub(super) struct PendingRequest<C> {
     pub attempt_count: u32,
     /// When the last copy was sent.
     pub sent_at: Timestamp,
+    /// The number of copies that were withdrawn from a suspected link.
+    pub stall_count: u8,
     /// Why the previous attempt failed.
     pub last_error: Option<Box<Error>>,
     /// The encoded operations, or the encoded body of a call.
@@ -118,6 +125,14 @@ impl<C> PendingRequest<C> {
         matches!(self.kind, Kind::Read | Kind::Write)
             && self.history == History::NotExecuted
             && self.session.reservation.is_none()
+    }
+
+    /// Returns whether the request may leave its suspected link for another path to the same answer. Each
+    /// copy stays twice as long as the last, so one is answered however slow all paths are.
+    pub fn can_change_path(&self, now: Timestamp) -> bool {
+        let timeout = MIN_STALL_TIMEOUT + Duration::from_micros(self.body.len() as u64);
+        let exponent = self.stall_count.checked_sub(1);
+        exponent.is_none_or(|exponent| now - self.sent_at >= timeout * (1 << exponent.min(16)))
     }
 
     /// Returns whether a copy that was sent may have committed, or may still do so.
@@ -175,6 +190,7 @@ impl<C> RequestTable<C> {
             session,
             attempt_count: 1,
             sent_at: Timestamp(0),
+            stall_count: 0,
             last_error: None,
             body: Vec::new(),
         };

@@ -39,6 +39,11 @@ const GENERATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// backups before the last server that it knows is replaced too. The check shares a request's packet.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
+/// A changed route, or the need for a proxy, may mean that a server has restarted at another address. A
+/// busy client then fetches the routing table this many times, because the first server may not know yet.
+const ADDRESS_REFRESH_COUNT: u8 = 2;
+const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Paces the attempts to learn one thing.
 #[derive(Clone, Copy, Default)]
 struct Search {
@@ -77,6 +82,8 @@ pub(super) struct Router {
     generation_search: Search,
     table_search: Search,
     route_checked_at: Timestamp,
+    remaining_address_refresh_count: u8,
+    address_refresh_at: Timestamp,
     /// Where the rotation over all links continues.
     next_link: LinkIndex,
 }
@@ -127,6 +134,8 @@ impl Router {
             generation_search: Search::default(),
             table_search: Search::default(),
             route_checked_at: Timestamp::NEVER,
+            remaining_address_refresh_count: 0,
+            address_refresh_at: Timestamp::default(),
             next_link: 0,
         }
     }
@@ -188,6 +197,7 @@ impl Router {
                     let check =
                         RequestBody::CheckRoute(self.table.routes[partition.to_index()].version);
                     self.links.send_control(link, partition, check, now);
+                    self.refresh_addresses(now);
                 }
                 return primary;
             }
@@ -204,17 +214,35 @@ impl Router {
         let proxied = primary.and_then(|link| self.links.find_proxied(link));
         if proxied.is_none() {
             self.send_probe(partition, now);
+        } else {
+            self.remaining_address_refresh_count = ADDRESS_REFRESH_COUNT;
+            self.refresh_addresses(now);
         }
         proxied.filter(|&link| self.links.acquire_link(link, now) == Availability::Ready)
     }
 
+    fn refresh_addresses(&mut self, now: Timestamp) {
+        if self.remaining_address_refresh_count > 0 && now >= self.address_refresh_at {
+            self.remaining_address_refresh_count -= 1;
+            self.address_refresh_at = now + ADDRESS_REFRESH_INTERVAL;
+            self.request_table(now);
+        }
+    }
+
     /// Returns whether a request that waits on the suspected `link` has another link to go to.
-    pub fn is_replaced(&mut self, partition: PartitionId, link: LinkIndex, now: Timestamp) -> bool {
+    pub fn is_replaced(
+        &mut self,
+        partition: PartitionId,
+        link: LinkIndex,
+        can_change_path: bool,
+        now: Timestamp,
+    ) -> bool {
         let direct = self.links.get_direct(link);
         let is_replaced = self.primaries[partition.to_index()].is_some_and(|primary| {
             primary != direct
-                || self.links.is_responsive(direct)
-                || self.links.find_proxied(direct).is_some()
+                || can_change_path
+                    && (self.links.is_responsive(direct)
+                        || self.links.find_proxied(direct).is_some())
         });
         if !is_replaced {
             self.send_probe(partition, now);
@@ -392,15 +420,18 @@ impl Router {
         now: Timestamp,
     ) {
         self.finish_probe(partition, now);
-        self.discover_servers(route, now);
+        self.discover_servers(partition, route, now);
         self.handle_route(partition, route, Some(self.links.get_direct(link)));
         if let Some(&primary) = route.primary.and_then(|server| self.server_links.get(&server)) {
             self.links.connect_proxy(primary, link, now);
         }
     }
 
-    /// Requests the routing table if `route` names a server whose address is unknown.
-    fn discover_servers(&mut self, route: &Route, now: Timestamp) {
+    /// Requests the routing table if `route` names a server whose address is unknown, or may be new.
+    fn discover_servers(&mut self, partition: PartitionId, route: &Route, now: Timestamp) {
+        if self.table.get_route(partition).is_some_and(|cached| cached.version < route.version) {
+            self.remaining_address_refresh_count = ADDRESS_REFRESH_COUNT;
+        }
         if route
             .replicas
             .iter()
@@ -434,7 +465,7 @@ impl Router {
         link: LinkIndex,
         now: Timestamp,
     ) {
-        self.discover_servers(route, now);
+        self.discover_servers(partition, route, now);
         let Some(&primary) = self.primaries.get(partition.to_index()) else { return };
         let link = self.links.get_direct(link);
         // Only a successor or a newer route is followed without a probe, so stale servers cannot

@@ -1,5 +1,6 @@
 //! A single-threaded client without a runtime, for callers that have their own event loop.
 
+mod resolver;
 mod sockets;
 mod stream;
 
@@ -119,6 +120,7 @@ impl<T> PollClient<T> {
             }
             wait = Some(Duration::ZERO);
         }
+        self.machine.sample_uploads(|id| self.sockets.count_unacknowledged_bytes(id));
         self.machine.finish_turn();
         self.sockets.flush_output(&mut self.machine);
         Ok(())

@@ -1,14 +1,14 @@
 //! The sockets behind the connections of a [`ClientMachine`].
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, mpsc};
+use std::net::SocketAddr;
 
 use mio::event::Event;
 use mio::{Interest, Registry, Token, Waker};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 
+use super::resolver::Resolver;
 use super::stream::{Input, Stream};
 use crate::handshake::{convert_io_error, create_transport_error, encode_hello, read_hello_reply};
 use crate::machine::{ClientMachine, ConnectionId, Output};
@@ -18,10 +18,12 @@ use crate::socket::start_connecting;
 const RESOLVER_TOKEN: Token = Token(usize::MAX);
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
-type Resolution = (ConnectionId, io::Result<Vec<SocketAddr>>);
-
 struct Socket {
     id: ConnectionId,
+    /// The `host:port`.
+    host: String,
+    /// The address of `stream`.
+    address: Option<SocketAddr>,
     /// The server to which the other end forwards the connection, if it is a proxy.
     proxy_target: Option<ServerId>,
     /// `None` while the host name is being resolved.
@@ -47,8 +49,7 @@ pub(super) struct Sockets {
     /// Counts the changes of the credentials in `options`.
     credentials_version: u64,
     read_buffer: Box<[u8]>,
-    resolver_waker: Arc<Waker>,
-    resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
+    pub resolver: Resolver,
     /// The connections that failed while the machine was borrowed.
     failures: Vec<(ConnectionId, Error)>,
 }
@@ -61,8 +62,7 @@ impl Sockets {
             options,
             credentials_version: 0,
             read_buffer: vec![0; READ_BUFFER_BYTES].into(),
-            resolver_waker: Arc::new(Waker::new(registry, RESOLVER_TOKEN)?),
-            resolutions: mpsc::channel(),
+            resolver: Resolver::new(Waker::new(registry, RESOLVER_TOKEN)?),
             failures: Vec::new(),
         })
     }
@@ -90,11 +90,7 @@ impl Sockets {
 
     pub fn handle_event<T>(&mut self, event: &Event, machine: &mut ClientMachine<T>) {
         if event.token() == RESOLVER_TOKEN {
-            while let Ok((id, addresses)) = self.resolutions.1.try_recv() {
-                let result = addresses.and_then(|addresses| self.open_stream(id, addresses));
-                self.failures.extend(result.err().map(|error| (id, convert_io_error(error))));
-            }
-            return;
+            return self.handle_resolutions();
         }
         let Some(Some(socket)) = self.sockets.get_mut(event.token().0) else { return };
         let Err(mut error) = socket.handle_event(event, &mut self.read_buffer, machine) else {
@@ -118,13 +114,41 @@ impl Sockets {
         }
     }
 
+    fn handle_resolutions(&mut self) {
+        while let Some((host, result)) = self.resolver.poll_resolution() {
+            let result = result.map_err(convert_io_error);
+            let sockets = self.sockets.iter().flatten();
+            let waiting_sockets =
+                sockets.filter(|socket| socket.stream.is_none() && socket.host == host);
+            let ids: Vec<_> = waiting_sockets.map(|socket| socket.id).collect();
+            for &id in &ids {
+                let result = (result.clone()).and_then(|addresses| {
+                    self.open_stream(id, addresses).map_err(convert_io_error)
+                });
+                self.failures.extend(result.err().map(|error| (id, error)));
+            }
+            if let ([], Ok(addresses)) = (&ids[..], result) {
+                self.resolver.keep_addresses(host, addresses);
+            }
+        }
+    }
+
+    /// Returns the number of sent bytes that the other end has not acknowledged.
+    pub fn count_unacknowledged_bytes(&mut self, id: ConnectionId) -> usize {
+        let stream = self.find_socket(id).and_then(|socket| socket.stream.as_ref());
+        stream.map_or(0, Stream::count_unacknowledged_bytes)
+    }
+
     fn find_socket(&mut self, id: ConnectionId) -> Option<&mut Socket> {
         self.sockets.get_mut(id.to_index())?.as_mut().filter(|socket| socket.id == id)
     }
 
     fn close_socket(&mut self, id: ConnectionId) {
-        if self.find_socket(id).is_some() {
-            self.sockets[id.to_index()] = None;
+        let slot = self.sockets.get_mut(id.to_index());
+        if let Some(socket) = slot.and_then(|slot| slot.take_if(|socket| socket.id == id))
+            && let Some(address) = socket.address
+        {
+            self.resolver.record_connection(&socket.host, address, socket.is_established);
         }
     }
 
@@ -139,6 +163,8 @@ impl Sockets {
         }
         self.sockets[id.to_index()] = Some(Socket {
             id,
+            host: address.to_owned(),
+            address: None,
             proxy_target,
             stream: None,
             fallback_addresses: Vec::new(),
@@ -148,33 +174,26 @@ impl Sockets {
             is_writable: false,
             partial_input: Vec::new(),
         });
-        if let Ok(address) = address.parse() {
-            return self.open_stream(id, vec![address]);
-        }
-        // The system resolver blocks.
-        let (sender, waker) = (self.resolutions.0.clone(), self.resolver_waker.clone());
-        let address = address.to_owned();
-        let resolve = move || {
-            // Either call fails only if the client has been dropped.
-            let _ = sender.send((id, address.to_socket_addrs().map(Iterator::collect)));
-            let _ = waker.wake();
-        };
-        std::thread::Builder::new().name("stampede-resolver".into()).spawn(resolve).map(drop)
+        self.resolver
+            .resolve_host(address)?
+            .map_or(Ok(()), |addresses| self.open_stream(id, addresses))
     }
 
     /// Connects to the first of `addresses` that does not fail at once.
     fn open_stream(&mut self, id: ConnectionId, mut addresses: Vec<SocketAddr>) -> io::Result<()> {
         let mut result = Err(io::Error::new(ErrorKind::NotFound, "the host has no address"));
         while result.is_err() && !addresses.is_empty() {
-            result = start_connecting(addresses.remove(0));
+            let address = addresses.remove(0);
+            result = start_connecting(address).map(|tcp| (tcp, address));
         }
-        let mut tcp = result?;
+        let (mut tcp, address) = result?;
         let stream_interest = Interest::READABLE | Interest::WRITABLE;
         let Some(Some(socket)) = self.sockets.get_mut(id.to_index()) else { return Ok(()) };
         if socket.id == id {
             self.registry.register(&mut tcp, Token(id.to_index()), stream_interest)?;
             socket.stream = Some(Stream::new(tcp, self.options.tls.as_ref())?);
             socket.hello = encode_hello(&self.options.token, socket.proxy_target);
+            socket.address = Some(address);
             socket.is_writable = false;
             socket.fallback_addresses = addresses;
         }

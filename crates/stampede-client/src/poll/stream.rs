@@ -1,6 +1,7 @@
 //! A non-blocking TCP stream, with or without TLS.
 
-use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::net::TcpStream;
@@ -27,11 +28,24 @@ impl Stream {
         Ok(Self::Tls(Box::new(session), BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket)))
     }
 
+    /// Returns the number of bytes in the socket's send queue, or 0 if the system does not tell.
+    #[allow(unsafe_code, reason = "SIOCOUTQ has no safe wrapper")]
+    pub(crate) fn count_unacknowledged_bytes(&self) -> usize {
+        let socket = match self {
+            Self::Plain(socket) => socket,
+            Self::Tls(_, socket) => socket.get_ref(),
+        };
+        let mut byte_count: libc::c_int = 0;
+        // SAFETY: `socket` is open, and the kernel writes at most one integer.
+        unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) };
+        byte_count as usize
+    }
+
     /// Sends the encrypted bytes that earlier calls could not.
     pub fn flush(&mut self) -> io::Result<()> {
         if let Self::Tls(session, socket) = self {
             while session.wants_write() {
-                session.write_tls(socket.get_mut())?;
+                session.write_tls(&mut SignalFreeWriter(socket.get_ref()))?;
             }
         }
         Ok(())
@@ -89,10 +103,60 @@ impl Stream {
     }
 }
 
+/// A socket's own `write_vectored` raises `SIGPIPE`, which the application may not ignore.
+struct SignalFreeWriter<'a>(&'a TcpStream);
+
+impl Write for SignalFreeWriter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        socket2::SockRef::from(self.0).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 /// The result of one [`Stream::read`].
 pub struct Input {
     /// The number of bytes, or 0 at the end of the stream.
     pub length: usize,
     /// Whether the next read is known to block, which saves its system call.
     pub is_drained: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code, reason = "signal masks have no safe wrapper")]
+    #[expect(deprecated, reason = "it is the provider of `stampede-credentials`")]
+    fn tls_write_to_a_closed_socket_raises_no_signal() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.shutdown(std::net::Shutdown::Write).unwrap();
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .unwrap();
+        let config = Arc::new(
+            builder.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth(),
+        );
+        let mut stream = Stream::new(TcpStream::from_std(socket), Some(&config)).unwrap();
+        // A blocked signal stays pending, although this process ignores it.
+        // SAFETY: The set is initialized, and the mask is that of this thread alone.
+        let write = move || unsafe {
+            let mut signals = std::mem::zeroed();
+            libc::sigaddset(&raw mut signals, libc::SIGPIPE);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &raw const signals, std::ptr::null_mut());
+            assert_eq!(stream.flush().unwrap_err().kind(), ErrorKind::BrokenPipe);
+            libc::sigpending(&raw mut signals);
+            libc::sigismember(&raw const signals, libc::SIGPIPE)
+        };
+        assert_eq!(std::thread::spawn(write).join().unwrap(), 0);
+    }
 }

@@ -65,6 +65,8 @@ pub struct Harness {
     /// Servers that receive and send nothing.
     pub silent_servers: BTreeSet<u32>,
     dead_servers: BTreeSet<u32>,
+    /// The addresses that the routing table has in place of the original ones.
+    pub new_addresses: BTreeMap<ServerId, String>,
     connections: BTreeMap<ConnectionId, u32>,
     pub requests: VecDeque<Received>,
 }
@@ -103,6 +105,7 @@ impl Harness {
             },
             silent_servers: BTreeSet::new(),
             dead_servers: BTreeSet::new(),
+            new_addresses: BTreeMap::new(),
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
         };
@@ -176,11 +179,19 @@ impl Harness {
                     ResponseBody::Refused(create_error(ErrorCode::Unavailable))
                 }
                 RequestBody::GetRoute => ResponseBody::Redirect(self.route.clone()),
+                RequestBody::CheckRoute(version)
+                    if version < self.route.version && !self.new_addresses.is_empty() =>
+                {
+                    ResponseBody::Redirect(self.route.clone())
+                }
                 RequestBody::QueryForwarding | RequestBody::CheckRoute(_) => continue,
                 RequestBody::GetTokens => ResponseBody::Tokens(Vec::new()),
                 RequestBody::GetRouting => {
-                    let servers =
+                    let mut servers: BTreeMap<_, _> =
                         (1..=3).map(|id| (ServerId(id), create_server_info(id))).collect();
+                    for (id, address) in &self.new_addresses {
+                        servers.get_mut(id).unwrap().address.clone_from(address);
+                    }
                     let routes = vec![self.route.clone(); 2];
                     ResponseBody::Routing(RoutingTable { servers, routes }, generation)
                 }

@@ -8,3 +8,4 @@ mod labels;
 mod outcomes;
 mod pacing;
 mod routing;
+mod slow_paths;

@@ -310,20 +310,30 @@ impl<C> Executor<C> {
         let lost_roles = std::mem::take(&mut self.lost_roles);
         let mut abandoned_slots = Vec::new();
         for slot in 0..self.requests.get_slot_count() {
-            let request = &self.requests[slot];
+            let request = &mut self.requests[slot];
             let State::Sent(link) = request.state else { continue };
             let partition = request.partition.unwrap_or(PartitionId::NONE);
             let is_abandoned = match request.kind {
                 _ if self.router.links.is_closed(link) => true,
                 Kind::Call(Target::Server(_) | Target::Replica(..)) => false,
-                Kind::Call(Target::AnyServer) => self.router.links.is_suspected(link),
+                Kind::Call(Target::AnyServer) => {
+                    self.router.links.is_suspected(link) && request.can_change_path(self.now)
+                }
                 _ if lost_roles.contains(&(link, partition)) => true,
                 _ => {
                     self.router.links.is_suspected(link)
-                        && self.router.is_replaced(partition, link, self.now)
+                        && self.router.is_replaced(
+                            partition,
+                            link,
+                            request.can_change_path(self.now),
+                            self.now,
+                        )
                 }
             };
             if is_abandoned {
+                let is_stalled =
+                    self.router.links.is_suspected(link) && !self.router.links.is_closed(link);
+                request.stall_count = request.stall_count.saturating_add(is_stalled.into());
                 abandoned_slots.push(slot);
             }
         }

@@ -1,0 +1,43 @@
+//! Servers at new addresses, and paths that are slower than `ping_timeout`.
+
+use std::time::Duration;
+
+use stampede_client::machine::Reply;
+use stampede_client::{ServerId, Target};
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::transaction::TransactionRequest;
+
+use crate::harness::{Harness, create_write};
+
+#[test]
+fn busy_client_learns_the_new_address_of_a_restarted_backup() {
+    let mut harness = Harness::new();
+    for index in 0..50 {
+        let request = harness.execute(&create_write());
+        harness.commit(&request, &[]);
+        harness.take_outcome().unwrap();
+        harness.run_for(Duration::from_millis(100));
+        if index == 10 {
+            harness.new_addresses.insert(ServerId(2), "12".to_owned());
+            harness.route.version.index += 1;
+        }
+    }
+    assert_eq!(harness.machine.get_routing().servers[&ServerId(2)].address, "12");
+}
+
+#[test]
+fn call_to_any_server_is_answered_on_a_long_path() {
+    let mut harness = Harness::new();
+    let body = RequestBody::Transaction(TransactionRequest::GetKeyHorizon);
+    harness.machine.call(Target::AnyServer, &body, None, ());
+    while !harness.machine.has_completions() {
+        let request = harness.take_request();
+        harness.silent_servers.extend(1..=3);
+        harness.run_for(Duration::from_millis(700));
+        harness.silent_servers.clear();
+        harness.commit(&request, &[]);
+        harness.send_pong(&request);
+        harness.machine.finish_turn();
+    }
+    assert!(matches!(harness.take_reply(), Reply::Call(Ok(_))));
+}
