@@ -12,4 +12,5 @@ It charges a table scan's large rows before it encodes them.
 **Tests.** `page_does_not_hold_a_large_row_of_every_partition`, `idle_consumers_take_none_of_the_memory_budget` (real processes) and
 `pages_fit_the_timeout_of_a_slow_link_and_grow_on_a_fast_one`.
 
-**Cost.** One more request and round trip for a partition that has changes.
+**Cost.** One more request and round trip for a partition that has changes. `feed read` of 500,000 changes in 4,096 partitions took
+8.2 to 9.0 s instead of 6.7 to 7.6 s, in three runs each on a machine with a load average near 50.

@@ -14,6 +14,7 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::TransactionId;
+use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use stampede_protocol::routing::RoutingTable;
 use tokio::sync::{mpsc, oneshot};
 
@@ -149,6 +150,13 @@ impl Client {
     ) -> Result<CallResponse, Error> {
         let mut encoded_body = Vec::new();
         encode(&mut encoded_body, body);
+        // A longer frame would close the connection. It also holds a request id of up to 10 bytes.
+        let (byte_count, max_bytes) = (encoded_body.len(), MAX_REQUEST_FRAME_BYTES - 10);
+        if byte_count > max_bytes {
+            let message =
+                format!("the request of {byte_count} bytes exceeds the limit of {max_bytes} bytes");
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
         await_reply!(self, Call, move |machine, reply| {
             machine.call_encoded(target, &encoded_body, timeout, reply);
         })

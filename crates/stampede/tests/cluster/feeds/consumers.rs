@@ -3,8 +3,11 @@
 use std::fs::File;
 
 use serde_json::Value;
-use stampede_client::{Client, ErrorCode, Row, Segment, TableQuery, Transaction};
+use stampede_client::{Client, ErrorCode, Row, Segment, TableQuery, Target, Transaction};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
+use stampede_protocol::transaction::TransactionRequest;
 use tokio::process::Command;
 
 use super::{define_feed, drain_feed};
@@ -104,6 +107,15 @@ async fn oversized_scan_cursor_is_invalid() {
     let (client, query) = (cluster.connect().await, TableQuery::new("orders", &[]).unwrap());
     let result = client.read_table_page(&query, Segment::ALL, Some(&vec![0; 9 << 20])).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::InvalidRequest);
+}
+
+#[tokio::test]
+async fn request_above_the_frame_limit_is_not_sent() {
+    let cluster = TestCluster::start().await;
+    let (client, bytes) = (cluster.connect().await, vec![0; MAX_REQUEST_FRAME_BYTES]);
+    let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
+    let error = client.call(Target::Primary(PartitionId(0)), &body).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");
 }
 
 #[tokio::test]
