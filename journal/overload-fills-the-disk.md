@@ -19,9 +19,14 @@ writes beyond their share of its credit. Followers drop entries earlier, and cat
 writes again, have a budget per server. Logged bytes always pay for their share of the checkpoints, and a sample can start a cycle.
 Only a stalled disk is abandoned for its backlog.
 
-**Rejected.** A notice that makes primaries wait for a congested follower: one slow disk would then limit every partition that it holds.
+A log that has no file left truncates its sealed segments and continues in shorter ones. No segment can be dropped before a checkpoint
+replaces it, so a directory in which that space cannot hold the rest of a cycle still needs free space.
 
-**Tests.** The first four scenarios of `log_space`, and `idle_log_completes_a_cycle_after_each_restart_on_a_full_file_system`.
+**Rejected.** A notice that makes primaries wait for a congested follower: one slow disk would then limit every partition that it holds.
+Enforcing a `--disk-limit` below five times the data: every cycle then cancelled the running fetch, and 4 of 1,500 random runs never recovered.
+
+**Tests.** The first four scenarios of `log_space` and its random runs, `idle_log_completes_a_cycle_after_each_restart_on_a_full_file_system`
+and `log_without_a_spare_file_continues_in_the_unused_ends_of_its_segments`.
 
 **Cost.** A saturated disk gives a fifth of its bandwidth to a running cycle. A primary whose disk is slow, but not stalled, writes no faster than
 that disk once its backlog has 128 MiB; it used to exit. While a cycle needs all remaining space, writes wait for it.

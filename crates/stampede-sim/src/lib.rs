@@ -33,7 +33,9 @@ mod workload;
 pub use message::{Body, Message, Node, Verdict};
 pub use network::NetworkOptions;
 pub use options::{CpuOptions, Options};
-pub use random::{BatchReport, FAILOVER_LIMIT, RunReport, run_seed, run_seeds};
+pub use random::{
+    BatchReport, FAILOVER_LIMIT, RunReport, run_seed, run_seed_with_options, run_seeds,
+};
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
 pub use simulation::sale_latency::{SaleExperiment, SaleLatency};
 pub use simulation::{Direction, LIVENESS_TIMEOUT, Simulation, Ticket};

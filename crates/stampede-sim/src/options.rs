@@ -55,6 +55,8 @@ pub struct Options {
     pub disk_byte_cost: Duration,
     /// The space of every log, as `--disk-limit` sets it. With `None`, the logs get no samples.
     pub disk_limit_bytes: Option<u64>,
+    /// The size of the file system that those samples report.
+    pub file_system_bytes: u64,
     /// The properties of every link.
     pub network: NetworkOptions,
     /// The network delay that every worker measures from its start. It delays no packet.
@@ -85,6 +87,7 @@ impl Options {
             max_sync_latency: Duration::from_micros(500),
             disk_byte_cost: Duration::ZERO,
             disk_limit_bytes: None,
+            file_system_bytes: u64::MAX,
             network: NetworkOptions::default(),
             network_delay: Duration::ZERO,
             cpu: CpuOptions {

@@ -22,6 +22,8 @@ pub struct SpaceSample {
     pub data_bytes: u64,
     /// What the log may occupy: its files and the free space, within any limit.
     pub capacity_bytes: u64,
+    /// The same without the limit.
+    pub available_bytes: u64,
 }
 
 /// The thresholds that follow from a [`SpaceSample`].
@@ -50,7 +52,11 @@ impl SpaceBudget {
     /// `cycle_bytes` of its checkpoints.
     pub(crate) fn compute_free_bytes(&self, used_bytes: u64, cycle_bytes: u64) -> u64 {
         let (segment_bytes, data_bytes) = (self.options.segment_bytes, self.sample.data_bytes);
-        let capacity_bytes = self.compute_capacity_count() * segment_bytes;
+        // Within a limit that is too low for the data, no copy could be fetched between two cycles.
+        let required_bytes = (MIN_LOG_RATIO + CYCLE_RATIO) * data_bytes + 4 * segment_bytes;
+        let capacity_bytes =
+            self.sample.capacity_bytes.max(required_bytes).min(self.sample.available_bytes);
+        let capacity_bytes = capacity_bytes - capacity_bytes % segment_bytes;
         let margin_bytes = (MARGIN_SEGMENT_COUNT * segment_bytes
             + data_bytes / MARGIN_DATA_DIVISOR)
             .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use stampede_base::TransactionTotals;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::mutation::Space;
+use stampede_store::Store;
 
 use super::Worker;
 use crate::transaction;
@@ -28,6 +29,8 @@ pub struct WorkerMetrics {
     pub byte_count: u64,
     /// The memory of the log that is retained for lagging followers and image streams.
     pub retained_log_bytes: u64,
+    /// The memory of removed copies that is not freed yet.
+    pub discarded_bytes: u64,
     /// The monitored servers that are unresponsive.
     pub suspected_peer_count: u64,
     /// How often each rare event, such as an election, has occurred.
@@ -45,6 +48,12 @@ impl Worker {
         let peers = &environment.peers;
         let mut metrics = WorkerMetrics {
             retained_log_bytes: environment.replication.get_log_bytes(),
+            discarded_bytes: environment
+                .replication
+                .discarded_stores
+                .iter()
+                .map(Store::get_byte_count)
+                .sum::<usize>() as u64,
             suspected_peer_count: peers.iterate_suspected(self.environment.turn.now).count() as u64,
             events: environment.turn.marks.get_counts().clone(),
             transactions: transaction::Counters {

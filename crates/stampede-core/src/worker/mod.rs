@@ -208,6 +208,11 @@ impl Worker {
         }
     }
 
+    /// Changes [`Settings::max_log_bytes`], which the simulator shrinks as a fault.
+    pub fn set_max_log_bytes(&mut self, max_log_bytes: u64) {
+        self.environment.turn.settings.max_log_bytes = max_log_bytes;
+    }
+
     fn split_agent(&mut self) -> (&mut Agent, AgentContext<'_>) {
         let Self { agent, environment, partitions, engine, .. } = self;
         (agent, AgentContext { environment, partitions, engine })

@@ -41,10 +41,11 @@ fn sample_space(state: &ServerState) -> Duration {
     let Some(data_bytes) = sizes.sum() else { return FIRST_SAMPLE_INTERVAL };
     let own_bytes = state.disk.lock_log().writer.get_metrics().disk_bytes;
     let free_bytes = read_free_bytes(&state.options.data_directory);
-    let capacity_bytes = free_bytes.saturating_add(own_bytes).min(state.options.disk_limit_bytes);
+    let available_bytes = free_bytes.saturating_add(own_bytes);
+    let capacity_bytes = available_bytes.min(state.options.disk_limit_bytes);
     let report = |index, report| state.send_message(index, Message::Synced(report));
     let max_data_bytes = state.disk.update_space(
-        SpaceSample { data_bytes, capacity_bytes },
+        SpaceSample { data_bytes, capacity_bytes, available_bytes },
         state.options.settings.durability,
         report,
     );
@@ -69,7 +70,7 @@ impl DiskQueue {
             self.send_reports(log, report);
             max_data_bytes
         };
-        let SpaceSample { data_bytes, capacity_bytes } = sample;
+        let SpaceSample { data_bytes, capacity_bytes, .. } = sample;
         if data_bytes > max_data_bytes {
             if !self.is_out_of_space.swap(true, Ordering::Relaxed) {
                 tracing::warn!(data_bytes, capacity_bytes, "disk limit reached; refusing growth");

@@ -57,13 +57,19 @@ pub struct RunReport {
 ///
 /// If the cluster breaks a promise.
 pub fn run_seed(seed: u64) -> RunReport {
+    run_seed_with_options(seed, |_| {})
+}
+
+/// Like [`run_seed`], with the drawn options changed by `adjust_options`.
+pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options)) -> RunReport {
     let mut rng = SmallRng::seed_from_u64(!seed);
     let is_large = seed % LARGE_RUN_INTERVAL == LARGE_RUN_INTERVAL - 1;
-    let (options, workload) = if is_large {
+    let (mut options, workload) = if is_large {
         (Options::draw_large(seed, &mut rng), WorkloadOptions::draw_large(&mut rng))
     } else {
         (Options::draw_random(seed, &mut rng), WorkloadOptions::draw_random(&mut rng))
     };
+    adjust_options(&mut options);
     tracing::info!(?options, ?workload, "seed {seed}");
     // Fault points discard messages and attempts at random, so no bound on time holds with them.
     let is_timed = options.settings.fault_probability == 0.0 && rng.random_bool(0.3);
@@ -112,7 +118,7 @@ fn time_failover(simulation: &mut Simulation, rng: &mut SmallRng) -> Duration {
 }
 
 /// Waits under load until every server has recovered. A log that is shrunken to milliseconds of
-/// writes can make every image stream abort. Only then does the workload pause, after half of the wait.
+/// writes can make every image stream abort. Only then does it get its default size, after half of the wait.
 fn wait_for_recovery(simulation: &mut Simulation) {
     let servers = simulation.list_servers();
     let is_recovered = |simulation: &Simulation| {
@@ -125,17 +131,18 @@ fn wait_for_recovery(simulation: &mut Simulation) {
             + simulation.count_marks("log trimmed ahead of a reader")
     };
     let (start, initial_count) = (simulation.get_time(), count_overruns(simulation));
-    simulation.wait_until("the workload may pause", |simulation| {
+    simulation.wait_until("the log may get its default size", |simulation| {
         is_recovered(simulation) || simulation.get_time() >= start + LIVENESS_TIMEOUT / 2
     });
     let is_shrunken =
         simulation.get_options().settings.max_log_bytes < Settings::default().max_log_bytes;
     let is_overrun = count_overruns(simulation) >= initial_count + MIN_OVERRUN_COUNT;
-    simulation.set_workload_paused(is_shrunken && is_overrun);
+    for &server in servers.iter().filter(|_| is_shrunken && is_overrun) {
+        simulation.set_max_log_bytes(server, Settings::default().max_log_bytes);
+    }
     simulation.wait_until("every server has recovered", is_recovered);
     let duration = simulation.get_time() - start;
     assert!(duration <= LIVENESS_TIMEOUT, "the recovery of the servers took {duration:?}");
-    simulation.set_workload_paused(false);
 }
 
 fn inject_single_fault(simulation: &mut Simulation, server: ServerId, rng: &mut SmallRng) {

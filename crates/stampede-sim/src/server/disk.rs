@@ -128,6 +128,7 @@ pub(super) struct DiskThread {
     queued_batches: Vec<(u16, EncodedBatch)>,
     queued_bytes: u64,
     disk_limit_bytes: Option<u64>,
+    file_system_bytes: u64,
     next_sample_time: Timestamp,
     is_syncing: bool,
 }
@@ -149,6 +150,7 @@ impl DiskThread {
             queued_batches: Vec::new(),
             queued_bytes: 0,
             disk_limit_bytes: options.disk_limit_bytes,
+            file_system_bytes: options.file_system_bytes,
             next_sample_time: Timestamp(0),
             is_syncing: false,
         }
@@ -179,7 +181,11 @@ impl DiskThread {
         {
             self.next_sample_time = now + SPACE_SAMPLE_INTERVAL;
             let data_bytes = workers.map(|worker| worker.get_metrics().byte_count).sum();
-            self.log.update_space(SpaceSample { data_bytes, capacity_bytes });
+            self.log.update_space(SpaceSample {
+                data_bytes,
+                capacity_bytes,
+                available_bytes: self.file_system_bytes,
+            });
         }
     }
 

@@ -149,6 +149,11 @@ impl Simulation {
         self.update_process(server, |process| process.set_resources(resources));
     }
 
+    /// Changes the log that each partition of `server` retains, until the server restarts.
+    pub(crate) fn set_max_log_bytes(&mut self, server: ServerId, max_log_bytes: u64) {
+        self.update_process(server, |process| process.set_max_log_bytes(max_log_bytes));
+    }
+
     /// Changes a record of the copy of `partition` on `server` without an entry.
     pub fn corrupt_record(
         &mut self,

@@ -27,6 +27,7 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
     (options.log.segment_bytes, options.settings.image_chunk_bytes) = (128 << 10, 4 << 10);
     options.settings.checkpoint_bytes_per_s = 1000;
     options.max_sync_latency = to_millis(max_sync_ms);
+    options.disk_limit_bytes = Some(u64::MAX);
     let mut simulation = create_cluster(options);
     (0..OVERWRITE_COUNT).for_each(|_| overwrite_all_rows(&mut simulation));
 
@@ -51,8 +52,7 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
 
 #[test]
 fn fast_disk_gets_a_log_of_about_five_times_the_data() {
-    // It makes more writes than a slow disk, each with a header and padding.
-    let cycle_count = count_cycles_under_load(32, 1, 7.0);
+    let cycle_count = count_cycles_under_load(32, 1, 6.5);
     assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
 }
 

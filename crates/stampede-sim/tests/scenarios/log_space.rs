@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use stampede_client::Target;
+use stampede_core::Durability;
 use stampede_protocol::Transaction;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::image::{ImageAction, ImageRequest};
-use stampede_sim::{DiskCondition, Options, Simulation};
+use stampede_sim::{DiskCondition, Options, Simulation, run_seed_with_options};
 use stampede_wal::LogMetrics;
 
 use crate::support::*;
@@ -142,8 +143,11 @@ fn overload_keeps_the_log_within_the_disk_limit() {
 
 #[test]
 fn updates_commit_although_the_disk_limit_is_below_the_size_of_a_cycle() {
-    let mut simulation =
-        create_filled_cluster(Options { disk_limit_bytes: Some(DATA_BYTES), ..create_options() });
+    let mut simulation = create_filled_cluster(Options {
+        disk_limit_bytes: Some(DATA_BYTES),
+        file_system_bytes: DATA_BYTES,
+        ..create_options()
+    });
     let peak_bytes = measure_peak_under_updates(&mut simulation, 8, 200, measure_live_bytes);
     assert!(peak_bytes <= 2 * DATA_BYTES + 4 * SEGMENT_BYTES, "the log took {peak_bytes} bytes");
     simulation.audit();
@@ -173,6 +177,54 @@ fn overload_keeps_the_backlog_of_the_disk_within_its_limit() {
     let peak_bytes =
         measure_peak_under_updates(&mut simulation, OVERLOAD_CLIENT_COUNT, 1200, measure_backlog);
     assert!(peak_bytes <= 2 * MAX_BACKLOG_BYTES, "the backlog had {peak_bytes} bytes");
+}
+
+#[test]
+fn random_runs_pass_while_logs_drop_entries_and_defer_writes() {
+    for seed in 0..60 {
+        run_seed_with_options(seed, |options| {
+            options.log.max_backlog_bytes = 16 << 10 << (seed % 3);
+            options.settings.max_unstable_bytes = 4 << 10 << (seed % 5);
+            options.disk_limit_bytes = Some(64 << 10 << (seed % 4));
+        });
+    }
+}
+
+#[test]
+fn commits_of_intents_on_large_rows_wait_for_replication() {
+    let mut options = create_options().with_durability(Durability::Memory);
+    options.network.latency = to_millis(10);
+    options.settings.congestion_bytes = 2 * SEGMENT_BYTES;
+    options.settings.replication_window_bytes = 2 * ROW_BYTES;
+    let mut simulation = create_filled_cluster(options);
+    let mut transaction = Transaction::new();
+    transaction.update(("counters", &simulation.find_key(HOME))).add(FIELD, 1);
+    transaction.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, 1);
+    simulation.execute(0, &transaction).unwrap();
+    for _ in 0..OVERLOAD_CLIENT_COUNT {
+        simulation.start_transaction(0, &transaction);
+    }
+    let primary = simulation.find_primary(PARTICIPANT).unwrap();
+    for _ in 0..3000 {
+        simulation.run_for(to_millis(1));
+        let byte_count = measure_retained_bytes(&simulation, primary);
+        assert!(byte_count <= 3 * SEGMENT_BYTES, "the primary retained {byte_count} bytes");
+    }
+    simulation.audit();
+}
+
+#[test]
+fn replay_frees_the_copies_that_were_removed() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    simulation.load_rows(HOME, 8, 1000);
+    let source = simulation.find_primary(HOME).unwrap();
+    simulation.migrate(HOME, simulation.find_spare_server(HOME));
+    simulation.run_for(to_millis(1000));
+    assert_eq!(simulation.count_marks("replica removed"), 1);
+    simulation.restart_server(source);
+    for worker in simulation.iterate_workers(source) {
+        assert_eq!(worker.get_metrics().discarded_bytes, 0);
+    }
 }
 
 #[test]

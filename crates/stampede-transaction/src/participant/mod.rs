@@ -20,7 +20,9 @@ pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
-use crate::admission::{check_congestion, check_queue, is_log_credit_exhausted};
+use crate::admission::{
+    Deferral, check_congestion, check_intent_work, check_queue, find_write_deferral,
+};
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
@@ -330,7 +332,8 @@ impl Participant {
     fn commit_intent(&mut self, context: &mut Context, home: Address, slot: Slot) {
         let Stage::Installed(intent) = &mut self.entries.slots[slot].stage else { return };
         if intent.work_bytes > 0
-            && (context.policies.budget.is_exhausted() || is_log_credit_exhausted(context))
+            && (context.policies.budget.is_exhausted()
+                || find_write_deferral(context) != Deferral::None)
         {
             context.record_mark(Mark::LargeCommitDeferred);
             intent.is_commit_deferred = true;
@@ -385,47 +388,53 @@ fn evaluate_prepare(
     let requester = create_requester(context, &header, prepare.reservation);
     let job = Job { partition: requester.partition, slot, kind: JobKind::ResumeIntent };
     let mut execution = Execution::new(results);
-    let preparation =
-        match evaluate_operations(context, &mut execution, prepare.operations, &requester, false) {
-            Evaluation::Ready if execution.results.len() > prepare.max_result_bytes as usize => {
-                let result_bytes = execution.results.len() as u32;
-                context.hold_message(home, GatedMessage::Oversized { result_bytes });
-                Preparation::Rejected
+    let mut evaluation =
+        evaluate_operations(context, &mut execution, prepare.operations, &requester, false);
+    if matches!(evaluation, Evaluation::Ready)
+        && let Err(error) = check_intent_work(context, &execution)
+    {
+        evaluation = Evaluation::Failed(error);
+    }
+    let preparation = match evaluation {
+        Evaluation::Ready if execution.results.len() > prepare.max_result_bytes as usize => {
+            let result_bytes = execution.results.len() as u32;
+            context.hold_message(home, GatedMessage::Oversized { result_bytes });
+            Preparation::Rejected
+        }
+        Evaluation::Ready => {
+            if requester.reservation.is_some() {
+                execution.fix_versions();
             }
-            Evaluation::Ready => {
-                if requester.reservation.is_some() {
-                    execution.fix_versions();
-                }
-                let intent_index = log_intent(context, header, &execution, prepare);
-                let digest = home.attempt.compute_digest(prepare.operations);
-                context.hold_message(
-                    home,
-                    GatedMessage::Prepared { intent_index, digest, results: execution.results },
-                );
-                let mut intent =
-                    InstalledIntent::new(context, &execution, &requester, slot, intent_index);
-                intent.home_server = home.server;
-                // The owner of a reservation may have passed older waiters.
-                if requester.reservation.is_some() {
-                    intent.send_wound(context, &header);
-                }
-                Preparation::Installed(intent)
+            let intent_index = log_intent(context, header, &execution, prepare);
+            let digest = home.attempt.compute_digest(prepare.operations);
+            context.hold_message(
+                home,
+                GatedMessage::Prepared { intent_index, digest, results: execution.results },
+            );
+            let mut intent =
+                InstalledIntent::new(context, &execution, &requester, slot, intent_index);
+            intent.home_server = home.server;
+            // The owner of a reservation may have passed older waiters.
+            if requester.reservation.is_some() {
+                intent.send_wound(context, &header);
             }
-            Evaluation::Failed(error) => {
-                context.hold_message(home, GatedMessage::Rejected(error));
-                Preparation::Rejected
-            }
-            Evaluation::Blocked { is_stalled } => {
-                let waiter =
-                    context.locks.enqueue_waiter(waiter, &execution, requester, job, is_stalled);
-                context.locks.block_waiter(waiter);
-                return Preparation::Queued { is_stalled };
-            }
-            Evaluation::Deferred => {
-                context.policies.budget.defer_job(job);
-                return Preparation::Queued { is_stalled: false };
-            }
-        };
+            Preparation::Installed(intent)
+        }
+        Evaluation::Failed(error) => {
+            context.hold_message(home, GatedMessage::Rejected(error));
+            Preparation::Rejected
+        }
+        Evaluation::Blocked { is_stalled } => {
+            let waiter =
+                context.locks.enqueue_waiter(waiter, &execution, requester, job, is_stalled);
+            context.locks.block_waiter(waiter);
+            return Preparation::Queued { is_stalled };
+        }
+        Evaluation::Deferred => {
+            context.policies.budget.defer_job(job);
+            return Preparation::Queued { is_stalled: false };
+        }
+    };
     context.locks.remove_waiter(waiter);
     context.sample_execution(&execution);
     context.service.release_reservation(context.locks, prepare.reservation);

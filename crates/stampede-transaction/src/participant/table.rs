@@ -41,7 +41,7 @@ pub(super) struct Entry {
     pub stage: Stage,
 }
 
-/// The entries of one worker. Queued ones count toward the load of their partition.
+/// The entries of one worker. They count toward the load of their partition.
 #[derive(Default)]
 pub(crate) struct EntryTable {
     pub(super) slots: Slots<Entry>,
@@ -85,8 +85,11 @@ impl EntryTable {
 
     #[inline(always)]
     pub(super) fn insert_entry(&mut self, service: &mut PartitionService, entry: Entry) {
-        if let Stage::Queued(queued) = &entry.stage {
-            service.load.add_request(queued.operations.len());
+        match &entry.stage {
+            Stage::Queued(queued) => service.load.add_request(queued.operations.len()),
+            Stage::Installed(intent) => {
+                service.load.intent_work_bytes += u64::from(intent.work_bytes)
+            }
         }
         let hash = hash_entry(service.partition, entry.header.home, entry.header.attempt);
         let slot = self.slots.insert_item(service.partition, entry);
@@ -101,6 +104,7 @@ impl EntryTable {
         intent: InstalledIntent,
     ) {
         self.discharge_entry(service, slot);
+        service.load.intent_work_bytes += u64::from(intent.work_bytes);
         self.slots[slot].stage = Stage::Installed(intent);
     }
 
@@ -115,8 +119,11 @@ impl EntryTable {
 
     #[inline]
     fn discharge_entry(&self, service: &mut PartitionService, slot: Slot) {
-        if let Stage::Queued(queued) = &self.slots[slot].stage {
-            service.load.remove_request(queued.operations.len());
+        match &self.slots[slot].stage {
+            Stage::Queued(queued) => service.load.remove_request(queued.operations.len()),
+            Stage::Installed(intent) => {
+                service.load.intent_work_bytes -= u64::from(intent.work_bytes)
+            }
         }
     }
 }

@@ -5,6 +5,8 @@
 pub(crate) struct PartitionLoad {
     pub request_count: u32,
     pub request_bytes: u32,
+    /// The work that the commits of large intents will take.
+    pub intent_work_bytes: u64,
     /// The idempotency keys that were admitted since a member reached a limit.
     pub key_reserve_used_bytes: u32,
     /// The least size of the outcomes and their replies since a member reached a limit.

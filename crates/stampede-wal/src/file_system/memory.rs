@@ -32,6 +32,8 @@ struct Disk {
     operation_budget: Option<u64>,
     /// Whether no file can be created or extended.
     is_out_of_space: bool,
+    /// The space that truncations have freed. It can be used in spite of `is_out_of_space`.
+    truncated_bytes: usize,
 }
 
 #[derive(Clone, Default)]
@@ -74,6 +76,7 @@ impl MemoryFileSystem {
             unsynced_links: Vec::new(),
             operation_budget: None,
             is_out_of_space: false,
+            truncated_bytes: 0,
         })))
     }
 
@@ -179,13 +182,14 @@ impl Disk {
         self.files.get_mut(&inode).ok_or(io::ErrorKind::NotFound.into())
     }
 
-    fn check_space(&self, inode: Inode, length: usize) -> io::Result<()> {
+    fn check_space(&mut self, inode: Inode, length: usize) -> io::Result<()> {
         let is_growing = self.files.get(&inode).is_none_or(|file| file.content.len() < length);
         if is_growing && self.is_out_of_space {
-            Err(io::ErrorKind::StorageFull.into())
-        } else {
-            Ok(())
+            let old_length = self.files.get(&inode).map_or(0, |file| file.content.len());
+            let remaining_bytes = self.truncated_bytes.checked_sub((length - old_length).max(1));
+            self.truncated_bytes = remaining_bytes.ok_or(io::ErrorKind::StorageFull)?;
         }
+        Ok(())
     }
 
     fn link_file(&mut self, inode: Inode, old_name: Option<&str>, new_name: Option<&str>) {
@@ -276,6 +280,16 @@ impl BlockFile for MemoryFile {
         file.extend_to(range.end);
         file.overwritten_ranges.push((range.start, file.content[range.clone()].to_vec()));
         file.content[range].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn truncate_content(&self, length: u64) -> io::Result<()> {
+        let mut disk = self.file_system.begin_change()?;
+        let file = disk.get_file(self.inode)?;
+        let freed_bytes = file.content.len().saturating_sub(length as usize);
+        file.content.truncate(length as usize);
+        file.mark_durable();
+        disk.truncated_bytes += freed_bytes;
         Ok(())
     }
 

@@ -60,6 +60,9 @@ pub trait BlockFile: Send + Sync {
     /// Writes `blocks`, whose address, length and `offset` are multiples of the block size.
     fn write_blocks(&self, blocks: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Frees the space after `length`, which is a multiple of the block size.
+    fn truncate_content(&self, length: u64) -> io::Result<()>;
+
     /// Makes the content and the length of the file durable.
     fn sync_content(&self) -> io::Result<()>;
 

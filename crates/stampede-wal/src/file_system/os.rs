@@ -163,6 +163,10 @@ impl BlockFile for File {
         self.write_all_at(blocks, offset)
     }
 
+    fn truncate_content(&self, length: u64) -> io::Result<()> {
+        self.set_len(length.min(self.metadata()?.len()))
+    }
+
     fn sync_content(&self) -> io::Result<()> {
         self.sync_data()
     }

@@ -31,6 +31,16 @@ impl<F: FileSystem> Directory<F> {
         Ok(file)
     }
 
+    /// Frees the space after the groups of a sealed segment.
+    fn truncate_segment_file(&self, entry: &SegmentEntry) -> Result<(), WalError> {
+        let (name, length) =
+            (entry.get_file_name(), entry.length.next_multiple_of(F::BLOCK_BYTES as u64));
+        let file = self.file_system.open_file(&name, 0).add_context("truncate", &name)?;
+        file.truncate_content(length)
+            .and_then(|()| file.sync_content())
+            .add_context("truncate", &name)
+    }
+
     /// Returns the file of the next segment, if `change` prepares one.
     fn apply_change(&mut self, change: &FileChange) -> Result<Option<F::File>, WalError> {
         match change {
@@ -38,8 +48,11 @@ impl<F: FileSystem> Directory<F> {
                 self.cluster_file.write_payload(&self.file_system, record)?
             }
             FileChange::Watermark(watermark) => self.watermark_file.write_watermark(watermark)?,
-            FileChange::Manifest { manifest, excess_file_number } => {
+            FileChange::Manifest { manifest, excess_file_number, truncated_segments } => {
                 self.manifest_file.write_payload(&self.file_system, manifest)?;
+                truncated_segments
+                    .iter()
+                    .try_for_each(|sealed| self.truncate_segment_file(sealed))?;
                 if let &Some(file_number) = excess_file_number {
                     self.remove_segment_file(file_number);
                 }
@@ -70,6 +83,9 @@ pub(super) enum FileChange {
     Manifest {
         manifest: Vec<u8>,
         excess_file_number: Option<u64>,
+        /// The segments whose unused ends are then freed. A short file that the manifest still lists
+        /// as open would count as damaged.
+        truncated_segments: Vec<SegmentEntry>,
     },
     /// `manifest` is `None` with memory durability, whose segments count only once the log is closed.
     NextSegment {

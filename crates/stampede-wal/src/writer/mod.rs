@@ -95,7 +95,11 @@ impl<F: FileSystem> WalWriter<F> {
         file_numbers: Vec<u64>,
         history: PartitionHistory,
     ) -> Self {
-        let sample = SpaceSample { data_bytes: manifest.data_bytes, capacity_bytes: u64::MAX };
+        let sample = SpaceSample {
+            data_bytes: manifest.data_bytes,
+            capacity_bytes: u64::MAX,
+            available_bytes: u64::MAX,
+        };
         Self {
             options,
             space: SpaceBudget { options, sample },
@@ -227,7 +231,11 @@ impl<F: FileSystem> WalWriter<F> {
         } else if std::mem::take(&mut self.is_manifest_stale) || self.has_excess_file() {
             let excess_file_number =
                 self.has_excess_file().then(|| self.segments.take_spare_file()).flatten();
-            FileChange::Manifest { manifest: self.encode_manifest(), excess_file_number }
+            FileChange::Manifest {
+                manifest: self.encode_manifest(),
+                excess_file_number,
+                truncated_segments: self.segments.select_truncated_segments(),
+            }
         } else if self.segments.needs_next_segment() {
             let entry = self.segments.allocate_segment();
             FileChange::NextSegment {
@@ -248,6 +256,16 @@ impl<F: FileSystem> WalWriter<F> {
         self.directory = Some(directory);
         match change {
             FileChange::NextSegment { entry, .. } => {
+                if self.options.is_durable
+                    && let Err(WalError::Io { cause, .. }) = &result
+                    && matches!(
+                        cause.kind(),
+                        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
+                    )
+                {
+                    self.segments.record_space_failure();
+                    self.is_manifest_stale |= self.segments.is_exhausted();
+                }
                 self.segments
                     .finish_preparation(entry, result.as_mut().ok().and_then(Option::take));
             }
@@ -393,6 +411,9 @@ impl<F: FileSystem> WalWriter<F> {
 
     /// The files that a cycle frees are about to be reused.
     fn has_excess_file(&self) -> bool {
+        if self.segments.has_short_spare_file() {
+            return true;
+        }
         let live_count = self.segments.count_live_segments();
         self.sample_segment.is_some()
             && self.options.is_durable

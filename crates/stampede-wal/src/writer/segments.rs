@@ -1,5 +1,6 @@
 //! Assigns files to segments, and space in them to groups.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -10,6 +11,8 @@ use crate::options::LogOptions;
 
 /// The next segment is prepared once the active one is filled to this fraction.
 const PREPARATION_DIVISOR: u64 = 4;
+/// Each further lack of space shortens the next segment by this factor.
+const SHORTENING_FACTOR: u64 = 4;
 
 /// A segment that the manifest file lists as open, and that may therefore be written.
 pub(super) struct OpenSegment<F: FileSystem> {
@@ -48,6 +51,10 @@ pub(super) struct SegmentManager<F: FileSystem> {
     spare_file_numbers: Vec<u64>,
     /// The file that the last preparation had to create, unless it has.
     uncreated_file_number: Option<u64>,
+    /// How many preparations in a row have found no space for a waiting group.
+    space_failure_count: u32,
+    /// The files that are shorter than a segment, and so are no reserve once they are spare.
+    short_file_numbers: BTreeSet<u64>,
     next_file_number: u64,
     /// The number of the oldest segment in `manifest`. The others follow without a gap.
     first_segment_number: u64,
@@ -68,6 +75,8 @@ impl<F: FileSystem> SegmentManager<F> {
             required_bytes: None,
             spare_file_numbers: file_numbers,
             uncreated_file_number: None,
+            space_failure_count: 0,
+            short_file_numbers: BTreeSet::new(),
             // The file of a damaged segment may be missing.
             next_file_number: listed_numbers
                 .fold(next_file_number, |next, listed| next.max(listed + 1)),
@@ -157,16 +166,42 @@ impl<F: FileSystem> SegmentManager<F> {
         self.manifest.started_segment_count += 1;
         let count_bytes = self.manifest.started_segment_count.to_le_bytes();
         let marker = xxh3_64_with_seed(&count_bytes, self.options.seed);
-        let length = self.options.segment_bytes.max(self.required_bytes.unwrap_or_default());
+        let divisor = SHORTENING_FACTOR.saturating_pow(self.space_failure_count.saturating_sub(1));
+        if divisor > 1 {
+            self.short_file_numbers.insert(file_number);
+        }
+        let length =
+            (self.options.segment_bytes / divisor).max(self.required_bytes.unwrap_or_default());
         let length = length.next_multiple_of(F::BLOCK_BYTES as u64);
         let entry = SegmentEntry { file_number, marker, length };
         self.manifest.open_segments.push(entry);
         entry
     }
 
+    /// Records that the file system had no space for the next segment.
+    pub(super) fn record_space_failure(&mut self) {
+        self.space_failure_count += u32::from(self.is_exhausted());
+    }
+
+    /// Returns the sealed segments whose unused ends must make room for the next one. That is the last
+    /// resort, because any other user of the file system can take that room.
+    pub(super) fn select_truncated_segments(&mut self) -> Vec<SegmentEntry> {
+        let entries = self.manifest.sealed_segments.iter().map(|sealed| sealed.entry);
+        let entries: Vec<_> = entries.filter(|_| self.space_failure_count == 1).collect();
+        self.short_file_numbers.extend(entries.iter().map(|entry| entry.file_number));
+        entries
+    }
+
+    pub(super) fn has_short_spare_file(&self) -> bool {
+        self.spare_file_numbers
+            .last()
+            .is_some_and(|number| self.short_file_numbers.contains(number))
+    }
+
     /// Ends the preparation of `entry`. `file` is `None` if it has failed.
     pub(super) fn finish_preparation(&mut self, entry: SegmentEntry, file: Option<F::File>) {
         if file.is_some() {
+            self.space_failure_count = 0;
             self.uncreated_file_number.take_if(|number| *number == entry.file_number);
         }
         // A failed write may have given the segment up meanwhile.

@@ -110,7 +110,11 @@ impl Worker {
             if self.varies_space && self.rng.random_bool(0.2) {
                 let data_bytes = self.rng.random_range(0..3 * SEGMENT_BYTES);
                 let capacity_bytes = self.rng.random_range(0..20 * SEGMENT_BYTES);
-                log.update_space(SpaceSample { data_bytes, capacity_bytes });
+                log.update_space(SpaceSample {
+                    data_bytes,
+                    capacity_bytes,
+                    available_bytes: capacity_bytes,
+                });
             }
             let result = syncer.sync_log(log, &mut self.rng, |_, report| {
                 self.durable_number = report.sequence;

@@ -2,7 +2,9 @@
 
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
-use stampede_wal::{DiskBatch, MemoryFileSystem, Recovery, SpaceSample, SyncReport, WalWriter};
+use stampede_wal::{
+    DiskBatch, LogOptions, MemoryFileSystem, Recovery, SpaceSample, SyncReport, WalWriter,
+};
 
 use crate::support::*;
 
@@ -37,7 +39,11 @@ impl Worker {
 
     fn write_batch(&mut self, checkpoints: Vec<(PartitionId, u64)>) -> SyncReport {
         let capacity_bytes = self.log.get_metrics().disk_bytes + self.free_bytes;
-        self.log.update_space(SpaceSample { data_bytes: self.data_bytes, capacity_bytes });
+        self.log.update_space(SpaceSample {
+            data_bytes: self.data_bytes,
+            capacity_bytes,
+            available_bytes: capacity_bytes,
+        });
         let cluster_record = Some(Vec::new());
         let mut batch =
             DiskBatch { checkpoints, cluster_record, partition_total: 1, ..DiskBatch::default() };
@@ -76,6 +82,20 @@ fn idle_log_completes_a_cycle_after_each_restart_on_a_full_file_system() {
         // The first write of a server precedes its first sample.
         sync_batch(&mut worker.log, DiskBatch { partition_total: 1, ..create_batch(0) });
         worker.write_batches(1);
+    }
+}
+
+#[test]
+fn log_without_a_spare_file_continues_in_the_unused_ends_of_its_segments() {
+    let disk = MemoryFileSystem::new(0);
+    let options = LogOptions { segment_bytes: 16 * SEGMENT_BYTES, ..create_options(true, 1) };
+    for number in 1..=20 {
+        disk.set_out_of_space(number > 2);
+        let (mut log, numbers) = open_log(disk.clone(), options).unwrap();
+        assert_eq!(numbers, Vec::from_iter(1..number));
+        append_batch(&mut log, create_batch(number));
+        assert!((0..5).any(|_| log.flush_blocking().is_ok()), "no space for batch {number}");
+        disk.lose_power();
     }
 }
 

@@ -26,5 +26,6 @@ mod saved_formats;
 mod security;
 mod slots;
 mod stock_holds;
+mod system_calls;
 mod table_scans;
 mod verify;
