@@ -18,7 +18,7 @@ RETRYABLE_CODES = {"conflict", "unavailable", "overloaded", "out_of_memory", "ti
 FINAL_ABORT_CODES = {"condition_failed", "cancelled"}
 UNKNOWN_CODE = "outcome_unknown"
 FORCED_RECOVERY = "trust-disks"
-"""The name of the fault after which the status of an id may be "expired"."""
+"""The name of the fault that runs `recover --trust-disks`."""
 UPGRADE = "upgrade"
 """The name of the fault before which the servers are those of an earlier release."""
 

@@ -24,12 +24,16 @@ and trust the disks of the key's partition, which then recorded no loss. Every p
 seconds or at its next primary or query. That also covers the partitions that stay unavailable during the command
 (`partition_that_was_unavailable_during_a_lossy_recovery_expires_earlier_keys`).
 
+The same tester found three gaps, now closed. An import turned keys that had been answered `aborted` into `expired`, so a cancellation
+now ignores later losses (`later_key_loss_leaves_an_answer_unchanged`). A UUID's time overrode a stated age at `init`. And released
+clients lacked the bound at `init` and the long cancellation, which servers now apply for every client.
+
 ## What was rejected
 
 - The age of a cluster on the partition's clock alone: it omits downtime, so a restart of a young cluster expired the keys in flight.
 - The minute of margin for UUIDs at `init`: no generated key of a cluster's first minute could then be `aborted`.
 - The cluster id in each exported line: exact, but it breaks programs that compare or import exports. So importing a cluster's own
-  export also expires its earlier uncommitted keys, and an export that a script has rewritten beyond recognition does not.
+  export also expires its earlier unsettled keys, and an export that a script has rewritten beyond recognition does not.
 
 ## Tests and cost
 

@@ -5,7 +5,8 @@ retention of 3 s. The key expired meanwhile. `age_ms` is relative, so the query 
 
 A server cannot measure the time that a request spends in proxies and the network. It now keeps the row of an expired
 commit for another minute. Transactions treat the row as absent, but the new request `InspectKey` reports it, and the query
-answers `expired`. The cancellation that replaces the row records this for later queries.
+answers `expired`. A request that deletes the overdue row leaves a tombstone for the rest of that minute. The first fix had none, and a
+model tester hid the commit with a delayed resend (`delayed_resend_does_not_hide_an_expired_commit_from_a_delayed_query`).
 
 Adding a minute to `age_ms` would have been simpler, but then no key with a shorter retention could be `aborted`.
 For a longer delay only the caller knows the true age, and the manual tells it to compare that with `retention_ms`.

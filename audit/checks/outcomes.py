@@ -6,7 +6,6 @@ from audit.checks.report import Report
 from audit.record import (
     COMMITTED_CODES,
     FINAL_ABORT_CODES,
-    FORCED_RECOVERY,
     RETRYABLE_CODES,
     UNKNOWN_CODE,
     UPGRADE,
@@ -81,7 +80,6 @@ def _check_resends(request: Request, codes: list[str], report: Report) -> None:
 
 def check_statuses(record: Record, applied_ids: set[int], report: Report) -> None:
     """Expect that every status answer is true, and that each lost response was settled."""
-    recovery_times = [fault.end_time for fault in record.faults if fault.name == FORCED_RECOVERY]
     statuses: defaultdict[int, list[str]] = defaultdict(list)
     for answer in record.answers:
         if answer.status != UNKNOWN_CODE:
@@ -89,11 +87,8 @@ def check_statuses(record: Record, applied_ids: set[int], report: Report) -> Non
     for request in filter(Request.is_write, record.requests):
         expected_status = "committed" if request.request_id in applied_ids else "aborted"
         answers = statuses[request.request_id]
-        may_expire = expected_status == "aborted" and any(
-            not request.idempotency_key or request.start_time < time for time in recovery_times
-        )
         for status in answers:
-            is_true = status == expected_status or (may_expire and status == "expired")
+            is_true = status == expected_status
             report.add_case("P3 a status answer is true and final", is_true, (answers, request))
         if request.calls[-1].code == UNKNOWN_CODE:
             report.add_case("P3 a lost response can be settled", bool(answers), request)

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 import pytest
 import stampede
@@ -30,4 +31,15 @@ def test_key_commits_once_across_clients(cluster, client, table):
 
 def test_cancelled_key_is_closed_for_every_client(cluster, client, table):
     assert client.get_status(idempotency_key=table, age=0.001).status == "aborted"
+    assert send_increment(cluster, table, table)["error"]["code"] == "cancelled"
+
+
+def test_key_from_before_the_cluster_is_expired(client, table):
+    assert client.get_status(idempotency_key=table, age=3600).status == "expired"
+
+
+def test_cancellation_outlasts_the_retention_of_its_client(cluster, table):
+    with stampede.Client(cluster, key_retention=1) as client:
+        assert client.get_status(idempotency_key=table).status == "expired"
+    time.sleep(1.1)
     assert send_increment(cluster, table, table)["error"]["code"] == "cancelled"

@@ -6,7 +6,7 @@ use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
 /// How far the clock that dated a key may be ahead of the clock that computes its age.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
 
 /// At most one transaction commits under a key, and any process can query its outcome. Strings and
 /// bytes convert into a key.
@@ -57,11 +57,6 @@ impl IdempotencyKey {
     #[must_use]
     pub fn with_retention(self, retention: impl Into<Option<Duration>>) -> Self {
         Self { retention: retention.into(), ..self }
-    }
-
-    /// Returns the age of a key that carries its time, if the clocks agree.
-    pub(crate) fn estimate_age(&self, now: SystemTime) -> Option<Duration> {
-        Some(self.compute_max_age(now)?.saturating_sub(MAX_CLOCK_SKEW))
     }
 
     /// Returns an upper bound on the age of a key that carries its time.

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, ErrorCode};
+use crate::frame::decode;
 use crate::id::LogIndex;
+use crate::{RowRef, ValueRef};
 
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
@@ -15,6 +18,12 @@ pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 #[inline]
 pub fn is_key_group(group: &[u8]) -> bool {
     group.starts_with(b"\x05$keys")
+}
+
+/// Returns whether `row`, of [`KEY_TABLE`], records that a status query has cancelled its key.
+pub fn is_cancellation(row: RowRef) -> bool {
+    let error = row.get_field("error").and_then(ValueRef::as_bytes).map(decode::<Error>);
+    matches!(error, Some(Ok(Error { code: ErrorCode::Cancelled, .. })))
 }
 
 /// How far back the absence of a key proves that no transaction committed under it.
@@ -46,6 +55,8 @@ pub struct KeyReport<'a> {
     /// The key's row, unless it is absent or has been deleted.
     #[serde(borrow)]
     pub row: Option<KeyRow<'a>>,
+    /// Whether a request has deleted the expired row of a commit within about the last minute.
+    pub has_expired_commit: bool,
     /// How far back the partition has every key.
     pub horizon: KeyHorizon,
     /// The time since `init`, if it is recorded. An older request went to another cluster.

@@ -62,6 +62,11 @@ impl Fingerprint {
         )
     }
 
+    /// Returns the fingerprint of the key's [tombstone](KeyTable::create_tombstone).
+    fn to_tombstone(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
     fn to_bytes(self) -> [u8; FINGERPRINT_BYTES] {
         *self.0.to_le_bytes().first_chunk().expect("a fingerprint is shorter than 128 bits")
     }
@@ -148,6 +153,22 @@ impl KeyTable {
         stored.encode(buffer);
         buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
         Some(Record { key, version: PACKED_VERSION, value: buffer })
+    }
+
+    /// Returns a copy of the packed row `key` that no transaction finds. It records the commit from the
+    /// deletion of the overdue row until the sweep.
+    pub fn create_tombstone(&self, key: Key) -> Option<PackedKey> {
+        let fingerprint = Fingerprint::from_key(key)?;
+        Some(PackedKey {
+            fingerprint: fingerprint.to_tombstone().to_bytes(),
+            ..*self.find_key(fingerprint)?
+        })
+    }
+
+    /// Returns whether the table holds the [tombstone](Self::create_tombstone) of `key`.
+    pub fn has_tombstone(&self, key: Key) -> bool {
+        Fingerprint::from_key(key)
+            .is_some_and(|fingerprint| self.find_key(fingerprint.to_tombstone()).is_some())
     }
 
     fn find_key(&self, fingerprint: Fingerprint) -> Option<&PackedKey> {

@@ -186,10 +186,7 @@ impl Engine {
                 }
                 TransactionRequest::GetKeyHorizon => {
                     let results = &mut Vec::new();
-                    encode(
-                        results,
-                        &context.service.key_history.get_horizon(context.get_clock_ms()),
-                    );
+                    encode(results, &key_coverage::get_partition_horizon(context));
                     caller.hold_response(
                         &mut context.primary,
                         TransactionResponse::Committed { results },

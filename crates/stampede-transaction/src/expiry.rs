@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::idempotency::is_key_group;
-use stampede_protocol::mutation::Space;
+use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::PackedKey;
-use stampede_store::Key;
+use stampede_store::{Key, Record};
 
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
@@ -168,7 +168,10 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry.
 pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
     let state = context.primary.get_state();
-    if state.get_keys().find_row(key, &mut Vec::new()).is_some() {
+    if let Some(tombstone) = state.get_keys().create_tombstone(key) {
+        let Record { key: Key { group, sort_key }, value, .. } = tombstone.to_record();
+        let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
+        context.primary.open_entry().write_mutation(mutation);
         delete_record(&mut context.primary, Space::Rows, key);
     } else if state.get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use stampede_protocol::Operation;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::ClientGeneration;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyReport, KeyRow, is_key_group};
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, KeyHorizon, KeyReport, KeyRow, is_cancellation, is_key_group,
+};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
+use stampede_protocol::{Operation, RowRef};
 use stampede_store::Key;
 
 use crate::caller::Caller;
@@ -71,7 +73,7 @@ pub(crate) fn record_generation_skip(context: &mut Context) {
 /// Adds to the open entry that keys from before now may be missing.
 pub(crate) fn record_loss(context: &mut Context) {
     let clock_ms = context.get_clock_ms();
-    context.service.key_history.record_loss(clock_ms);
+    context.service.key_history.record_loss(context.primary.get_next_index(), clock_ms);
     write_history(context);
 }
 
@@ -124,15 +126,31 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
             fields: stored.row,
         }
     });
-    let cluster_age = read_metadata(state, CREATION_GROUP).map(|created_unix_ms| {
-        let unix_time = context.messenger.view.read_unix_time.map_or(Duration::ZERO, |read| read());
-        // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.
-        let wall_age = unix_time.saturating_sub(Duration::from_millis(created_unix_ms));
-        wall_age.max(Duration::from_millis(clock_ms))
-    });
-    let horizon = context.service.key_history.get_key_horizon(key, clock_ms);
+    let history = &context.service.key_history;
+    let mut horizon = history.get_key_horizon(key, clock_ms);
+    // A loss after the cancellation does not change the answer that its query gave.
+    if let Some(row) = row.filter(|row| is_cancellation(RowRef::from_trusted_bytes(row.fields))) {
+        horizon.time_since_key_loss = history.get_time_since_loss(row.version, clock_ms);
+    }
+    let (has_expired_commit, cluster_age) =
+        (state.get_keys().has_tombstone(key), get_cluster_age(context));
     let results = &mut Vec::new();
-    encode(results, &KeyReport { row, horizon, cluster_age });
+    encode(results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
     caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
     Ok(())
+}
+
+/// Returns the horizon of all keys of the partition. The creation of the cluster counts as a loss.
+pub(crate) fn get_partition_horizon(context: &Context) -> KeyHorizon {
+    let horizon = context.service.key_history.get_horizon(context.get_clock_ms());
+    let periods = horizon.time_since_key_loss.into_iter().chain(get_cluster_age(context));
+    KeyHorizon { time_since_key_loss: periods.min(), ..horizon }
+}
+
+fn get_cluster_age(context: &Context) -> Option<Duration> {
+    let created_unix_ms = read_metadata(context.primary.get_state(), CREATION_GROUP)?;
+    let unix_time = context.messenger.view.read_unix_time.map_or(Duration::ZERO, |read| read());
+    // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.
+    let wall_age = unix_time.saturating_sub(Duration::from_millis(created_unix_ms));
+    Some(wall_age.max(Duration::from_millis(context.get_clock_ms())))
 }

@@ -22,6 +22,7 @@ use self::driver::{Command, Machine, spawn_driver};
 pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
 pub use self::resend::ResendPolicy;
 use crate::handshake::create_transport_error;
+use crate::key::MAX_CLOCK_SKEW;
 use crate::machine::{PreparedId, Reply};
 use crate::options::{ClientOptions, Settings, TransactionOptions};
 use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
@@ -124,11 +125,16 @@ impl Client {
         mut query: StatusQuery,
         timeout: Option<Duration>,
     ) -> Result<Status, Error> {
+        let mut skew_margin = Duration::ZERO;
         if let StatusQuery::Key { key, age: age @ None } = &mut query {
-            *age = key.compute_max_age(SystemTime::now());
+            (*age, skew_margin) = (key.compute_max_age(SystemTime::now()), MAX_CLOCK_SKEW);
         }
-        await_reply!(self, Status, move |machine, reply| machine
-            .query_status(&query, timeout, reply))
+        await_reply!(self, Status, move |machine, reply| machine.query_status_with_margin(
+            &query,
+            skew_margin,
+            timeout,
+            reply
+        ))
     }
 
     /// Sends a raw request that has one response. It is resent if the response may have been lost,

@@ -51,10 +51,6 @@ impl KeyClaim {
         Ok(Self { key: key.clone(), digest, retention })
     }
 
-    pub fn get_key(&self) -> &IdempotencyKey {
-        &self.key
-    }
-
     /// Returns the lifetime of the row that this request writes. The cancellation of a status query
     /// must outlast delayed requests, whatever their retention.
     pub fn get_row_lifetime(&self) -> Duration {

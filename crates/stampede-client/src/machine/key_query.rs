@@ -4,7 +4,7 @@
 //! expired or been lost. So the partition also reports how far back it has every key, and the query
 //! answers `aborted` only for a transaction that was sent within that period.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
@@ -36,18 +36,13 @@ pub(super) struct KeyQuery {
     started_at: Timestamp,
     /// An upper bound on the age of the transaction at `started_at`, if known.
     max_age: Option<Duration>,
-    /// The age that the key's UUID shows at `started_at`, without a margin for clock skew.
-    uuid_age: Option<Duration>,
+    /// The part of `max_age` that allows for the skew of the clock that dated a UUID.
+    skew_margin: Duration,
     step: Step,
 }
 
 fn create_cancellation() -> Error {
     Error::new(ErrorCode::Cancelled, "a status query settled the key first")
-}
-
-/// Returns the error of a cancellation that replaces the overdue row of a commit.
-fn create_late_cancellation() -> Error {
-    Error::new(ErrorCode::Cancelled, "a status query closed the key after its commit had expired")
 }
 
 impl KeyQuery {
@@ -56,10 +51,10 @@ impl KeyQuery {
         max_age: Option<Duration>,
         session: Session,
         now: Timestamp,
-        wall_clock: SystemTime,
+        skew_margin: Duration,
     ) -> Self {
-        let (session, uuid_age) = (session.to_settling(), claim.get_key().estimate_age(wall_clock));
-        Self { claim, session, started_at: now, max_age, uuid_age, step: Step::Inspect }
+        let session = session.to_settling();
+        Self { claim, session, started_at: now, max_age, skew_margin, step: Step::Inspect }
     }
 
     /// Returns the next request, whose operations overwrite `buffer`.
@@ -109,14 +104,13 @@ impl KeyQuery {
         };
         let ttl = Duration::from_millis(row.ttl_ms);
         self.step = match self.claim.interpret_row(RowRef::from_trusted_bytes(row.fields)) {
-            Verdict::Committed if ttl.is_zero() => Step::Cancel(create_late_cancellation()),
+            _ if ttl.is_zero() => Step::Cancel(create_cancellation()),
             Verdict::Committed => return Ok(Some(Status::Committed)),
             Verdict::Unknown(error) => return Err(error),
             // A client resends a request for half of its retention.
             Verdict::Aborted(error) if ttl > self.claim.get_row_lifetime() / 2 => {
                 return Ok(Some(self.compute_status(error, report, now)));
             }
-            _ if ttl.is_zero() => Step::Cancel(create_cancellation()),
             _ => Step::Renew(row.version),
         };
         Ok(None)
@@ -133,8 +127,8 @@ impl KeyQuery {
         let covered_period = Some(period.min(cluster_age));
         // With the margin for clock skew, no UUID of a cluster's first minute could be `aborted`.
         let is_covered = is_within(self.max_age, period)
-            && (is_within(self.max_age, cluster_age) || is_within(self.uuid_age, cluster_age));
-        if is_covered && error != create_late_cancellation() {
+            && is_within(self.max_age.map(|age| age.saturating_sub(self.skew_margin)), cluster_age);
+        if is_covered && !report.has_expired_commit {
             return Status::Aborted { error, covered_period };
         }
         Status::Expired { covered_period }

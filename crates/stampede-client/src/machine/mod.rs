@@ -30,7 +30,7 @@ mod router;
 mod workspace;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -209,6 +209,17 @@ impl<T> ClientMachine<T> {
 
     /// Settles the outcome of a transaction: if it has none, it is cancelled.
     pub fn query_status(&mut self, query: &StatusQuery, timeout: Option<Duration>, token: T) {
+        self.query_status_with_margin(query, Duration::ZERO, timeout, token);
+    }
+
+    /// Like [`Self::query_status`], for an age of which `skew_margin` allows for clock skew.
+    pub(crate) fn query_status_with_margin(
+        &mut self,
+        query: &StatusQuery,
+        skew_margin: Duration,
+        timeout: Option<Duration>,
+        token: T,
+    ) {
         let session = self.create_session(timeout);
         match query {
             StatusQuery::Id(id) => {
@@ -218,11 +229,8 @@ impl<T> ClientMachine<T> {
             StatusQuery::Key { key, age } => {
                 match KeyClaim::new(key, None, self.settings.key_retention) {
                     Ok(claim) => {
-                        let now = self.executor.now;
-                        let unix_time =
-                            Duration::from_micros(now.0.wrapping_add(self.wall_clock_offset_us));
                         let query =
-                            KeyQuery::new(claim, *age, session, now, UNIX_EPOCH + unix_time);
+                            KeyQuery::new(claim, *age, session, self.executor.now, skew_margin);
                         self.submit_key_query(token, Box::new(query));
                     }
                     Err(error) => self.replies.push_back((token, Reply::Status(Err(error)))),

@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_cancellation, is_key_group};
 use stampede_protocol::limits::MAX_EXAMINED_BYTES;
 use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
@@ -290,7 +291,8 @@ impl<'a> Execution<'a> {
             return operation.check_conditions(current);
         }
         access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
-        let expiry_ms = operation.ttl_ms.map(|ttl_ms| source.clock_ms + ttl_ms);
+        let expiry_ms =
+            operation.ttl_ms.map(|ttl_ms| source.clock_ms + ttl_ms.max(get_min_ttl_ms(operation)));
         let change = match operation.kind {
             OperationKind::Update => {
                 examine_row()?;
@@ -418,6 +420,13 @@ fn create_limit_error(use_name: &str, byte_count: usize, max_bytes: usize) -> Er
         "{use_name} rows of {byte_count} bytes in one partition exceed the limit of {max_bytes} bytes"
     );
     Error::new(ErrorCode::LimitExceeded, message)
+}
+
+/// A cancellation must outlast the delayed requests under its key, whatever lifetime its client asks for.
+fn get_min_ttl_ms(operation: &Operation) -> u64 {
+    let is_cancelling =
+        is_key_group(operation.group) && operation.get_row().is_some_and(is_cancellation);
+    if is_cancelling { DEFAULT_KEY_RETENTION.as_millis() as u64 } else { 0 }
 }
 
 /// Returns the mode that the kind of `operation` needs at least.

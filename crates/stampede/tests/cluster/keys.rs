@@ -105,6 +105,19 @@ async fn import_of_new_rows_expires_no_key() {
     run_on_cluster(&cluster, &["import", &path]).await;
     let status = get_status(&client, "payment", sent_at).await;
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+
+    run_on_cluster(&cluster, &["export", "--output", &path, "--overwrite"]).await;
+    run_on_cluster(&cluster, &["import", &path]).await;
+    let status = get_status(&client, "payment", sent_at).await;
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+}
+
+#[tokio::test]
+async fn stated_age_overrides_the_time_of_a_uuid() {
+    let (sent_at, cluster) = (Instant::now(), TestCluster::start().await);
+    let key = IdempotencyKey::generate_name();
+    let status = get_status(&cluster.connect().await, key, Some(sent_at)).await;
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }
 
 #[tokio::test]

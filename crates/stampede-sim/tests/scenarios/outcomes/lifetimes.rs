@@ -9,6 +9,7 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, TransactionId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
@@ -56,6 +57,38 @@ fn query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborted() 
     for _ in 0..2 {
         let status = query_key(&mut simulation);
         assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
+}
+
+#[test]
+fn delayed_resend_does_not_hide_an_expired_commit_from_a_delayed_query() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let mut insert = Transaction::new();
+    insert.insert(("orders", "ada"), &Row::new());
+    for is_first in [true, false] {
+        let ticket = start_keyed_transaction(&mut simulation, &insert);
+        assert_eq!(simulation.wait_for_transaction(ticket).is_ok(), is_first);
+        simulation.run_for(2 * RETENTION);
+    }
+    simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
+    let status = query_key(&mut simulation);
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    simulation.audit();
+}
+
+#[test]
+fn later_key_loss_leaves_an_answer_unchanged() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let query_after_loss = |simulation: &mut Simulation, name: &str| {
+        let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+        simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
+        let key = IdempotencyKey::new(name).with_scope(simulation.find_key(PARTICIPANT));
+        simulation.query_status(2, &StatusQuery::Key { key, age: Some(SECOND) }).unwrap()
+    };
+    assert!(matches!(query_key(&mut simulation), Status::Aborted { .. }));
+    for _ in 0..20 {
+        assert!(matches!(query_after_loss(&mut simulation, "cart"), Status::Aborted { .. }));
+        assert!(matches!(query_after_loss(&mut simulation, "other"), Status::Expired { .. }));
     }
 }
 
