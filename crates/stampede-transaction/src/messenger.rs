@@ -22,7 +22,10 @@ pub(crate) enum GatedMessage<'a> {
         digest: u32,
         results: &'a [u8],
     },
-    Rejected(Error),
+    Rejected {
+        error: Error,
+        digest: u32,
+    },
     Oversized {
         result_bytes: u32,
     },
@@ -172,7 +175,7 @@ impl<'a> Messenger<'a> {
             ImmediateMessage::Abort => CommitBody::Abort,
             ImmediateMessage::Release(reservation) => CommitBody::Release(reservation),
             ImmediateMessage::Running => CommitBody::Running,
-            ImmediateMessage::Refused(error) => CommitBody::Rejected(error),
+            ImmediateMessage::Refused(error) => CommitBody::Rejected { error, digest: None },
             ImmediateMessage::Queued { is_stalled } => CommitBody::Queued { is_stalled },
             ImmediateMessage::Replicating => CommitBody::Replicating,
             ImmediateMessage::Dropped => CommitBody::Dropped,
@@ -205,7 +208,9 @@ impl<'a> Messenger<'a> {
             GatedMessage::Prepared { intent_index, digest, results } => {
                 CommitBody::Prepared { intent_index, digest, results }
             }
-            GatedMessage::Rejected(error) => CommitBody::Rejected(error),
+            GatedMessage::Rejected { error, digest } => {
+                CommitBody::Rejected { error, digest: Some(digest) }
+            }
             GatedMessage::Commit(intent_index) | GatedMessage::RepeatedCommit(intent_index) => {
                 CommitBody::Commit(intent_index)
             }

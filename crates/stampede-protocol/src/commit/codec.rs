@@ -67,7 +67,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
-            CommitBody::Rejected(_) => (REJECTED, 0),
+            CommitBody::Rejected { digest, .. } => (REJECTED, digest.map_or(u64::MAX, u64::from)),
             CommitBody::Oversized { result_bytes } => (OVERSIZED, result_bytes.into()),
             CommitBody::Queued { is_stalled } => (QUEUED, is_stalled.into()),
             CommitBody::Dropped => (DROPPED, 0),
@@ -106,7 +106,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                 output.extend_from_slice(&digest.to_le_bytes());
                 append_bytes(output, results);
             }
-            CommitBody::Rejected(error) => encode(output, error),
+            CommitBody::Rejected { error, .. } => encode(output, error),
             _ => {}
         }
     }
@@ -141,7 +141,10 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
             CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
         }
-        REJECTED => CommitBody::Rejected(decode(remainder).ok()?),
+        REJECTED => CommitBody::Rejected {
+            error: decode(remainder).ok()?,
+            digest: argument.try_into().ok(),
+        },
         OVERSIZED => CommitBody::Oversized { result_bytes: argument.try_into().ok()? },
         QUEUED => CommitBody::Queued { is_stalled: argument != 0 },
         DROPPED => CommitBody::Dropped,
@@ -189,7 +192,10 @@ mod tests {
             CommitBody::Release(4),
             CommitBody::Running,
             CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
-            CommitBody::Rejected(Error::new(ErrorCode::Conflict, "cause").with_operation_index(6)),
+            CommitBody::Rejected {
+                error: Error::new(ErrorCode::Conflict, "cause").with_operation_index(6),
+                digest: Some(17),
+            },
             CommitBody::Oversized { result_bytes: 7 },
             CommitBody::Queued { is_stalled: true },
             CommitBody::Dropped,

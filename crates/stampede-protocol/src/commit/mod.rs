@@ -46,8 +46,13 @@ pub enum CommitBody<'a> {
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },
-    /// To the home: a no vote. The `operation_index` counts the participant's operations only.
-    Rejected(Error),
+    /// To the home: a no vote.
+    Rejected {
+        /// Its `operation_index` counts the participant's operations only.
+        error: Error,
+        /// See [`AttemptId::compute_digest`]. `None` if the operations were not evaluated.
+        digest: Option<u32>,
+    },
     /// To the home: the results exceed `max_result_bytes`, so the participant took no intent.
     Oversized {
         /// The size of the results.

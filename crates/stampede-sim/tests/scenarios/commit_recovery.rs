@@ -1,5 +1,7 @@
 //! Failures and stray messages in the middle of a multi-partition commit.
 
+mod delays;
+
 use std::cell::Cell;
 use std::rc::Rc;
 

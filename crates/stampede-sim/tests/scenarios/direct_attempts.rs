@@ -477,3 +477,29 @@ fn execute_whose_attempt_has_no_token_is_refused_and_aborts_nothing() {
     simulation.run_for(to_millis(50));
     assert_eq!(count.get(), 0);
 }
+
+#[test]
+fn failure_of_a_prepare_that_differs_from_its_execute_is_not_reported() {
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    let mut share = Transaction::new();
+    share.put(("other", &simulation.find_key(PARTICIPANT)), &Row::new()).if_version(7);
+    let script = ScriptedAttempt { share, ..ScriptedAttempt::new(&mut simulation) };
+    script.send_prepare(&mut simulation);
+    assert_eq!(script.send_execute(&mut simulation).unwrap_err().code, ErrorCode::InvalidRequest);
+    assert_balances(&mut simulation, 0);
+}
+
+#[test]
+fn prepare_for_an_unresponsive_home_locks_no_row() {
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    let mut script = ScriptedAttempt::new(&mut simulation);
+    simulation.execute(0, &script.share).unwrap();
+    let [_, backups @ ..] = simulation.get_members(HOME);
+    backups.into_iter().for_each(|server| simulation.kill_server(server));
+    for _ in 0..4 {
+        script.send_prepare(&mut simulation);
+        script.attempt.issuer += 1;
+        simulation.run_for(to_millis(1500));
+    }
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+}

@@ -253,7 +253,12 @@ impl Task {
                 self.record_vote(context, sender, index, intent_index, vote_results);
                 self.count_votes(context, results)
             }
-            CommitBody::Rejected(ref error) if voter.is_awaited() => {
+            CommitBody::Rejected { ref error, digest } if voter.is_awaited() => {
+                let operations = self.plan.get_operations(&voter.share);
+                if digest.is_some_and(|digest| digest != sender.attempt.compute_digest(operations))
+                {
+                    return self.abort_transaction(context, create_mismatch_error(sender));
+                }
                 let error = self.plan.translate_error(sender.partition, error.clone());
                 self.abort_transaction(context, error)
             }
@@ -323,15 +328,21 @@ impl Task {
                 .abort_transaction(context, self.create_deadline_error(context, is_stalled));
         }
         self.votes.locate_voters(&context.messenger);
-        let late_index = self.votes.get_voters().iter().position(|voter| {
+        let attempt = self.votes.attempt;
+        for index in 0..self.votes.get_voters().len() {
+            let voter = &self.votes.get_voters()[index];
             let byte_count = self.plan.get_operations(&voter.share).len();
-            voter.check_timeout(context, self.timeout_count, byte_count)
-        });
-        match late_index {
-            Some(index) => self.handle_vote_timeout(context, results, index),
-            None if is_stalled && self.holds_intents() => self.restart_attempt(context, results),
-            None => Progress::Running,
+            if voter.check_timeout(context, self.timeout_count, byte_count) {
+                let progress = self.handle_vote_timeout(context, results, index);
+                if self.votes.attempt != attempt {
+                    return progress;
+                }
+            }
         }
+        if is_stalled && self.holds_intents() {
+            return self.restart_attempt(context, results);
+        }
+        Progress::Running
     }
 
     /// Attributes the time from now on to what the sampled task waits for after `progress`.

@@ -187,6 +187,7 @@ impl InstalledIntent {
         if self.unanswered_count == STALLED_INQUIRY_COUNT {
             context.record_mark(Mark::IntentStalled);
             context.locks.set_stalled(&mut self.held, true);
+            context.policies.unresponsive_partitions.entry(header.home).or_insert(context.now);
         }
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         self.send_inquiry(context, header);

@@ -100,6 +100,9 @@ impl Participant {
         if context.has_backlog() || self.entries.slots.get_item_count() >= MAX_DIRECT_ENTRY_COUNT {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
             context.send_message(home, ImmediateMessage::Dropped);
+        } else if is_home_unavailable(context, request.home) {
+            // Nobody could resolve the intent. A home that is available after all prepares again.
+            context.send_message(home, ImmediateMessage::Dropped);
         } else {
             self.handle_prepare(context, home, &prepare);
         }
@@ -213,7 +216,11 @@ impl Participant {
         for slot in self.entries.slots.list_slots(service.partition) {
             let Entry { header, stage } = &mut self.entries.slots[slot];
             match stage {
-                Stage::Installed(_) if keeps_intents => continue,
+                Stage::Installed(intent) if keeps_intents => {
+                    // A paused primary drops its jobs. If it resumes, the home repeats the `Commit`.
+                    intent.is_commit_deferred = false;
+                    continue;
+                }
                 Stage::Installed(intent) => locks.release_locks(&mut intent.held),
                 Stage::Queued(queued) => {
                     locks.remove_waiter(&mut queued.waiter);
@@ -359,6 +366,14 @@ impl Participant {
     }
 }
 
+/// Returns whether `home` has stopped answering this worker, or is known to have no primary.
+#[inline]
+fn is_home_unavailable(context: &Context, home: PartitionId) -> bool {
+    let route = context.messenger.view.routing.get_route(home);
+    route.is_some_and(|route| route.primary.is_none())
+        || context.policies.unresponsive_partitions.contains_key(&home)
+}
+
 #[inline]
 fn create_requester(
     context: &Context,
@@ -421,7 +436,8 @@ fn evaluate_prepare(
             Preparation::Installed(intent)
         }
         Evaluation::Failed(error) => {
-            context.hold_message(home, GatedMessage::Rejected(error));
+            let digest = home.attempt.compute_digest(prepare.operations);
+            context.hold_message(home, GatedMessage::Rejected { error, digest });
             Preparation::Rejected
         }
         Evaluation::Blocked { is_stalled } => {
