@@ -189,7 +189,7 @@ impl Comparator {
         self.is_diverged = false;
     }
 
-    fn get_next_id(&self, epoch: Epoch) -> ComparisonId {
+    pub fn get_next_id(&self, epoch: Epoch) -> ComparisonId {
         ComparisonId { epoch, sequence: self.last_id.sequence + 1 }
     }
 

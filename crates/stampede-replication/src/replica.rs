@@ -426,20 +426,8 @@ impl Replica {
 
     /// Starts a comparison, if this is the primary of three current copies and none is running.
     pub fn start_comparison(&mut self, context: &mut Context<'_>) {
-        let LocalCopy { comparator, hard_state, log, state, .. } = &mut self.copy;
-        if let Some(primary) = self.consensus.get_primary_mut()
-            && let Some(members) = primary.get_complete_membership(log, context.get_view())
-            && !comparator.is_active()
-        {
-            comparator.start_comparison(
-                hard_state.epoch,
-                log.finish_entry(),
-                members,
-                state,
-                context,
-            );
-            // The followers apply the entry once a round tells them that it is committed.
-            primary.request_round();
+        if let Some(primary) = self.consensus.get_primary_mut() {
+            primary.start_comparison(&mut self.copy, context);
         }
     }
 

@@ -1,5 +1,6 @@
 //! Replacing a member, or a restarted server's former process, through a joint configuration (R4, R5).
 
+use stampede_protocol::comparison::{ComparisonId, ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
@@ -9,7 +10,7 @@ use super::progress::Progress;
 use super::tracker::ProgressTracker;
 use crate::log::ReplicatedLog;
 use crate::marks::Mark;
-use crate::{Context, View};
+use crate::{Context, LocalCopy, View};
 
 /// The number of images after which a learner counts as unable to catch up.
 const MAX_IMAGE_COUNT: u32 = 3;
@@ -42,10 +43,16 @@ pub struct Replacement {
     start_time: Timestamp,
     /// Whether to return to the old members if the joint configuration is already in the log.
     pub is_cancelled: bool,
+    /// The oldest comparison whose result may start the learner's copy, or `None` once that has started.
+    pub awaited_comparison: Option<ComparisonId>,
 }
 
 /// What the primary does next to change the members.
 pub enum MembershipStep {
+    /// Start a comparison of the members' copies.
+    Compare,
+    /// Start to replicate to the learner.
+    AddLearner,
     /// Append this configuration.
     Append(Configuration),
     /// Hand the role over to the member on this server, or else to any.
@@ -68,9 +75,10 @@ impl MembershipChange {
         &mut self,
         removed: ServerId,
         added: ServerId,
-        configuration: &Configuration,
+        copy: &LocalCopy,
         view: View<'_>,
     ) -> Result<bool, MembershipError> {
+        let configuration = copy.log.expect_configuration();
         match self.replacement {
             Some(running) if running.removed == removed && running.added == added => {
                 return Ok(false);
@@ -84,10 +92,28 @@ impl MembershipChange {
         if configuration.has_server(added) || added == view.turn.member.server {
             return Err(MembershipError::AlreadyMember(added));
         }
-        let start_time = view.turn.now;
-        self.replacement = Some(Replacement { removed, added, start_time, is_cancelled: false });
+        self.replacement = Some(Replacement {
+            removed,
+            added,
+            start_time: view.turn.now,
+            is_cancelled: false,
+            awaited_comparison: Some(copy.comparator.get_next_id(copy.get_epoch())),
+        });
         self.failure = None;
         Ok(true)
+    }
+
+    /// Takes [`MembershipStep::AddLearner`].
+    pub fn add_learner(&mut self, now: Timestamp) {
+        if let Some(replacement) = &mut self.replacement {
+            (replacement.awaited_comparison, replacement.start_time) = (None, now);
+        }
+    }
+
+    /// Returns the server that receives the log for the requested replacement, once it does.
+    pub fn get_learner(&self) -> Option<ServerId> {
+        let replacement = self.replacement?;
+        replacement.awaited_comparison.is_none().then_some(replacement.added)
     }
 
     /// Returns whether `configuration` names exactly the processes that hold a copy, and no change is
@@ -106,18 +132,20 @@ impl MembershipChange {
             && tracker.followers.iter().filter_map(Progress::get_member).all(is_member)
     }
 
-    /// Returns the step that follows the newest configuration of `log`, which is committed.
+    /// Returns the step that follows the newest configuration of `copy`, which is committed.
     #[cold]
     pub fn find_step(
         &self,
-        log: &ReplicatedLog,
+        copy: &LocalCopy,
         tracker: &ProgressTracker,
         context: &mut Context<'_>,
     ) -> Option<MembershipStep> {
-        let Configuration { voters, next_voters } = *log.expect_configuration();
+        let Configuration { voters, next_voters } = *copy.log.expect_configuration();
         match next_voters {
             Some(next_voters) => Some(self.leave_joint(voters, next_voters, tracker, context)),
-            None => self.enter_joint(log, tracker, context),
+            None => self
+                .enter_joint(&copy.log, tracker, context)
+                .or_else(|| self.replacement?.verify_copies(copy, tracker, context.get_view())),
         }
     }
 
@@ -198,6 +226,36 @@ impl MembershipChange {
 }
 
 impl Replacement {
+    /// Returns the next step toward the learner's copy. That duplicates one member's, so if a current
+    /// copy were removed unchecked, two diverged ones could outvote the last correct one.
+    fn verify_copies(
+        self,
+        copy: &LocalCopy,
+        tracker: &ProgressTracker,
+        view: View<'_>,
+    ) -> Option<MembershipStep> {
+        let status = copy.comparator.get_status(copy.get_epoch(), Some(self.awaited_comparison?));
+        let mut current_members = tracker.iterate_current_members(&copy.log, view);
+        let mut members = copy.log.expect_configuration().iterate_members();
+        // Without three copies there is no majority that a comparison could find.
+        if !current_members.any(|member| member.server == self.removed)
+            || !members.all(|member| view.peers.is_live(member))
+        {
+            return Some(MembershipStep::AddLearner);
+        }
+        let ComparisonStatus::Finished(result) = status else {
+            return Some(MembershipStep::Compare);
+        };
+        Some(match result.get_outcome() {
+            ComparisonOutcome::Equal => MembershipStep::AddLearner,
+            ComparisonOutcome::Diverged(_) => MembershipStep::Compare,
+            ComparisonOutcome::NoMajority => MembershipStep::EndReplacement {
+                configuration: None,
+                failure: Some("all three copies differ; see `stampede verify`".to_owned()),
+            },
+        })
+    }
+
     /// Returns why the learner will not catch up, if that is clear.
     fn find_failure(self, tracker: &ProgressTracker, view: View<'_>) -> Option<String> {
         let added = self.added;

@@ -129,6 +129,24 @@ impl Primary {
         (is_current && self.is_serving()).then_some(configuration.voters)
     }
 
+    /// Starts a comparison, if there are three current copies and none is running.
+    pub fn start_comparison(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
+        let LocalCopy { comparator, hard_state, log, state, .. } = copy;
+        if let Some(members) = self.get_complete_membership(log, context.get_view())
+            && !comparator.is_active()
+        {
+            comparator.start_comparison(
+                hard_state.epoch,
+                log.finish_entry(),
+                members,
+                state,
+                context,
+            );
+            // The followers apply the entry once a round tells them that it is committed.
+            self.schedule.request_round();
+        }
+    }
+
     #[inline]
     pub fn count_outputs_in_flight(&self) -> usize {
         self.gate.count_in_flight()
@@ -149,10 +167,6 @@ impl Primary {
     #[inline]
     pub fn get_deadline(&self) -> Timestamp {
         self.schedule.get_deadline()
-    }
-
-    pub fn request_round(&mut self) {
-        self.schedule.request_round();
     }
 
     /// Appends an entry through which alone the earlier ones commit. It holds `configuration`.
@@ -397,8 +411,7 @@ impl Primary {
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
-        let configuration = copy.log.expect_configuration();
-        if self.membership.request_replacement(removed, added, configuration, context.get_view())? {
+        if self.membership.request_replacement(removed, added, copy, context.get_view())? {
             self.update_followers(copy.log.get_last_index(), copy, context);
         }
         Ok(())
@@ -558,7 +571,7 @@ impl Primary {
             && !self.membership.is_stable(configuration, &self.tracker, context.turn.member)
             && self.handover.is_none()
             && copy.log.get_commit_index() >= self.barrier_index
-            && let Some(step) = self.membership.find_step(&copy.log, &self.tracker, context)
+            && let Some(step) = self.membership.find_step(copy, &self.tracker, context)
         {
             self.take_membership_step(step, copy, context);
         }
@@ -603,6 +616,11 @@ impl Primary {
         context: &mut Context<'_>,
     ) {
         match step {
+            MembershipStep::Compare => self.start_comparison(copy, context),
+            MembershipStep::AddLearner => {
+                self.membership.add_learner(context.turn.now);
+                self.update_followers(self.submitted_index, copy, context);
+            }
             MembershipStep::Append(configuration) => {
                 self.append_configuration(configuration, copy, context)
             }
@@ -662,7 +680,7 @@ impl Primary {
     ) {
         let configurations = copy.log.get_configurations().iter();
         let members = configurations.flat_map(|(_, configuration)| configuration.iterate_servers());
-        let learner = self.membership.replacement.map(|replacement| replacement.added);
+        let learner = self.membership.get_learner();
         for member in self.tracker.set_followers(members.chain(learner), sent_index, context) {
             self.handle_membership_query(member, copy, context);
         }

@@ -118,3 +118,19 @@ fn large_partition_is_hashed_at_the_pace_while_writes_continue() {
     let duration_ms = (simulation.get_time() - start).as_millis();
     assert!((250..400).contains(&duration_ms), "8 MB took {duration_ms} ms");
 }
+
+#[test]
+fn move_does_not_duplicate_a_diverged_copy() {
+    for member_index in 0..3 {
+        let mut simulation = create_loaded_cluster(Options::new(1, 4));
+        let server = simulation.get_members(HOME)[member_index];
+        add_record(&mut simulation, server, 0, b"value");
+        simulation.migrate(HOME, simulation.find_spare_server(HOME));
+        assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
+        simulation.audit();
+        for (replica, _) in simulation.iterate_replicas(HOME) {
+            let mut records = replica.get_store(Space::Metadata).iterate();
+            assert!(records.all(|record| record.key.group != b"stray-0"), "member {member_index}");
+        }
+    }
+}

@@ -64,7 +64,10 @@ fn create_options(server_count: usize) -> Options {
 
 #[test]
 fn rows_that_change_during_a_copy_are_exact_on_the_target() {
-    let (mut simulation, mut model) = (create_cluster(create_options(4)), Model::default());
+    let mut options = create_options(4);
+    // One chunk per round trip makes the copy outlast several rounds with any seed.
+    options.settings.image_window_bytes = options.settings.image_chunk_bytes as u64;
+    let (mut simulation, mut model) = (create_cluster(options), Model::default());
     model.run_round(&mut simulation);
     let target = simulation.find_spare_server(HOME);
     let ticket =

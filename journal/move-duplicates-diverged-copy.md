@@ -1,0 +1,16 @@
+# A move duplicated a diverged copy
+
+**Found by** a model tester of the operator's tools, whose proxy flipped one bit on its way to a backup.
+
+**How it showed.** After a `migrate`, `verify` discarded the only correct copy, and every read returned the corrupted value.
+
+**Cause.** The learner copied the diverged backup and replaced the correct primary. The comparison then counted two copies of one error as a majority.
+
+**Fix.** While the removed member is current and all three run, the primary adds the learner only after a new comparison has found equal copies. A diverged
+copy is rebuilt first. Copying from the primary would only move the fault to that copy.
+
+**Test.** `move_does_not_duplicate_a_diverged_copy`, with each member diverged. It failed before.
+
+**Cost.** Such a move starts later by the time of a comparison, which a worker paces at 32 MB a second. A repair does not wait.
+
+**What remains.** A source that diverges during the copy is still duplicated, and so is one of only two copies.
