@@ -28,6 +28,8 @@ pub enum ServerRequest {
     GetPlan,
     /// Raises the server's client generation, also without the planner. Answered by a `Pong`.
     AdvanceClientGeneration(ClientGeneration),
+    /// Puts these servers into the routing table, also without the planner. Answered by a `Pong`.
+    SetAddresses(Vec<ServerInfo>),
 }
 
 /// The answer to a [`ServerRequest`].
@@ -93,9 +95,10 @@ impl ServerRequest {
     /// Returns the lowest access level that allows the request.
     pub fn get_required_access(&self) -> AccessLevel {
         match self {
-            Self::Initialize(_) | Self::GetPlan | Self::AdvanceClientGeneration(_) => {
-                AccessLevel::Admin
-            }
+            Self::Initialize(_)
+            | Self::GetPlan
+            | Self::AdvanceClientGeneration(_)
+            | Self::SetAddresses(_) => AccessLevel::Admin,
             Self::GetReport => AccessLevel::ReadOnly,
         }
     }

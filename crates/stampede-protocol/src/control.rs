@@ -38,6 +38,10 @@ pub enum AgentMessage {
     QueryTable(TableVersion),
     /// The answer to [`Self::QueryTable`].
     PeerTable(Box<TableUpdate>),
+    /// Asks a peer for the addresses of these servers, while the planner is silent.
+    QueryAddresses(Vec<ServerId>),
+    /// The answer to [`Self::QueryAddresses`], or without servers an offer to answer it.
+    Addresses(Vec<ServerInfo>),
     /// Asks for an early report. A new planner adds the route of the system partition.
     RequestReport(Option<Route>),
     /// For the primary of the addressed partition.

@@ -2,6 +2,7 @@
 //!
 //! It addresses replicas directly, so it works while the planner is unavailable too.
 
+mod discovery;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,14 +10,16 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use stampede_client::{Client, Target};
+use stampede_client::{Client, ClientOptions, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
-use stampede_protocol::routing::RoutingTable;
+use stampede_protocol::routing::{Route, ServerInfo};
 use tokio::time::Instant;
 
+use self::discovery::ReachableServers;
+pub use self::discovery::share_addresses;
 pub use self::plan::{Continuation, PartitionPlan, Remedy, plan_partition};
 use crate::cluster::{
     REQUEST_CONCURRENCY, advance_server_generations, call_replica, end_uncertain_generations,
@@ -26,6 +29,8 @@ use crate::error::create_unavailable_error;
 use crate::file::get_unix_time;
 use crate::{BackupError, ReportProgress};
 
+/// The number of partitions that are inspected at once.
+const INSPECTION_BATCH_SIZE: usize = 128;
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(20);
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -34,8 +39,12 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 pub struct RecoveryPlan {
     /// The number of partitions, the system partition included.
     pub partition_count: usize,
+    /// The servers that answer.
+    pub reachable_servers: Vec<ServerInfo>,
     /// The known servers that do not answer.
     pub unreachable_servers: Vec<ServerId>,
+    /// The given addresses at which no server of the cluster answers.
+    pub unreachable_addresses: Vec<String>,
     /// The partitions without a primary.
     pub partitions: Vec<PartitionPlan>,
 }
@@ -52,51 +61,54 @@ impl RecoveryPlan {
     }
 }
 
-/// Inspects the replicas of all partitions. It changes nothing.
+/// Inspects the replicas of all partitions, on every server that can be found from the addresses of
+/// `options`. It changes nothing.
 pub async fn plan_recovery(
-    client: &Client,
+    options: &ClientOptions,
     report: ReportProgress<'_>,
 ) -> Result<RecoveryPlan, BackupError> {
-    let routing = &client.get_routing().await?;
-    let partition_count = routing.routes.len();
-    if partition_count == 0 {
-        return Err(create_unavailable_error("the server has not joined a cluster").into());
+    let mut servers = ReachableServers::discover_servers(options).await?;
+    let partition_count = servers.routing.routes.len();
+    let ids = Vec::from_iter((0..partition_count).map(PartitionId::from_index));
+    let mut partitions = Vec::new();
+    for batch in ids.chunks(INSPECTION_BATCH_SIZE) {
+        report("inspecting", batch[0].to_index() as u64, partition_count as u64);
+        partitions.extend(diagnose_partitions(&mut servers, batch).await?);
     }
-    let all_servers = routing.servers.keys().copied();
-    let reachable = inspect_replicas(client, PartitionId::SYSTEM, all_servers.clone()).await;
-    let mut unreachable_servers: BTreeSet<_> =
-        all_servers.filter(|server| !reachable.contains_key(server)).collect();
-    let reachable_servers = &Vec::from_iter(reachable.into_keys());
-
-    let mut diagnoses = stream::iter((0..partition_count).map(PartitionId::from_index))
-        .map(|partition| diagnose_partition(client, routing, reachable_servers, partition))
-        .buffered(REQUEST_CONCURRENCY.div_ceil(reachable_servers.len().max(1)))
-        .enumerate();
-    let mut partitions = Vec::<PartitionPlan>::new();
-    while let Some((index, plan)) = diagnoses.next().await {
-        report("inspecting", index as u64, partition_count as u64);
-        partitions.extend(plan);
-    }
-    // A configuration can name a server that the cached routing table lacks.
-    unreachable_servers.extend(partitions.iter().flat_map(|plan| &plan.unreachable_servers));
-    let unreachable_servers = unreachable_servers.into_iter().collect();
-    Ok(RecoveryPlan { partition_count, unreachable_servers, partitions })
+    // A configuration can name a server that every routing table lacks.
+    let named = partitions.iter().flat_map(|plan| &plan.unreachable_servers);
+    let mut unreachable_servers =
+        BTreeSet::from_iter(servers.routing.servers.keys().chain(named).copied());
+    unreachable_servers.retain(|server| !servers.connections.contains_key(server));
+    Ok(RecoveryPlan {
+        partition_count,
+        reachable_servers: servers.list_servers(),
+        unreachable_servers: unreachable_servers.into_iter().collect(),
+        unreachable_addresses: servers.unreachable_addresses.into_iter().collect(),
+        partitions,
+    })
 }
 
-async fn diagnose_partition(
-    client: &Client,
-    routing: &RoutingTable,
-    reachable_servers: &[ServerId],
-    partition: PartitionId,
-) -> Option<PartitionPlan> {
-    let routed_servers = routing.get_route(partition).into_iter().flat_map(|route| &route.replicas);
-    let routed_servers =
-        routed_servers.copied().filter(|server| reachable_servers.contains(server));
-    let replicas = inspect_replicas(client, partition, routed_servers).await;
-    plan_partition(partition, &replicas, &routing.servers)?;
+async fn diagnose_partitions(
+    servers: &mut ReachableServers,
+    partitions: &[PartitionId],
+) -> Result<Vec<PartitionPlan>, Error> {
+    let is_routed = |route: &Route, server| route.replicas.contains(&server);
+    let mut routed = servers.inspect_partitions(partitions, is_routed).await?;
+    routed.retain(|&id, replicas| plan_partition(id, replicas, &servers.routing.servers).is_some());
     // The cached route may be older than the newest copy, which can be on any server.
-    let replicas = inspect_replicas(client, partition, reachable_servers.iter().copied()).await;
-    plan_partition(partition, &replicas, &routing.servers)
+    let all = servers.inspect_partitions(&Vec::from_iter(routed.into_keys()), |_, _| true).await?;
+    let routing = &servers.routing;
+    let plans = all.iter().filter_map(|(&id, replicas)| {
+        let mut plan = plan_partition(id, replicas, &routing.servers)?;
+        // A route may be all that is left of an earlier recovery.
+        if let Some(Continuation { max_lineage, .. }) = &mut plan.continuation {
+            *max_lineage =
+                routing.routes[id.to_index()].version.epoch.get_lineage().max(*max_lineage);
+        }
+        Some(plan)
+    });
+    Ok(plans.collect())
 }
 
 /// Returns the status of the replica on each of `servers` that answers.

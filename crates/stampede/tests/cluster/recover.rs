@@ -1,10 +1,12 @@
 //! `recover`, after failures that leave no quorum.
 
+mod changed_addresses;
+
 use std::time::Instant;
 
 use serde_json::Value;
 use stampede_backup::recovery::{PartitionPlan, Remedy, plan_recovery};
-use stampede_client::{Client, ErrorCode, PartitionId, Status, StatusQuery, Target};
+use stampede_client::{Client, ClientOptions, ErrorCode, PartitionId, Status, StatusQuery, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::transaction::TransactionRequest;
@@ -170,7 +172,9 @@ async fn lose_two_copies(cluster: &mut TestCluster, client: &Client) {
         cluster.kill_server(index);
     }
     wait_until("only the partitions with two lost copies have no primary", async || {
-        let plan = plan_recovery(client, &|_, _, _| ()).await.unwrap();
+        let plan = plan_recovery(&ClientOptions::new(cluster.get_addresses()), &|_, _, _| ())
+            .await
+            .unwrap();
         let is_lossy = |plan: &PartitionPlan| plan.remedy == Remedy::AcceptDataLoss;
         (1..PARTITION_COUNT.into()).contains(&plan.iterate_intact_partitions().count())
             && plan.partitions.iter().all(is_lossy)

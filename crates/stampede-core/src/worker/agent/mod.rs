@@ -3,6 +3,7 @@
 //! Every agent measures its worker and commands its primaries. That of worker 0 also speaks for the
 //! server, so the planner has one connection and one report per server.
 
+mod addresses;
 mod commands;
 mod initialization;
 mod meter;
@@ -80,7 +81,7 @@ impl Agent {
             commands: CommandLog::default(),
             suspected_servers: Vec::new(),
             plan: None,
-            reporter: Reporter::new(environment.turn.now),
+            reporter: Reporter::new(environment),
         }
     }
 
@@ -207,6 +208,11 @@ impl Agent {
                 ServerRequest::AdvanceClientGeneration(generation),
             ) => {
                 reporter.advance_generation(generation, environment);
+                let body = ResponseBody::Pong(environment.view.client_generation);
+                environment.outbox.respond(client, PartitionId::NONE, request_id, body);
+            }
+            ReporterEvent::Request(client, request_id, ServerRequest::SetAddresses(servers)) => {
+                addresses::adopt_addresses(servers, environment);
                 let body = ResponseBody::Pong(environment.view.client_generation);
                 environment.outbox.respond(client, PartitionId::NONE, request_id, body);
             }

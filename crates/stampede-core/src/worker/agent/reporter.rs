@@ -20,6 +20,7 @@ use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
 
+use super::addresses::{self, AddressExchange};
 use super::meter::WorkerSample;
 use super::{AgentEvent, REPORTING_WORKER, broadcast_event, table};
 use crate::worker::LocalEvent;
@@ -79,6 +80,7 @@ pub(super) struct Reporter {
     next_changes_at: Timestamp,
     readers: Vec<(ClientHandle, u64)>,
     spreader: Spreader,
+    addresses: AddressExchange,
     /// The origin of [`ServerReport::uptime`].
     started_at: Option<Timestamp>,
     redundancy: Redundancy,
@@ -90,8 +92,9 @@ pub(super) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(now: Timestamp) -> Self {
-        Self { started_at: Some(now), ..Self::default() }
+    pub fn new(environment: &Environment) -> Self {
+        let addresses = AddressExchange::new(environment);
+        Self { started_at: Some(environment.turn.now), addresses, ..Self::default() }
     }
 
     /// Returns the planner's last verdict, unless the planner has been silent since.
@@ -203,6 +206,10 @@ impl Reporter {
                     self.request_report(Urgency::StateChange, environment);
                 }
             }
+            AgentMessage::QueryAddresses(ids) => addresses::answer_query(sender, &ids, environment),
+            AgentMessage::Addresses(servers) => {
+                self.addresses.handle_addresses(sender, servers, environment);
+            }
             AgentMessage::RequestReport(planner_route) => {
                 if let Some(route) = planner_route {
                     environment.view.publish_route(PartitionId::SYSTEM, &route);
@@ -285,7 +292,7 @@ impl Reporter {
             let event = AgentEvent::MoveToWorker(step.partition, step.target_index);
             environment.events.send_event(step.source_index, LocalEvent::Agent(event));
         }
-        self.check_planner(environment);
+        self.check_planner(&workers, environment);
         self.log_slowest_transaction(now);
         let is_reply_requested = self.last_reply_at.is_none_or(|time| now - time >= REPLY_INTERVAL);
         let data_bytes = workers.iter().map(|worker| worker.load.byte_count).sum();
@@ -325,7 +332,7 @@ impl Reporter {
     }
 
     /// Turns to another replica and asks a peer, if the planner is silent or has no known location.
-    fn check_planner(&mut self, environment: &mut Environment) {
+    fn check_planner(&mut self, workers: &[WorkerReport], environment: &mut Environment) {
         let now = environment.turn.now;
         let silent = self.pending_reply.take_if(|(_, sent_at)| now - *sent_at >= REPLY_TIMEOUT);
         if let Some((server, _)) =
@@ -345,6 +352,7 @@ impl Reporter {
                 .is_none()
         {
             environment.turn.record_mark(Mark::TableQueriedFromPeer);
+            self.addresses.run_round(workers, environment);
             let Environment {
                 turn: stampede_base::Turn { member, rng, .. },
                 view: stampede_transport::ClusterView { routing, .. },
@@ -359,7 +367,11 @@ impl Reporter {
     }
 }
 
-fn send_to_agent(environment: &mut Environment, server: ServerId, message: AgentMessage) {
+pub(super) fn send_to_agent(
+    environment: &mut Environment,
+    server: ServerId,
+    message: AgentMessage,
+) {
     let message = PeerMessage::Agent(message);
     environment.outbox.send(Destination::Server(server), PartitionId::NONE, &message);
 }

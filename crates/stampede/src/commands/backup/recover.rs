@@ -7,9 +7,9 @@ use clap::Args;
 use serde_json::json;
 use stampede_backup::record_key_loss;
 use stampede_backup::recovery::{
-    PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery,
+    PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery, share_addresses,
 };
-use stampede_client::Client;
+use stampede_client::{Client, ClientOptions};
 use stampede_protocol::id::{PartitionId, ServerId};
 
 use super::create_progress_reporter;
@@ -53,8 +53,8 @@ impl Arguments {
 
 /// Shows which partitions have no primary, and forces the recoveries that the flags allow.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.cluster.create_client()?;
-    let plan = plan_recovery(&client, &create_progress_reporter()).await?;
+    let options = arguments.cluster.to_client_options()?;
+    let plan = plan_recovery(&options, &create_progress_reporter()).await?;
     if !arguments.json {
         print_line(format_plan(&plan))?;
     }
@@ -63,8 +63,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .partition(|partition| is_acting && arguments.allows_remedy(partition.remedy));
     if !forced.is_empty() {
         if !arguments.yes && io::stdin().is_terminal() {
-            confirm_plan(&client, &plan, forced.len()).await?;
+            confirm_plan(&options, &plan, forced.len()).await?;
         }
+        share_addresses(&options, &plan.reachable_servers).await?;
+        let client = Client::new(options)?;
         if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
             // A lost decision aborts the intent of its idempotency key, in whichever partition.
             record_key_loss(&client, plan.iterate_intact_partitions()).await?;
@@ -84,12 +86,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn confirm_plan(client: &Client, plan: &RecoveryPlan, count: usize) -> anyhow::Result<()> {
+async fn confirm_plan(
+    options: &ClientOptions,
+    plan: &RecoveryPlan,
+    count: usize,
+) -> anyhow::Result<()> {
     eprint!("Force the recovery of {count} partitions? Type yes to continue: ");
     let read_answer = || io::stdin().lines().next().transpose();
     let answer = tokio::task::spawn_blocking(read_answer).await??.unwrap_or_default();
     ensure!(answer.trim() == "yes", "not confirmed; nothing was changed");
-    let current_plan = plan_recovery(client, &create_progress_reporter()).await?;
+    let current_plan = plan_recovery(options, &create_progress_reporter()).await?;
     let is_current = current_plan.partitions == plan.partitions;
     ensure!(is_current, "the cluster has changed since the plan was shown; run recover again");
     Ok(())
@@ -105,6 +111,10 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         plan.partition_count,
         format_servers(&plan.unreachable_servers)
     )];
+    if !plan.unreachable_addresses.is_empty() {
+        let addresses = plan.unreachable_addresses.join(", ");
+        lines.push(format!("Addresses of --cluster without an answer: {addresses}."));
+    }
     let mut partitions: Vec<_> = plan.partitions.iter().collect();
     partitions.sort_by_key(|partition| partition.remedy);
     for group in partitions.chunk_by(|left, right| left.remedy == right.remedy) {

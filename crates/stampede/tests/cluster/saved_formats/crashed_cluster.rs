@@ -228,9 +228,9 @@ async fn crashed_cluster_opens_whole_with_one_damaged_log() {
     content[40] ^= 1;
     fs::write(&path, content).unwrap();
     (0..cluster.get_servers().len()).for_each(|index| cluster.restart_server(index).unwrap());
-    let client = Client::new(ClientOptions::new(cluster.get_addresses())).unwrap();
+    let options = ClientOptions::new(cluster.get_addresses());
     wait_until("every server answers, and a damaged copy blocks an election", async || {
-        plan_recovery(&client, &|_, _, _| ()).await.is_ok_and(|plan| {
+        plan_recovery(&options, &|_, _, _| ()).await.is_ok_and(|plan| {
             plan.unreachable_servers.is_empty()
                 && plan.partitions.iter().any(|partition| partition.remedy == Remedy::TrustDisks)
         })
