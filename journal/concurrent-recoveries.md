@@ -12,7 +12,10 @@ restart election.
 to the next generation by an ordinary election, and the returning server copies it. Otherwise the partition waits for `recover`, whose plan prefers the
 higher indexes. Indexes come from the commands' clocks, which only replace a random choice here: nothing else orders two recoveries that share no server.
 
-**Tests.** `forced_elections::returning_servers`, with and without a power cut. Both lost the commit before.
+A model tester also saw two lineages serve side by side although their servers were connected, because each had its own planner. A server whose planner
+was recovered now sends that planner's route on every new connection.
+
+**Tests.** `forced_elections::returning_servers`, with and without a power cut. Both lost the commit before, and a third case ended with two planners.
 
 **What remains.** A lineage of a higher generation always wins, since it cannot be told from a recovery that was meant to replace this one. Servers that
 were left out and still have a quorum serve until they hear of the recovery, since nothing distinguishes it from the failure of their third member.

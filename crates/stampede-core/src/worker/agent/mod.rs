@@ -23,6 +23,7 @@ use self::commands::CommandLog;
 pub(crate) use self::meter::PartitionMeter;
 use self::meter::{WorkerMeter, WorkerSample};
 use self::reporter::{Reporter, Urgency};
+pub(crate) use self::table::announce_recovered_planner;
 use crate::worker::{LocalEvent, PartitionTable};
 use crate::{ClientHandle, Environment};
 use stampede_transaction::Engine;

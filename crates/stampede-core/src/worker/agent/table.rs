@@ -1,9 +1,10 @@
 //! The server's cached routing table and client generation.
 
-use stampede_protocol::control::{TableUpdate, TableVersion};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::control::{AgentMessage, TableUpdate, TableVersion};
+use stampede_protocol::id::{PartitionId, ServerId};
 
 use super::AgentContext;
+use super::reporter::send_to_agent;
 use crate::Environment;
 
 /// Applies `update` to one worker. Only an update that `is_newer` replaces or removes an address.
@@ -40,6 +41,16 @@ pub(super) fn fence_superseded_primaries(context: &mut AgentContext<'_>) {
         if let Some(partition) = partitions.get_and_mark_dirty(id) {
             partition.replica.observe_epoch(epoch, &mut environment.borrow_context());
         }
+    }
+}
+
+/// Tells the newly connected `peer` where the planner is, if its partition has accepted a loss of data.
+/// A peer that was left out may still have a planner of its own, and would then never ask (R19).
+pub(crate) fn announce_recovered_planner(peer: ServerId, environment: &mut Environment) {
+    let route = environment.view.routing.get_route(PartitionId::SYSTEM);
+    if route.is_some_and(|route| route.version.epoch.get_lineage().get_generation() > 0) {
+        let update = describe_table(environment, TableVersion::INITIAL, TableVersion::INITIAL);
+        send_to_agent(environment, peer, AgentMessage::PeerTable(Box::new(update)));
     }
 }
 

@@ -89,3 +89,33 @@ fn lossy_recovery_commits_no_transaction_that_was_reported_as_aborted() {
     let balances = read_balances(&mut recover_from_deposed_primary());
     assert_eq!(balances[0], 0, "the aborted deposit is committed");
 }
+
+#[test]
+fn restarted_members_learn_of_a_recovery_that_left_all_of_them_out() {
+    let (mut simulation, system) = (create_cluster(Options::new(1, 6)), PartitionId::SYSTEM);
+    let [former_member, ..] = simulation.get_members(system);
+    simulation.run_for(FAILOVER_LIMIT);
+    let old_disk = simulation.snapshot_disk(former_member);
+    simulation.migrate(system, simulation.find_spare_server(system));
+    simulation.run_for(2 * FAILOVER_LIMIT);
+    let (members, mut others) = (simulation.get_members(system), simulation.list_servers());
+    others.retain(|server| !members.contains(server));
+    members.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.damage_disk(former_member, DiskDamage::RollBack(old_disk));
+    simulation.start_server(former_member);
+    simulation.run_for(FAILOVER_LIMIT);
+    let mut recovery = Recovery::plan(&simulation, system, &others).unwrap();
+    let ForcedQuorum::NewLineage { voters, .. } = &mut recovery.election.quorum else {
+        panic!("{recovery:?} loses no data");
+    };
+    *voters =
+        [0, 1, 2].map(|index| simulation.get_replica_status(others[index], system).unwrap().member);
+    recovery.start_request(&mut simulation);
+    simulation.run_for(3 * FAILOVER_LIMIT);
+
+    members.into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(2 * FAILOVER_LIMIT);
+    assert!(recovery.is_complete(&simulation));
+    let replicas = simulation.iterate_replicas(system);
+    assert_eq!(replicas.filter(|(replica, _)| replica.is_primary()).count(), 1);
+}
