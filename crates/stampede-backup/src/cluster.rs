@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
 use stampede_client::{CallResponse, Client, Target};
 use stampede_protocol::admin::ServerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::decode;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
-use stampede_protocol::transaction::TransactionRequest;
+use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::BackupError;
@@ -44,6 +46,25 @@ async fn call_until_admitted(
             result => return result,
         }
     }
+}
+
+/// Sends `request` to the primary of `partition`, and decodes its results.
+pub(crate) async fn query_primary<T: DeserializeOwned>(
+    client: &Client,
+    partition: PartitionId,
+    request: TransactionRequest<'_>,
+) -> Result<T, BackupError> {
+    let body = RequestBody::Transaction(request);
+    let response = call_until_admitted(client, Target::Primary(partition), &body, None).await;
+    let value = response.and_then(|response| match response.decode() {
+        ResponseBody::Transaction(TransactionResponse::Committed { results })
+            if let Ok(value) = decode(results) =>
+        {
+            Ok(value)
+        }
+        body => Err(create_response_error(&body)),
+    });
+    value.map_err(|source| BackupError::Partition { partition, source })
 }
 
 /// Sends `request` to the primary of each of `partitions`.

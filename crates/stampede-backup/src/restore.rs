@@ -20,8 +20,8 @@ use stampede_protocol::transaction::TransactionRequest;
 
 use crate::backup::Loaded;
 use crate::cluster::{
-    REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_primaries, call_replica,
-    end_uncertain_generations, fetch_client_generation, inspect_replica, wait_for_generation,
+    REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
+    fetch_client_generation, inspect_replica, query_primary, wait_for_generation,
 };
 use crate::file::get_unix_time;
 use crate::{Backup, BackupError, ReportProgress, choose_first_index};
@@ -37,18 +37,38 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct RestoreId {
     fingerprint: u32,
-    /// The number of earlier restores of the same backup, whose rows have all been deleted.
+    /// Separates it from an earlier restore of the same backup, whose rows have all been deleted.
     number: u8,
 }
 
 impl RestoreId {
     fn from_stream_id(stream_id: u64) -> Self {
-        Self { fingerprint: (stream_id >> 32) as u32, number: (stream_id >> 24) as u8 }
+        let bits = stream_id >> RestoreRequest::RANDOM_BIT_COUNT;
+        Self { fingerprint: (bits >> u8::BITS) as u32, number: bits as u8 }
+    }
+
+    fn to_bits(self) -> u64 {
+        u64::from(self.fingerprint) << u8::BITS | u64::from(self.number)
     }
 
     fn draw_stream_id(self) -> u64 {
-        let prefix = u64::from(self.fingerprint) << 32 | u64::from(self.number) << 24;
-        prefix | rand::random_range(0..1 << 24)
+        let bit_count = RestoreRequest::RANDOM_BIT_COUNT;
+        self.to_bits() << bit_count | rand::random_range(0..1 << bit_count)
+    }
+}
+
+/// What one partition holds before a restore.
+struct Inspection {
+    partition: PartitionId,
+    row_count: u64,
+    /// The stream that has last given a quorum its image.
+    stream_id: Option<u64>,
+    is_awaiting_restore: bool,
+}
+
+impl Inspection {
+    fn get_restore_id(&self) -> Option<RestoreId> {
+        self.stream_id.map(RestoreId::from_stream_id)
     }
 }
 
@@ -123,82 +143,111 @@ async fn close_remaining_partitions(
     backup: &Backup,
     report: ReportProgress<'_>,
 ) -> Result<(RestoreId, BTreeSet<PartitionId>), BackupError> {
-    let mut attempt_count = 1;
+    let (mut attempt_count, mut own_id) = (1, None);
     loop {
-        let (restore_id, restored_partitions) = find_restore(client, backup).await?;
-        if backup.iterate_partitions().all(|id| restored_partitions.contains(&id)) {
-            return Err(BackupError::AlreadyRestored);
-        }
+        let inspections = stream::iter(backup.iterate_partitions())
+            .map(|partition| inspect_partition(client, partition));
+        let inspections: Vec<_> = inspections.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        let restore_id = match find_restore(&inspections, backup.compute_fingerprint(), own_id) {
+            Err(error) if !has_partial_restore(&inspections) => {
+                // A command may have closed some partitions before another got its rows.
+                let closed = inspections.iter().filter(|state| state.is_awaiting_restore);
+                set_awaiting_restore(client, closed.collect(), None).await?;
+                return Err(error);
+            }
+            result => *own_id.insert(result?),
+        };
         report("preparing", 0, 1);
-        let remaining = backup.iterate_partitions().filter(|id| !restored_partitions.contains(id));
-        match set_awaiting_restore(client, remaining, true).await {
-            // A partition got rows after its inspection, from a client or from an interrupted command.
+        let (restored, remaining): (Vec<_>, _) =
+            inspections.iter().partition(|state| state.get_restore_id() == Some(restore_id));
+        match set_awaiting_restore(client, remaining, Some(restore_id)).await {
+            // A partition has changed since its inspection, through a client or another command.
             Err(BackupError::Partition { source, .. })
                 if source.code == ErrorCode::InvalidRequest
                     && attempt_count < MAX_ATTEMPT_COUNT =>
             {
                 attempt_count += 1;
+                continue;
             }
-            result => return result.map(|()| (restore_id, restored_partitions)),
+            result => result?,
         }
+        // The restore of another backup may have closed complete partitions.
+        let closed = restored.iter().copied().filter(|state| state.is_awaiting_restore);
+        set_awaiting_restore(client, closed.collect(), None).await?;
+        return Ok((restore_id, restored.iter().map(|state| state.partition).collect()));
     }
 }
 
 async fn set_awaiting_restore(
     client: &Client,
-    partitions: impl Iterator<Item = PartitionId>,
-    is_awaiting: bool,
+    inspections: Vec<&Inspection>,
+    restore_id: Option<RestoreId>,
 ) -> Result<(), BackupError> {
-    call_primaries(client, partitions, TransactionRequest::SetAwaitingRestore(is_awaiting)).await
+    let restore_id = restore_id.map(RestoreId::to_bits);
+    let calls = Vec::from_iter(inspections.iter().map(|state| {
+        let request =
+            TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id: state.stream_id };
+        query_primary(client, state.partition, request)
+    }));
+    // Every call ends before the next inspection, also after an error.
+    let results: Vec<Result<(), _>> =
+        stream::iter(calls).buffer_unordered(REQUEST_CONCURRENCY).collect().await;
+    results.into_iter().collect()
 }
 
-/// Returns the restore of `backup` to start or continue, and the partitions that it has completed.
-/// Fails if another partition holds rows.
-async fn find_restore(
-    client: &Client,
-    backup: &Backup,
-) -> Result<(RestoreId, BTreeSet<PartitionId>), BackupError> {
-    let fingerprint = backup.compute_fingerprint();
-    let inspections: Vec<_> = stream::iter(backup.iterate_partitions())
-        .map(|partition| async move {
-            let result = inspect_partition(client, partition).await;
-            let (row_count, id) =
-                result.map_err(|source| BackupError::Partition { partition, source })?;
-            Ok::<_, BackupError>((partition, row_count, id))
-        })
-        .buffered(REQUEST_CONCURRENCY)
-        .try_collect()
-        .await?;
-    let has_restored_rows =
-        inspections.iter().any(|&(_, row_count, id)| row_count > 0 && id.is_some());
-    let ids = inspections.iter().filter_map(|&(.., id)| id);
-    let last_id = ids.filter(|id| id.fingerprint == fingerprint).max();
-    let mut restored_partitions = BTreeSet::new();
-    for &(partition, row_count, id) in &inspections {
-        if id.is_some() && id == last_id {
-            restored_partitions.insert(partition);
-        } else if row_count > 0 {
-            if !has_restored_rows {
-                // An earlier command may have closed some partitions before this one got its rows.
-                set_awaiting_restore(client, backup.iterate_partitions(), false).await?;
-            }
-            return Err(BackupError::NotEmpty { partition, row_count });
-        }
+/// Returns whether a restore has loaded some partitions but not all.
+fn has_partial_restore(inspections: &[Inspection]) -> bool {
+    inspections.iter().any(|state| state.get_restore_id() != inspections[0].get_restore_id())
+}
+
+/// Returns the restore of the backup with `fingerprint` to start or continue. Fails if a partition holds
+/// other rows. `own_id` is what this command has chosen before, which another may have completed since.
+fn find_restore(
+    inspections: &[Inspection],
+    fingerprint: u32,
+    own_id: Option<RestoreId>,
+) -> Result<RestoreId, BackupError> {
+    // A later restore closes every partition before it loads any.
+    let open = inspections.iter().filter(|state| !state.is_awaiting_restore);
+    let mut last_id = open
+        .filter_map(Inspection::get_restore_id)
+        .filter(|id| id.fingerprint == fingerprint)
+        .max();
+    let mut filled = inspections.iter().filter(|state| state.row_count > 0).peekable();
+    if !has_partial_restore(inspections)
+        && let Some(complete_id) = last_id.take()
+        && (filled.peek().is_some() || own_id == Some(complete_id))
+    {
+        return Err(BackupError::AlreadyRestored);
+    }
+    let is_foreign = |state: &&Inspection| last_id.is_none() || state.get_restore_id() != last_id;
+    if let Some(&Inspection { partition, row_count, .. }) = filled.find(is_foreign) {
+        return Err(BackupError::NotEmpty { partition, row_count });
     }
     // The rows of an earlier restore may have been deleted to make room for this one.
-    let has_rows = inspections.iter().any(|&(_, row_count, _)| row_count > 0);
-    if let Some(id) = last_id.filter(|_| has_rows) {
-        return Ok((id, restored_partitions));
-    }
-    let number = last_id.map_or(0, |id| id.number.saturating_add(1));
-    Ok((RestoreId { fingerprint, number }, BTreeSet::new()))
+    let mut new_ids = (0..=u8::MAX).map(|number| RestoreId { fingerprint, number });
+    let is_unused =
+        |&id: &RestoreId| inspections.iter().all(|state| state.get_restore_id() != Some(id));
+    last_id.or_else(|| new_ids.find(is_unused)).ok_or(BackupError::AlreadyRestored)
 }
 
-/// Returns the number of rows of `partition`, and the restore that has given a quorum its image.
 async fn inspect_partition(
     client: &Client,
     partition: PartitionId,
-) -> Result<(u64, Option<RestoreId>), Error> {
+) -> Result<Inspection, BackupError> {
+    let result = inspect_image(client, partition).await;
+    let (row_count, stream_id) =
+        result.map_err(|source| BackupError::Partition { partition, source })?;
+    let is_awaiting_restore =
+        query_primary(client, partition, TransactionRequest::IsAwaitingRestore).await?;
+    Ok(Inspection { partition, row_count, stream_id, is_awaiting_restore })
+}
+
+/// Returns the number of rows of `partition`, and the stream that has given a quorum its image.
+async fn inspect_image(
+    client: &Client,
+    partition: PartitionId,
+) -> Result<(u64, Option<u64>), Error> {
     let ReplicaStatus { row_count, restore_stream_id, .. } =
         inspect_replica(client, Target::Primary(partition)).await?;
     let Some(stream_id) = restore_stream_id else {
@@ -208,7 +257,7 @@ async fn inspect_partition(
     // partition that is restored answers, once a quorum has the image.
     let request = RestoreRequest { stream_id, sequence: u64::MAX, part: RestorePart::Records(&[]) };
     match send_part(client, partition, request, REPLICATION_TIMEOUT).await {
-        Ok(()) => Ok((row_count, Some(RestoreId::from_stream_id(stream_id)))),
+        Ok(()) => Ok((row_count, Some(stream_id))),
         Err(error) if error.code == ErrorCode::Cancelled => Ok((0, None)),
         Err(error) => Err(error),
     }

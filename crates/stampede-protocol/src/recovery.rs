@@ -66,6 +66,16 @@ pub struct RestoreRequest<'a> {
     pub part: RestorePart<'a>,
 }
 
+impl RestoreRequest<'_> {
+    /// The low bits of a stream id, which differ between the streams of one restore.
+    pub const RANDOM_BIT_COUNT: u32 = 24;
+
+    /// Returns the bits of the stream id that all streams of one restore share.
+    pub fn get_restore_id(&self) -> u64 {
+        self.stream_id >> Self::RANDOM_BIT_COUNT
+    }
+}
+
 /// The content of a [`RestoreRequest`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum RestorePart<'a> {

@@ -32,7 +32,8 @@ pub enum TransactionRequest<'a> {
     /// Queues for short, expiring reservations on rows of the addressed partition.
     Reserve(#[serde(borrow)] Reserve<'a>),
     /// Logs this backup marker unless the partition has logged it or a higher one. Answered by
-    /// [`TransactionResponse::Committed`]. See [`MARKER_GROUP`].
+    /// [`TransactionResponse::Committed`], whose results are the partition's newest marker. See
+    /// [`MARKER_GROUP`].
     LogMarker(u64),
     /// Waits until no other scheduled transaction holds any of these rows, which may lie in any
     /// partitions. Answered by [`TransactionResponse::Committed`] without results, or by `conflict`
@@ -47,7 +48,13 @@ pub enum TransactionRequest<'a> {
     /// An encoded [`FeedRequest`](crate::feed::FeedRequest).
     Feed(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Makes an empty partition refuse all other requests until it is restored, or ends that.
-    SetAwaitingRestore(bool),
+    SetAwaitingRestore {
+        /// The only restore that may then load the partition: see
+        /// [`RestoreRequest::get_restore_id`](crate::recovery::RestoreRequest::get_restore_id).
+        restore_id: Option<u64>,
+        /// The request is refused unless this stream was the last to restore the partition.
+        last_stream_id: Option<u64>,
+    },
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),
     /// Records that idempotency keys from before now may be missing, so that no status query reports
@@ -59,6 +66,8 @@ pub enum TransactionRequest<'a> {
     /// An encoded `get` of an idempotency key's row. Answered by [`TransactionResponse::Committed`],
     /// whose results are an encoded [`KeyReport`](crate::idempotency::KeyReport).
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
+    IsAwaitingRestore,
 }
 
 /// A transaction to run.

@@ -2,23 +2,27 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
-use stampede_protocol::frame::decode;
+use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
+use stampede_replication::get_restore_stream_id;
+use stampede_state::PartitionState;
 
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::feed::FeedSlot;
 use crate::key_coverage;
-use crate::records::write_metadata;
+use crate::records::{read_metadata, write_metadata};
 use crate::service::AWAITING_RESTORE_GROUP;
 use crate::table_scan::PageReader;
 
 /// Exceeds the size of every valid request.
 const MAX_FEED_REQUEST_BYTES: usize = 16 << 10;
+/// The metadata record of the restore that the partition awaits, an `Option<u64>`.
+pub(crate) const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
 
 pub(crate) fn handle_table_scan(
     context: &mut Context,
@@ -63,18 +67,42 @@ pub(crate) fn handle_feed_request(
 pub(crate) fn set_awaiting_restore(
     context: &mut Context,
     caller: Caller,
-    is_awaiting: bool,
+    restore_id: Option<u64>,
+    last_stream_id: Option<u64>,
 ) -> Result<(), Error> {
-    let state = context.primary.get_state();
+    let (state, is_awaiting) = (context.primary.get_state(), restore_id.is_some());
+    if get_restore_stream_id(state) != last_stream_id {
+        return Err(Error::new(
+            ErrorCode::InvalidRequest,
+            "another command has restored the partition",
+        ));
+    }
     if is_awaiting && (state.has_user_rows() || state.count_records(Space::Intents) > 0) {
         return Err(Error::new(ErrorCode::InvalidRequest, "the partition is not empty"));
     }
-    if std::mem::replace(&mut context.service.is_awaiting_restore, is_awaiting) != is_awaiting {
+    if std::mem::replace(&mut context.service.is_awaiting_restore, is_awaiting) || is_awaiting {
         write_metadata(&mut context.primary, AWAITING_RESTORE_GROUP, &is_awaiting);
+        write_metadata(&mut context.primary, AWAITED_RESTORE_GROUP, &restore_id);
         context.primary.finish_entry();
     }
     hold_result(context, caller, Ok(Vec::new()));
     Ok(())
+}
+
+/// Returns whether the restore `restore_id` may replace the empty `state`. A command may have stalled
+/// while another completed the restore, so a partition that was restored before must await this one.
+pub fn is_open_to_restore(state: &PartitionState, restore_id: u64) -> bool {
+    match read_metadata::<Option<u64>>(state, AWAITED_RESTORE_GROUP).flatten() {
+        Some(awaited_id) => awaited_id == restore_id,
+        None => get_restore_stream_id(state).is_none(),
+    }
+}
+
+/// Answers with the encoding of `value`.
+pub(crate) fn hold_value(context: &mut Context, caller: Caller, value: impl serde::Serialize) {
+    let mut results = Vec::new();
+    encode(&mut results, &value);
+    hold_result(context, caller, Ok(results));
 }
 
 pub(crate) fn record_key_loss(context: &mut Context, caller: Caller) {

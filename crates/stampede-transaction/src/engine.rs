@@ -22,7 +22,7 @@ use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
-use crate::marker::log_marker;
+use crate::marker::{handle_marker_request, log_marker};
 use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
@@ -31,8 +31,6 @@ use crate::{
     interactive, key_coverage, outcomes,
 };
 
-/// A snapshot of tables needs a marker too. Its reader cannot use up those that backups need.
-const MAX_READER_MARKER: u64 = u64::MAX / 2;
 /// The timeouts that one turn checks.
 const MAX_CHECKS_PER_TURN: usize = 2048;
 
@@ -202,19 +200,18 @@ impl Engine {
                 TransactionRequest::Feed(bytes) => {
                     bulk_requests::handle_feed_request(context, caller, bytes)
                 }
-                TransactionRequest::SetAwaitingRestore(is_awaiting) => {
-                    bulk_requests::set_awaiting_restore(context, caller, is_awaiting)
+                TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id } => {
+                    bulk_requests::set_awaiting_restore(context, caller, restore_id, last_stream_id)
                 }
                 TransactionRequest::RecordKeyLoss => {
                     bulk_requests::record_key_loss(context, caller);
                     Ok(())
                 }
                 TransactionRequest::LogMarker(marker) => {
-                    log_marker(context, marker);
-                    caller.hold_response(
-                        &mut context.primary,
-                        TransactionResponse::Committed { results: &[] },
-                    );
+                    handle_marker_request(context, caller, marker)
+                }
+                TransactionRequest::IsAwaitingRestore => {
+                    bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
                     Ok(())
                 }
             });
@@ -354,7 +351,9 @@ fn check_request(
     access.require_level(get_required_access(request))?;
     if matches!(
         request,
-        TransactionRequest::SetAwaitingRestore(_) | TransactionRequest::RecordKeyLoss
+        TransactionRequest::SetAwaitingRestore { .. }
+            | TransactionRequest::IsAwaitingRestore
+            | TransactionRequest::RecordKeyLoss
     ) {
         return Ok(());
     }
@@ -369,8 +368,8 @@ fn get_required_access(request: &TransactionRequest) -> AccessLevel {
         | TransactionRequest::GetKeyHorizon
         | TransactionRequest::ScanTable(_)
         | TransactionRequest::Feed(_)
-        | TransactionRequest::LogMarker(..=MAX_READER_MARKER) => AccessLevel::ReadOnly,
-        TransactionRequest::SetAwaitingRestore(_) | TransactionRequest::LogMarker(_) => {
+        | TransactionRequest::LogMarker(_) => AccessLevel::ReadOnly,
+        TransactionRequest::SetAwaitingRestore { .. } | TransactionRequest::IsAwaitingRestore => {
             AccessLevel::Admin
         }
         _ => AccessLevel::ReadWrite,

@@ -22,11 +22,13 @@ use stampede_state::{
 };
 use stampede_store::Key;
 
+use crate::bulk_requests::AWAITED_RESTORE_GROUP;
 use crate::execution::{Execution, Source};
 use crate::feed::{ChangeRecord, Feeds, is_valid_feed_record};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
+use crate::service::AWAITING_RESTORE_GROUP;
 use crate::service::clock::CLOCK_GROUP;
 use crate::table_scan::{ScanOrders, compute_ttl_ms};
 
@@ -85,6 +87,8 @@ pub fn is_settled_record(Mutation { space, group, sort_key, value }: Mutation) -
         Space::Intents | Space::Decisions => false,
         // Each copy derives the expiry index, and ignores these records.
         Space::Expiry => decode_expiry_key(sort_key).is_some(),
+        Space::Metadata if group == AWAITING_RESTORE_GROUP => decode::<bool>(value).is_ok(),
+        Space::Metadata if group == AWAITED_RESTORE_GROUP => decode::<Option<u64>>(value).is_ok(),
         Space::Metadata if group == MARKER_GROUP => decode::<u64>(value).is_ok(),
         Space::Metadata if group == KEY_HISTORY_GROUP => decode::<KeyHistory>(value).is_ok(),
         Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),

@@ -13,6 +13,7 @@ use std::io::Write;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt};
 use stampede_client::{Client, ClientOptions, Connection, Target};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -24,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::source::{Command, Report, Source};
 use self::stream::Event;
-use crate::cluster::{call_primaries, fetch_client_generation};
+use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, fetch_client_generation, query_primary};
 use crate::error::create_unavailable_error;
 use crate::file::{BackupWriter, Index, PartitionImage, get_unix_time};
 use crate::{BackupError, BackupInfo, ReportProgress};
@@ -147,8 +148,7 @@ impl Capture {
         &mut self,
         report: ReportProgress<'_>,
     ) -> Result<Option<Vec<PartitionImage>>, BackupError> {
-        // The clock makes the number unique, so a marker with it was logged after this point.
-        let marker = (get_unix_time().as_nanos() as u64).max(self.highest_marker.saturating_add(1));
+        let marker = self.choose_marker().await?;
         report("cutting", 0, self.partitions.len() as u64);
         call_primaries(
             &self.client,
@@ -179,6 +179,17 @@ impl Capture {
             }
         }
         Ok(Some(images.into_values().collect()))
+    }
+
+    /// Returns a marker that no primary had logged when the call began, so a cut at it holds every
+    /// earlier commit. The streams do not show that, because they may come from lagging copies.
+    async fn choose_marker(&self) -> Result<u64, BackupError> {
+        let fetch_marker = |partition| {
+            query_primary::<u64>(&self.client, partition, TransactionRequest::LogMarker(0))
+        };
+        let markers = futures_util::stream::iter(self.iterate_partitions()).map(fetch_marker);
+        let markers: Vec<u64> = markers.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+        Ok(markers.into_iter().fold(self.highest_marker, u64::max).saturating_add(1))
     }
 
     fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {

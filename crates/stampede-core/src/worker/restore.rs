@@ -6,7 +6,7 @@ use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use stampede_replication::{Replica, apply_restore_request};
 
-use crate::transaction::{SnapshotError, is_settled_record};
+use crate::transaction::{SnapshotError, is_open_to_restore, is_settled_record};
 use crate::{ClientHandle, Destination, Environment};
 
 /// The unsynced batches at which a restore is refused, so that the disk paces the client.
@@ -54,6 +54,9 @@ fn check_request(
     let state = replica.get_state();
     if state.has_user_rows() || !state.get_intents().is_empty() {
         return Err(create_invalid_error("it is not empty".to_owned()));
+    }
+    if !is_open_to_restore(state, request.get_restore_id()) {
+        return Err(create_invalid_error("another command has restored or claimed it".to_owned()));
     }
     if !replica.get_state().get_decisions().is_empty() {
         return Err(Error::new(ErrorCode::Overloaded, "a transaction is committing"));

@@ -1,5 +1,8 @@
 //! `backup`, `restore` and `export`.
 
+mod markers;
+mod repeated_restores;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::Path;

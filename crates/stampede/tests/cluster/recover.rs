@@ -186,7 +186,10 @@ async fn lose_two_copies(cluster: &mut TestCluster, client: &Client) {
 async fn data_loss_can_be_accepted_while_partitions_await_their_restore() {
     let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
     let client = cluster.connect().await;
-    let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore(true));
+    let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore {
+        restore_id: Some(1),
+        last_stream_id: None,
+    });
     for partition in (0..PARTITION_COUNT).map(PartitionId) {
         let is_closed = async || client.call(Target::Primary(partition), &request).await.is_ok();
         wait_until("the partition awaits its restore", is_closed).await;
