@@ -10,8 +10,8 @@ network differed in each run. No other crate that the simulator links reads a cl
 **Tests.** `seed_determines_the_sale` fails without the fix. `seed_determines_the_run_of_each_disturbance` covers the stability experiments, and
 `seed_determines_the_run` the random runs.
 
-**The collapse is real.** With a fixed id, a test of one seed would still pass or fail with any unrelated change of timing. It now
-asserts the same bounds for 30 seeds, as an expected failure: at the first collapse the goodput was 1,062 a second against a capacity of 1,835.
-`overloaded_network_does_not_collapse_in_every_run` keeps the bounds as a regression test meanwhile.
+**The collapse is real.** With a fixed id, a test of one seed would still pass or fail with any unrelated change of timing. It then
+asserted the same bounds for 30 seeds, as an expected failure: at the first collapse the goodput was 1,062 a second against a capacity of 1,835.
+That collapse has been [fixed](network-overload-collapse.md).
 
 **Cost.** None in the product.

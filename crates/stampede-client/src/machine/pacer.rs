@@ -10,7 +10,7 @@ use super::request_window::RequestWindow;
 
 /// A client with fewer requests in flight measures no round trip, unless it is limited.
 const MIN_MEASURED_COUNT: u32 = 32;
-/// The bounds on the pings of a client, and on those of one link. They do not grow with an overload.
+/// The bounds on the pings of a client, and on those of one link, which alone binds a limited link.
 const MIN_TRANSACTIONS_PER_PING: u32 = 8;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_LINK_PING_INTERVAL: Duration = Duration::from_millis(40);
@@ -61,17 +61,20 @@ impl Pacer {
         now: Timestamp,
     ) -> bool {
         self.transaction_count = self.transaction_count.saturating_add(1);
-        now >= self.next_ping_at
-            && self.transaction_count >= MIN_TRANSACTIONS_PER_PING
-            && now >= self.links[index as usize].next_ping_at
-            && (outstanding_count >= MIN_MEASURED_COUNT
-                || self.total_window.is_limited()
-                || self.get_link_window(index).is_limited())
+        let link = &self.links[index as usize];
+        // A limited link has few transactions, so it would get too few of the client's pings to recover.
+        let is_due = link.window.is_limited()
+            || (now >= self.next_ping_at
+                && self.transaction_count >= MIN_TRANSACTIONS_PER_PING
+                && (outstanding_count >= MIN_MEASURED_COUNT || self.total_window.is_limited()));
+        is_due && now >= link.next_ping_at
     }
 
     pub fn record_ping(&mut self, index: u32, now: Timestamp) {
         let link = &mut self.links[index as usize];
         link.ping_times.push_back(now);
+        link.window.record_ping(now);
+        self.total_window.record_ping(now);
         link.next_ping_at = now + MIN_LINK_PING_INTERVAL;
         (self.next_ping_at, self.transaction_count) = (now + MIN_PING_INTERVAL, 0);
     }
@@ -127,5 +130,30 @@ impl Pacer {
         let link = &mut self.links[index as usize];
         (link.urgency, link.written_at) = (Urgency::default(), now);
         self.policy.record_write(byte_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quiet_link_is_not_limited_for_long_after_a_stall() {
+        let (mut pacer, mut now) = (Pacer::default(), Timestamp(0));
+        (0..64).for_each(|_| pacer.add_link());
+        while !pacer.get_link_window(0).is_limited() {
+            pacer.record_ping(0, now);
+            now = now + Duration::from_millis(110);
+            pacer.record_pong(0, now);
+        }
+        for number in 0..15_000 {
+            now = now + Duration::from_micros(100);
+            let index = if number % 101 == 0 { 0 } else { 1 + number % 63 };
+            if pacer.count_transaction(index, 1000, now) {
+                pacer.record_ping(index, now);
+                pacer.record_pong(index, now + Duration::from_millis(15));
+            }
+        }
+        assert!(!pacer.get_link_window(0).is_limited());
     }
 }

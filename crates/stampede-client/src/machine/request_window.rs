@@ -5,6 +5,7 @@
 //! it. It answers a ping as soon as it reads it, so a late pong shows exactly those queues. See
 //! `journal/client-pacing.md`.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use stampede_protocol::time::Timestamp;
@@ -20,8 +21,13 @@ const MIN_SAMPLE_COUNT: u64 = 2;
 const ROUND_TRIP_COUNT: u64 = 2;
 /// A delay that outlasts a reduction by this factor is taken to be no queue of this client.
 const MAX_REDUCTION_FACTOR: u64 = 4;
+/// The fewest reductions between a raised target that the round trip has reached, which shows a queue,
+/// and the next rise. Otherwise many clients would raise their targets in response to each other.
+const QUEUE_REDUCTION_COUNT: u32 = 8;
 /// A limit is removed when it is this multiple of what the client needs.
 const SLACK_FACTOR: u64 = 8;
+/// The fewest pings without a timely pong that start a provisional limit.
+const MIN_PENDING_PING_COUNT: u32 = 3;
 const MIN_LIMIT: u64 = 8;
 const NO_LIMIT: u64 = u64::MAX;
 
@@ -46,12 +52,40 @@ pub(super) struct RequestWindow {
     reduced_at: Timestamp,
     /// The limit after the first of the consecutive reductions.
     first_reduced_limit: Option<u64>,
+    /// The shortest round trip ever, which is an upper bound on that of the path.
+    path_round_trip_us: u64,
+    /// Whether the limit has deferred a request since its last update.
+    was_full: Cell<bool>,
+    /// The requests in flight at the last call of [`Self::has_capacity`].
+    outstanding_count: Cell<u64>,
+    /// The mean round trip of the previous round.
+    previous_mean_us: u64,
+    /// The pings since the last timely pong, and when the first of them was sent.
+    pending_ping_count: u32,
+    first_pending_ping_at: Timestamp,
+    /// Whether only missing pongs have started the limit, so that one timely pong ends it.
+    is_provisional: bool,
+    /// The reductions that must precede the next rise of the target.
+    remaining_reduction_count: u32,
 }
 
 impl Default for RequestWindow {
     fn default() -> Self {
-        let (round, reduced_at, first_reduced_limit) = Default::default();
-        Self { limit: NO_LIMIT, target_us: MIN_TARGET_US, round, reduced_at, first_reduced_limit }
+        Self {
+            limit: NO_LIMIT,
+            target_us: MIN_TARGET_US,
+            round: Round::default(),
+            reduced_at: Timestamp::default(),
+            first_reduced_limit: None,
+            path_round_trip_us: MAX_TARGET_US,
+            was_full: Cell::new(false),
+            outstanding_count: Cell::new(0),
+            previous_mean_us: 0,
+            pending_ping_count: 0,
+            first_pending_ping_at: Timestamp::default(),
+            is_provisional: false,
+            remaining_reduction_count: 0,
+        }
     }
 }
 
@@ -61,10 +95,14 @@ impl RequestWindow {
         self.limit != NO_LIMIT
     }
 
-    /// Returns whether another request may be sent while `outstanding_count` are unanswered.
+    /// Returns whether another request may be sent while `outstanding_count` are unanswered, and
+    /// records that demand.
     #[inline]
     pub fn has_capacity(&self, outstanding_count: u32) -> bool {
-        u64::from(outstanding_count) < self.limit
+        let is_full = u64::from(outstanding_count) >= self.limit;
+        self.outstanding_count.set(outstanding_count.into());
+        self.was_full.set(self.was_full.get() | is_full);
+        !is_full
     }
 
     /// Records the commit of a transaction from `sent_at`.
@@ -74,14 +112,36 @@ impl RequestWindow {
         self.round.total_response_us += now.count_us_since(sent_at);
     }
 
+    /// Records a ping, and stops the growth of the requests in flight if earlier pongs are overdue.
+    /// The higher an overload is, the later the pongs arrive that would show it.
+    pub fn record_ping(&mut self, now: Timestamp) {
+        if self.pending_ping_count == 0 {
+            self.first_pending_ping_at = now;
+        }
+        self.pending_ping_count = self.pending_ping_count.saturating_add(1);
+        if !self.is_limited()
+            && self.pending_ping_count >= MIN_PENDING_PING_COUNT
+            && now.count_us_since(self.first_pending_ping_at) >= 2 * self.target_us
+        {
+            (self.limit, self.is_provisional) = (self.outstanding_count.get().max(MIN_LIMIT), true);
+        }
+    }
+
     /// Records the answer to a ping from `sent_at`.
     pub fn record_pong(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let round_trip_us = now.count_us_since(sent_at);
+        self.path_round_trip_us = self.path_round_trip_us.min(round_trip_us);
+        if round_trip_us <= 2 * self.target_us {
+            self.pending_ping_count = 0;
+        }
+        if round_trip_us <= self.target_us && std::mem::take(&mut self.is_provisional) {
+            self.limit = NO_LIMIT;
+        }
         if sent_at < self.reduced_at {
             return;
         } else if self.round.sample_count == 0 {
             self.round = Round { start: now, min_round_trip_us: u64::MAX, ..Round::default() };
         }
-        let round_trip_us = now.count_us_since(sent_at);
         self.round.min_round_trip_us = self.round.min_round_trip_us.min(round_trip_us);
         // With this bound, a few slow servers cannot start the limit on all.
         let sample_us = round_trip_us.min(4 * self.target_us);
@@ -98,32 +158,54 @@ impl RequestWindow {
         let (round, target_us) = (std::mem::take(&mut self.round), self.target_us);
         let mean_us = (round.total_sample_us / round.sample_count).max(round.min_round_trip_us);
         let duration_us = now.count_us_since(round.start);
-        if !self.is_limited() {
+        let was_full = self.was_full.take();
+        if !self.is_limited() || std::mem::take(&mut self.is_provisional) {
             // After a stall that has ended, only the first pongs are late.
             if mean_us.min(last_sample_us) > 2 * target_us {
                 // By Little's law, this many requests have the target round trip.
-                self.reduce_limit(
-                    round.commit_count * ROUND_TRIP_COUNT * target_us / duration_us,
-                    now,
-                );
+                let limit = round.commit_count * ROUND_TRIP_COUNT * target_us / duration_us;
+                self.reduce_limit(limit.min(self.limit), now);
             }
         } else if mean_us <= target_us {
             self.first_reduced_limit = None;
             let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
             self.limit += if 4 * mean_us <= target_us { self.limit } else { growth };
-            if self.limit > SLACK_FACTOR * (round.total_response_us / duration_us).max(MIN_LIMIT) {
-                self.limit = NO_LIMIT;
+            let mean_outstanding_count = round.total_response_us / duration_us;
+            // Removing a limit that defers requests would send the whole backlog at once.
+            if !was_full && self.limit > SLACK_FACTOR * mean_outstanding_count.max(MIN_LIMIT) {
+                (self.limit, self.remaining_reduction_count) = (NO_LIMIT, 0);
             }
-        } else if let Some(first) = self
-            .first_reduced_limit
-            .take_if(|first| self.limit <= (*first / MAX_REDUCTION_FACTOR).max(MIN_LIMIT))
+        } else if let Some(first) = self.first_reduced_limit
+            && self.is_delay_external(first, mean_us)
         {
-            self.limit = first * mean_us / target_us;
+            (self.limit, self.first_reduced_limit) = (first * mean_us / target_us, None);
             self.target_us = (2 * mean_us).min(MAX_TARGET_US);
         } else {
+            self.remaining_reduction_count = self.remaining_reduction_count.saturating_sub(1);
             self.reduce_limit(self.limit * (target_us + mean_us) / (2 * mean_us), now);
         }
-        self.target_us = self.target_us.min(2 * mean_us).max(MIN_TARGET_US);
+        self.previous_mean_us = mean_us;
+        self.update_target(mean_us);
+    }
+
+    /// Returns whether the round trip `mean_us` has outlasted the reductions from `first_limit`, and
+    /// so is no queue of this client.
+    fn is_delay_external(&self, first_limit: u64, mean_us: u64) -> bool {
+        let is_draining = 8 * mean_us < 7 * self.previous_mean_us
+            || self.outstanding_count.get() > 2 * self.limit;
+        !is_draining
+            && self.remaining_reduction_count == 0
+            && self.limit <= (first_limit / MAX_REDUCTION_FACTOR).max(MIN_LIMIT)
+    }
+
+    /// Lowers a raised target if the round trip `mean_us` has fallen, or has followed the limit up.
+    fn update_target(&mut self, mean_us: u64) {
+        let min_target_us = (self.path_round_trip_us * 3 / 2).clamp(MIN_TARGET_US, self.target_us);
+        if self.target_us > min_target_us && 4 * mean_us > 3 * self.target_us {
+            self.target_us -= self.target_us / 8;
+            self.remaining_reduction_count = QUEUE_REDUCTION_COUNT;
+        }
+        self.target_us = self.target_us.min(2 * mean_us).max(min_target_us);
     }
 
     fn reduce_limit(&mut self, limit: u64, now: Timestamp) {
@@ -149,7 +231,11 @@ mod tests {
 
     /// Offers a request every `interval_us` for ten seconds to a queue that is `path_us` away.
     fn run_queue(interval_us: u64, path_us: u64) -> Outcome {
-        let (mut window, mut outcome) = (RequestWindow::default(), Outcome::default());
+        run_queue_with_window(RequestWindow::default(), interval_us, path_us)
+    }
+
+    fn run_queue_with_window(mut window: RequestWindow, interval_us: u64, path_us: u64) -> Outcome {
+        let mut outcome = Outcome::default();
         let (mut in_flight, mut busy_until) = (VecDeque::<std::ops::Range<u64>>::new(), 0);
         for now in (0..10_000_000).step_by(interval_us as usize) {
             while let Some(span) = in_flight.pop_front_if(|span| span.end <= now) {
@@ -184,6 +270,44 @@ mod tests {
             window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 8000));
         }
         assert!(!window.is_limited());
+    }
+
+    #[test]
+    fn limit_remains_while_it_defers_requests() {
+        let mut window = RequestWindow::default();
+        window.reduce_limit(0, Timestamp(0));
+        for sent_at in (0..600_000).step_by(10_000) {
+            assert!(!window.has_capacity(10_000), "no limit at {sent_at} us");
+            window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 8000));
+        }
+    }
+
+    #[test]
+    fn overdue_pongs_stop_the_growth_until_one_is_timely() {
+        let mut window = RequestWindow::default();
+        assert!(window.has_capacity(100));
+        [0, 40_000, 80_000].into_iter().for_each(|now| window.record_ping(Timestamp(now)));
+        assert!(window.has_capacity(99) && !window.has_capacity(100));
+        window.record_pong(Timestamp(0), Timestamp(90_000));
+        assert!(window.is_limited());
+        window.record_pong(Timestamp(80_000), Timestamp(90_000));
+        assert!(!window.is_limited());
+    }
+
+    #[test]
+    fn raised_target_falls_if_the_delay_is_a_queue() {
+        let window = RequestWindow { limit: 1300, target_us: 400_000, ..Default::default() };
+        let outcome = run_queue_with_window(window, SERVICE_TIME_US / 3, 2000);
+        assert!(outcome.max_response_time_us < 100_000, "{outcome:?}");
+    }
+
+    #[test]
+    fn path_that_becomes_long_is_not_limited() {
+        for path_us in [100_000, 200_000, 400_000] {
+            let window = RequestWindow { path_round_trip_us: 1000, ..Default::default() };
+            let outcome = run_queue_with_window(window, 1000, path_us);
+            assert_eq!(outcome.response_count, 5000, "path of {path_us} us");
+        }
     }
 
     #[test]

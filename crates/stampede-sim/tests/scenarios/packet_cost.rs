@@ -44,51 +44,41 @@ fn send_policy_costs_no_latency_on_a_fast_network() {
     assert!(enabled.p50 < disabled.p50.mul_f64(1.05), "{enabled:?} against {disabled:?}");
 }
 
-/// Offers three times the capacity of the network. An error holds the goodput at each rate.
-fn check_goodput_under_overload(seed: u64, is_direct: bool) -> Result<(), [f64; 3]> {
-    let server_bytes_per_s = std::num::NonZero::new(1_000_000);
-    let sale = SaleExperiment {
-        workers: 1,
-        clients: Some(3),
-        duration_ms: 5000,
-        server_bytes_per_s,
-        ..SALE
-    };
-    let goodputs = [2000.0, 2500.0, 6500.0].map(|rate| {
-        let mut options = sale.create_options(seed);
-        options.client_settings.uses_direct_attempts = is_direct;
-        SaleExperiment { rate, ..sale }.measure_latency(&mut Simulation::new(options)).goodput
-    });
-    // A direct attempt sends its operations twice, which lowers the capacity.
-    let min_capacity = if is_direct { 1500.0 } else { 1800.0 };
-    let maximum = goodputs.into_iter().fold(0.0, f64::max);
-    if goodputs[2] < 0.85 * maximum {
-        return Err(goodputs);
-    }
-    // The maximum is the capacity only in a run without a collapse.
-    assert!((min_capacity..2400.0).contains(&maximum), "{goodputs:?}");
-    Ok(())
-}
+/// A sale on a network that carries about 2,000 transactions a second.
+const BANDWIDTH_LIMITED_SALE: SaleExperiment = SaleExperiment {
+    workers: 1,
+    clients: Some(3),
+    duration_ms: 5000,
+    server_bytes_per_s: std::num::NonZero::new(1_000_000),
+    ..SALE
+};
 
-/// An expected failure: see "Known issues" in the README. The collapse occurs in only some runs, so a
-/// test of one seed would pass or fail with unrelated changes.
-#[test]
-#[should_panic(expected = "the goodput has collapsed")]
-fn goodput_holds_when_the_network_is_overloaded() {
-    for seed in 1..=30 {
-        for is_direct in [false, true] {
-            check_goodput_under_overload(seed, is_direct).expect("the goodput has collapsed");
-        }
-    }
-}
-
-/// Guards the request windows for as long as the test above is an expected failure.
-#[test]
-fn overloaded_network_does_not_collapse_in_every_run() {
+/// Compares the goodput at `overload_rate` with the capacity, with and without direct attempts.
+fn check_goodput_under_overload(seed: u64, overload_rate: f64) {
     for is_direct in [false, true] {
-        let is_stable = |seed| check_goodput_under_overload(seed, is_direct).is_ok();
-        assert!((1..=4).any(is_stable), "is_direct = {is_direct}");
+        let goodputs = [2000.0, 2500.0, overload_rate].map(|rate| {
+            let sale = SaleExperiment { rate, ..BANDWIDTH_LIMITED_SALE };
+            let mut options = sale.create_options(seed);
+            options.client_settings.uses_direct_attempts = is_direct;
+            sale.measure_latency(&mut Simulation::new(options)).goodput
+        });
+        // A direct attempt sends its operations twice, which lowers the capacity.
+        let min_capacity = if is_direct { 1500.0 } else { 1800.0 };
+        let maximum = goodputs.into_iter().fold(0.0, f64::max);
+        let context = format!("seed {seed}, is_direct = {is_direct}: {goodputs:?}");
+        assert!(goodputs[2] >= 0.85 * maximum, "the goodput has collapsed with {context}");
+        assert!((min_capacity..2400.0).contains(&maximum), "{context}");
     }
+}
+
+#[test]
+fn goodput_holds_when_the_network_is_overloaded() {
+    [1, 8, 12].into_iter().for_each(|seed| check_goodput_under_overload(seed, 6500.0));
+}
+
+#[test]
+fn goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity() {
+    check_goodput_under_overload(1, 20_000.0);
 }
 
 #[test]

@@ -1,0 +1,33 @@
+# An overloaded network collapsed
+
+**Found by** a model tester of the test suite: `goodput_holds_when_the_network_is_overloaded` failed for 6 of 30 seeds.
+
+**Causes**, from a trace of each request window and of the bytes by message type:
+
+1. A window removed its limit when that was eight times the committed requests in flight, even while transactions waited for it.
+   Seconds of backlog then left at once. In seed 8, a queue grew from 79 to 788 ms, which caused elections and resends.
+2. A window took the queue that was still draining for a long path, and raised its target. It then kept the queue at that target, so the
+   target never fell. With many clients, each raised its target in response to the others.
+3. Only pongs started a limit, and a higher overload makes them later.
+4. A limited link got too few pings to recover after a stall. The fix (9f2e36a) had been reverted because of the first two causes.
+
+**Fix.** A limit remains while it defers requests. A target rises only if the delay has stopped falling, and falls again when the delay reaches
+it, down to 1.5 times the shortest round trip. Three pings without a timely pong stop the growth of the requests in flight. 9f2e36a is restored.
+Once a backlog sheds, it refuses all requests that have waited 200 ms: older ones had kept the newer ones from being refused for another 4 s.
+
+| Simulator, commits a second, lowest to highest of 6 to 24 runs | Before | After |
+|---|---|---|
+| 4 servers of 1 MB/s, 3 clients, 6,500 offered | 268 to 2,120 | 1,896 to 2,099 |
+| 20,000 offered | 0 to 1,709 | 1,678 to 2,030 |
+| 24 clients (about 1,500 at 1,700 offered) | 784 to 1,414 | 1,434 to 1,562 |
+| 10 ms between zones | 181 to 1,852 | 1,697 to 1,918 |
+| 8 servers, 11,000 offered | 271 to 3,853 | 3,097 to 4,149 |
+| 0.3 MB/s, 2,000 offered | 7 to 440 | 400 to 506 |
+
+**Tests.** `goodput_holds_when_the_network_is_overloaded` has its original bounds and seed, and two seeds that collapsed.
+`goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity`, and unit tests in `request_window.rs`, `pacer.rs` and `backlog.rs`.
+
+**Cost.** After a disturbance, a backlog leaves at a limit that at most doubles every 100 ms.
+
+**Failed attempts.** Starting the target from the first round trip never limited a client that joined during an overload.
+Counting every pong above the target as missing limited a path of 40 ms.
