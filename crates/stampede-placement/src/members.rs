@@ -71,14 +71,14 @@ impl<'a> Members<'a> {
             < self.cluster.zone_limit
     }
 
-    /// Returns the member that `target` replaces to become the primary: one that is not caught up,
-    /// else the primary, else the one whose removal keeps the zone rule.
+    /// Returns the member that `target` replaces to become the primary. Among those whose removal
+    /// keeps the zone rule, it is one that is not caught up, or else the primary.
     pub fn choose_removed_member(self, target: &Server) -> Option<ServerId> {
         let report = self.partition.get_report(self.cluster.now);
         self.partition.route.replicas.iter().copied().min_by_key(|&member| {
             let is_current = report.is_none_or(|report| report.current.contains(&member));
             let is_backup = self.partition.route.primary != Some(member);
-            (is_current, !self.is_zone_allowed(member, target), is_backup)
+            (!self.is_zone_allowed(member, target), is_current, is_backup)
         })
     }
 

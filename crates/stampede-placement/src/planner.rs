@@ -208,6 +208,7 @@ impl Planner {
             messages.push((server, AgentMessage::RequestReport(Some(own_route.clone()))));
         }
         self.requests.check_warm_up(cluster, moves);
+        cluster.log_outages();
         moves.check_moves(cluster);
         slow_servers::demote_slow_servers(cluster, || scanner.resume_scan());
         if self.requests.is_warm {

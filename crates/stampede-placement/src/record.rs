@@ -13,6 +13,7 @@ pub(crate) enum Subject {
     Server(ServerId),
     Route(PartitionId),
     Placement(PartitionId),
+    Outage(ServerId),
 }
 
 /// The value of a record. A `sequence` is the table version at which the record last changed.
@@ -22,6 +23,15 @@ pub(crate) enum Record {
     Server { sequence: u64, info: ServerInfo, mode: ServerMode },
     Route { sequence: u64, partition: PartitionId, route: Route },
     Placement(PartitionId, Placement),
+    Outage(ServerId, Outage),
+}
+
+/// What the next planner cannot learn from reports, because the server sends none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Outage {
+    pub is_down: bool,
+    /// The empty server that has taken over its address.
+    pub successor: Option<ServerId>,
 }
 
 /// The state that concerns no single server or partition.
@@ -49,7 +59,7 @@ pub(crate) struct Placement {
     pub preferred_primary: Option<ServerId>,
     /// Whether an operator chose `preferred_primary`. Evenness alone then does not change it.
     pub is_manual: bool,
-    /// Whether load does not change `preferred_primary` either.
+    /// Whether neither load nor a repair changes `preferred_primary`.
     pub is_pinned: bool,
     pub active_move: Option<Move>,
 }

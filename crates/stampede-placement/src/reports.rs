@@ -17,8 +17,9 @@ const RESIGNATION_GRACE: Duration = Duration::from_millis(300);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 /// A new server takes no copy until every server, and so every client, can learn its address.
 const JOIN_DELAY: Duration = Duration::from_secs(1);
-/// The servers' totals follow a partition's size once it has changed by this much plus 3%.
-const MIN_WEIGHT_CHANGE: i64 = 64 << 10;
+/// The servers' totals follow a partition's size once it has changed by this much plus 3%. The error
+/// adds up over the thousands of copies of a server.
+const MIN_WEIGHT_CHANGE: i64 = 256;
 
 pub(crate) fn record_resignations(
     cluster: &mut Cluster,

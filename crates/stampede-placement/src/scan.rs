@@ -45,6 +45,9 @@ const SUBSTITUTION_INTERVAL: Duration = Duration::from_millis(750);
 const EVENNESS_DELAY: Duration = Duration::from_secs(60);
 /// Primary roles are spread once no copy has moved for evenness for this long, since copies take roles along.
 const FILLING_DURATION: Duration = Duration::from_millis(600);
+/// The target of a full server's copy must then use at most this part of the share of its capacity that
+/// the source used. A smaller difference is within the error of the sizes.
+const MAX_RELIEF_SHARE_RATIO: f64 = 0.97;
 
 /// The averages over the servers that can take copies, for one step.
 struct Shares {
@@ -137,7 +140,8 @@ impl Scanner {
         cluster.adopt_primary_if_needed(id);
 
         let members = Members::new(cluster, id);
-        let mut replacement = plan_required_replacement(members);
+        let mut replacement =
+            plan_required_replacement(members).or_else(|| plan_pinned_copy(members));
         if replacement.is_none() && is_optional_move_allowed {
             replacement = plan_memory_relief(members)
                 .or_else(|| plan_evacuation(members))
@@ -222,6 +226,18 @@ fn plan_required_replacement(members: Members) -> Option<PlannedMove> {
     Some(create_replacement(MoveReason::Drain, removed, members.choose_required_target(removed)?))
 }
 
+/// Returns a copy to the server of a pin, from which a repair has taken it.
+fn plan_pinned_copy(members: Members) -> Option<PlannedMove> {
+    let Members { cluster, partition } = members;
+    let pinned = partition.placement.preferred_primary.filter(|_| partition.placement.is_pinned)?;
+    let target = cluster.servers.get(&pinned)?;
+    let removed = members.choose_removed_member(target)?;
+    let is_ready = partition.cooldown_until <= cluster.now
+        && cluster.now - target.up_since >= STABLE_UPTIME
+        && members.can_replace(removed, target);
+    is_ready.then(|| create_replacement(MoveReason::Rebalance, removed, pinned))
+}
+
 fn plan_memory_relief(members: Members) -> Option<PlannedMove> {
     let source = members.iterate_movable().find(|member| member.is_out_of_memory())?;
     let byte_count = members.partition.weight - BASE_WEIGHT;
@@ -229,8 +245,8 @@ fn plan_memory_relief(members: Members) -> Option<PlannedMove> {
         return None;
     }
     let target = members.choose_target(source.info.id)?;
-    let is_improvement = members.cluster.servers[&target].count_intended_bytes() + byte_count
-        < source.count_intended_bytes();
+    let is_improvement = members.cluster.servers[&target].compute_data_share(byte_count)
+        < MAX_RELIEF_SHARE_RATIO * source.compute_data_share(0);
     is_improvement.then(|| create_replacement(MoveReason::Memory, source.info.id, target))
 }
 

@@ -3,6 +3,8 @@
 mod partition;
 mod server;
 mod slowness;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +18,7 @@ use stampede_protocol::time::Timestamp;
 pub(crate) use self::partition::Partition;
 pub(crate) use self::server::Server;
 use crate::FIRST_CLIENT_GENERATION;
-use crate::record::{ClusterRecord, Record, ServerMode, Subject};
+use crate::record::{ClusterRecord, Outage, Record, ServerMode, Subject};
 
 /// A server is down, and its primaries' reports are void, after this long without a report.
 pub(crate) const REPORT_TIMEOUT: Duration = Duration::from_millis(3500);
@@ -84,6 +86,13 @@ impl Cluster {
             }
             Record::Placement(partition, placement) => {
                 self.update_partition(partition, |partition| partition.placement = placement);
+            }
+            Record::Outage(id, outage) => {
+                let server = self.get_server_mut(id);
+                (server.logged_outage, server.successor) = (outage, outage.successor);
+                if outage.is_down {
+                    server.down_at = server.reported_at;
+                }
             }
         }
     }
@@ -159,7 +168,20 @@ impl Cluster {
             server.down_at = self.now;
             has_predecessor = true;
         }
+        if has_predecessor {
+            self.log_outages();
+        }
         has_predecessor
+    }
+
+    /// Marks the record of each server that has gone down, has returned or was replaced.
+    pub fn log_outages(&mut self) {
+        for (&id, server) in &mut self.servers {
+            let outage = Outage { is_down: server.is_down(self.now), successor: server.successor };
+            if std::mem::replace(&mut server.logged_outage, outage) != outage {
+                self.changed.insert(Subject::Outage(id));
+            }
+        }
     }
 
     /// Deletes from the server list the replaced servers that hold no copy any more.
@@ -200,15 +222,28 @@ impl Cluster {
     }
 
     /// Makes the current primary the preferred one if the preferred server is no longer a member.
+    /// A pin stays with its server or passes to that one's successor, and ends with a drain or removal.
     pub fn adopt_primary_if_needed(&mut self, id: PartitionId) {
         let partition = self.get_partition(id);
         let preferred = partition.placement.preferred_primary;
-        if preferred.is_none_or(|preferred| !partition.route.replicas.contains(&preferred)) {
-            self.update_partition(id, |partition| {
-                partition.placement.preferred_primary = partition.route.primary;
-                partition.placement.is_manual = false;
-            });
+        if preferred.is_some_and(|preferred| partition.route.replicas.contains(&preferred)) {
+            return;
         }
+        if let Some(server) = preferred.filter(|_| partition.placement.is_pinned) {
+            let successor = self.servers.get(&server).and_then(|server| server.successor);
+            let pinned = successor.unwrap_or(server);
+            if self.servers.get(&pinned).is_some_and(|server| server.mode == ServerMode::Active) {
+                return self.update_partition(id, |partition| {
+                    partition.placement.preferred_primary = Some(pinned);
+                });
+            }
+            tracing::warn!(partition = %id, %server, "pin ended: its server was drained or removed");
+        }
+        self.update_partition(id, |Partition { placement, route, .. }| {
+            placement.preferred_primary = route.primary;
+            placement.is_manual = false;
+            placement.is_pinned &= preferred.is_none();
+        });
     }
 
     fn add_to_totals(&mut self, id: PartitionId, sign: i64) {
@@ -261,6 +296,7 @@ impl Cluster {
                 Subject::Placement(id) => {
                     Record::Placement(id, self.get_partition(id).placement.clone())
                 }
+                Subject::Outage(id) => Record::Outage(id, self.servers[&id].logged_outage),
             };
             write(subject, record);
         }
@@ -286,7 +322,7 @@ impl Cluster {
                 Subject::Route(id) => {
                     update.routes.push((id, self.get_partition(id).route.clone()))
                 }
-                Subject::Cluster | Subject::Placement(_) => {}
+                Subject::Cluster | Subject::Placement(_) | Subject::Outage(_) => {}
             }
         }
         update

@@ -13,7 +13,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::slowness::Slowness;
 use super::{BASE_WEIGHT, Partition};
-use crate::record::ServerMode;
+use crate::record::{Outage, ServerMode};
 
 /// A server takes part in this many copies at once, whatever their size.
 const MIN_COPY_COUNT: i64 = 4;
@@ -52,6 +52,7 @@ pub(crate) struct Server {
     pub slowness: Slowness,
     /// The empty server that has taken over its address, and so shows that it is gone.
     pub successor: Option<ServerId>,
+    pub logged_outage: Outage,
     /// The uptime in its last report.
     pub uptime: Option<Duration>,
     /// The verdict that it has last reported or been sent.
@@ -140,11 +141,16 @@ impl Server {
         self.totals.weight - self.totals.replica_count * BASE_WEIGHT
     }
 
+    /// Returns the share of its capacity that it uses with `added_bytes` more. It is infinite while
+    /// the capacity is unknown.
+    pub fn compute_data_share(&self, added_bytes: i64) -> f64 {
+        let byte_count = (self.count_intended_bytes() + added_bytes) as f64;
+        self.capacity.map_or(f64::INFINITY, |(max_bytes, _)| byte_count / max_bytes.max(1) as f64)
+    }
+
     /// Returns whether a copy of `partition` fits within its memory and its disk.
     pub fn has_capacity_for(&self, partition: &Partition) -> bool {
-        let byte_count = self.count_intended_bytes() + partition.weight - BASE_WEIGHT;
-        self.capacity
-            .is_some_and(|(max_bytes, _)| byte_count as f64 <= MAX_DATA_SHARE * max_bytes as f64)
+        self.compute_data_share(partition.weight - BASE_WEIGHT) <= MAX_DATA_SHARE
     }
 
     /// Returns whether it may take part in one more repair, drain or rebalancing copy.

@@ -1,0 +1,11 @@
+# `migrate` broke the zone rule, and pins moved
+
+**Found by** a model tester of placement.
+
+**Symptom.** `migrate` beside a restarting backup put two copies into one zone. After an outage of over 10 s, a pin belonged to a server that no operator had chosen.
+
+**Cause.** The choice of the replaced member ranked a lagging copy above the zone rule. A repair overwrote the preferred primary and kept the pin.
+
+**Fix.** The zone rule ranks first. A pin stays with its server, which gets its copy back even while balancing is paused. It passes to a successor at the same address, and a drain or removal ends it with a warning.
+
+**Test.** `migration_beside_a_restarting_backup_keeps_three_zones`, `pinned_primary_returns_after_its_copy_was_repaired` and `drain_ends_the_pin_instead_of_moving_it`.
