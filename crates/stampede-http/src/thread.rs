@@ -28,7 +28,6 @@ use crate::routes::Dispatcher;
 use crate::{EventLoop, Gateway, HttpOptions};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the headers of a request, and the input and output that a connection buffers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
@@ -101,7 +100,7 @@ impl ConnectionService {
         while let Some(socket) = sockets.recv().await {
             tokio::spawn(self.clone().serve_until_evicted(socket, shutdown.watcher()));
         }
-        _ = timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await;
+        shutdown.shutdown().await;
     }
 
     async fn serve_until_evicted(self, accepted: AcceptedSocket, watcher: Watcher) {

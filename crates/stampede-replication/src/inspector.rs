@@ -122,12 +122,17 @@ impl<'a> ReplicaInspector<'a> {
     }
 
     /// Returns whether this server can stop without interrupting the partition, or waiting is
-    /// useless because another of its servers is stopping too.
+    /// useless because the whole cluster is being stopped.
     pub fn can_stop_safely(self) -> bool {
         let Self { replica, view: View { turn, peers, .. } } = self;
         let Some(configuration) = replica.get_configuration() else { return true };
         let others = configuration.iterate_members().filter(|&member| member != turn.member);
-        if others.clone().any(|member| peers.is_stopping(member.server)) {
+        // A server that has exited can rejoin only while the two others run.
+        let has_live_member = others.clone().any(|member| peers.is_live(member));
+        let is_stopping = |member: Member| {
+            peers.is_stopping(member.server) && (peers.is_live(member) || !has_live_member)
+        };
+        if others.clone().any(is_stopping) {
             return true;
         }
         let is_covered = replica.copy.log.get_settled_configuration().is_some()

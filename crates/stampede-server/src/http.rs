@@ -4,7 +4,6 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::Registry;
 use stampede_client::ClientOptions;
@@ -22,8 +21,6 @@ use crate::thread::spawn_thread;
 const MAX_PENDING_REQUESTS_PER_CONNECTION: usize = 4;
 /// Marks the connections of a gateway in a cluster without credentials. It grants no access.
 pub(crate) const GATEWAY_TOKEN: &str = "stampede-gateway";
-/// How long a stop waits for the requests in progress.
-const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct HttpService {
     pub monitor: Arc<ServerMonitor>,
@@ -89,11 +86,11 @@ impl HttpService {
         result.expect_err("only a stop ends the service without an error")
     }
 
-    /// Stops accepting requests and waits for those in progress.
+    /// Stops accepting requests and waits for those in progress. The caller bounds the wait.
     pub async fn stop(self) {
         drop(self.stop_sender);
         if !self.exit.is_terminated() {
-            tokio::time::timeout(STOP_TIMEOUT, self.exit).await.ok();
+            self.exit.await.ok();
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The commands `init`, `status`, `migrate`, `drain` and `balance`.
 
+mod http_shutdown;
+
 mod replacement;
 
 use serde_json::Value;
