@@ -74,6 +74,11 @@ pub enum Probe {
         /// Names the other process.
         reason: String,
     },
+    /// It is refused unless the receiver reaches it at its advertised address.
+    CheckAddress(ServerIdentity),
+    /// It answers the [`RequestCallback`](crate::peer::PeerMessage::RequestCallback) with this id.
+    /// The connection stays open, and the receiver sends a [`Hello`] after its reply.
+    Callback(u64),
 }
 
 impl Caller {

@@ -40,6 +40,10 @@ pub enum PeerMessage<'a> {
     /// The limit at which the sender is, so that the partitions that it holds must not grow, or
     /// `None` once it is below its limits again.
     Limit(Option<GrowthLimit>),
+    /// Asks the server to dial the sender, which cannot dial it, and to name this id.
+    RequestCallback(u64),
+    /// A [`Self::Agent`] from the planner for this server, which the planner does not reach.
+    RelayedAgent(Relay, ServerId, AgentMessage),
     /// For the primary of the addressed data partition. It has its own encoding.
     #[serde(skip)]
     Commit(Relay, CommitMessage<'a>),

@@ -182,6 +182,10 @@ impl Replica {
             }
             Message::FetchImage { epoch, round, source, minimum } => {
                 if consensus.follow_primary(sender, epoch, copy, context).is_some() {
+                    // The primary knows only its own links. The probe keeps a suspicion from expiring.
+                    context.peers.probe_peer(source, context.turn.now);
+                    let is_unreachable = context.peers.is_unreachable(source);
+                    let source = if is_unreachable { sender.server } else { source };
                     copy.request_image(source, minimum, round, context);
                 }
                 send_rejection(sender.server, round, copy, context);

@@ -77,7 +77,8 @@ fn check_readiness(state: &ServerState) -> Result<(), NotReady> {
     if state.disk.lock_status().error.is_some() {
         return Err(NotReady::DiskFailing);
     }
-    check_workers(state, |status| status.readiness)
+    check_workers(state, |status| status.readiness)?;
+    if state.is_reachable.load(Ordering::Relaxed) { Ok(()) } else { Err(NotReady::Unreachable) }
 }
 
 fn check_workers(

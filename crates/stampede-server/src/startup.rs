@@ -106,9 +106,9 @@ async fn start_threads(
     let (workers, inputs) = (0..info.worker_count)
         .map(|_| create_worker_input())
         .collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
-    let disk = DiskQueue::new(options.memory_limit_bytes);
     let (failure_sender, mut failures) = mpsc::channel(1);
     let state = Arc::new(ServerState {
+        disk: DiskQueue::new(options.memory_limit_bytes),
         options,
         budgets,
         info,
@@ -118,11 +118,12 @@ async fn start_threads(
         peer_incarnations: Default::default(),
         peer_addresses: Default::default(),
         workers,
-        disk,
         runtime: Handle::current(),
         start: Instant::now(),
         join: Default::default(),
         dial_limiter: Default::default(),
+        callbacks: Default::default(),
+        is_reachable: Default::default(),
         full_queue_count: Default::default(),
         guest_queue: Default::default(),
         is_out_of_memory: Default::default(),

@@ -19,6 +19,7 @@ use crate::disk::DiskQueue;
 use crate::error::ServerError;
 use crate::mailbox::MailboxSender;
 use crate::metrics::IoCounters;
+use crate::net::callback::Callbacks;
 use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
 use crate::net::join::JoinState;
@@ -75,6 +76,9 @@ pub(crate) struct ServerState {
     pub peer_incarnations: PeerIncarnations,
     pub join: JoinState,
     pub dial_limiter: DialLimiter,
+    pub callbacks: Callbacks,
+    /// Whether peers can connect to the advertised address.
+    pub is_reachable: AtomicBool,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,
     /// Runs tasks on the control thread.

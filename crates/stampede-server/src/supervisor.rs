@@ -18,6 +18,7 @@ use crate::growth::monitor_memory;
 use crate::health::{forward_status_requests, report_lost_quorums};
 use crate::http::HttpService;
 use crate::net::join::join_cluster;
+use crate::net::reachability::monitor_reachability;
 use crate::signals::ServerSignals;
 use crate::state::ServerState;
 use crate::worker::Message;
@@ -46,6 +47,7 @@ impl Supervisor {
         tokio::spawn(reload_credentials(state.credentials.clone(), reload));
         spawn_permanent_task(&state, purge_free_memory);
         spawn_permanent_task(&state, monitor_memory);
+        spawn_permanent_task(&state, monitor_reachability);
         spawn_permanent_task(&state, forward_status_requests);
         spawn_permanent_task(&state, report_lost_quorums);
         spawn_permanent_task(&state, monitor_disk_space);
@@ -76,7 +78,7 @@ impl Supervisor {
             () = drain => {}
             () = signals.wait_for_interrupt() => tracing::warn!("handover ended by another signal"),
             () = sleep(drain_timeout) => {
-                tracing::warn!(?drain_timeout, "some partitions lack two other current members");
+                tracing::warn!(?drain_timeout, "some partitions lack two other current members, or HTTP requests still run");
             }
         }
 

@@ -7,7 +7,7 @@ use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::handshake::AccessLevel;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::image::ImageAction;
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
@@ -21,6 +21,7 @@ use super::admission::access::{check_operation_access, check_table_access};
 use super::admission::metadata::MetadataKind;
 use super::forwarding::publish_response_key;
 use super::marks::Mark;
+use super::relay::relay_agent_message;
 use super::restore::handle_restore_request;
 use super::{LocalEvent, Worker};
 use crate::{ClientHandle, Destination, Environment, Origin};
@@ -35,6 +36,12 @@ impl Worker {
             // Not reading this connection would not stop the responses to requests on other ones.
             publish_response_key(client, None, &mut self.environment);
         }
+    }
+
+    /// Returns a peer that the driver must dial, and the id of its request.
+    #[inline]
+    pub fn pop_callback_request(&mut self) -> Option<(ServerId, u64)> {
+        self.ingress.callback_requests.pop()
     }
 
     pub(super) fn handle_event(&mut self, event: LocalEvent) {
@@ -171,6 +178,25 @@ impl Worker {
             PeerMessage::Silence => {
                 environment.peers.bypass_peer(sender.server, environment.turn.now);
                 environment.events.broadcast_event(|| LocalEvent::Silence(sender.server));
+            }
+            PeerMessage::RequestCallback(id) => {
+                self.ingress.callback_requests.push((sender.server, id))
+            }
+            PeerMessage::RelayedAgent(relay, target, message) => {
+                if target != environment.turn.member.server {
+                    let destination = (target, frame.partition);
+                    return relay_agent_message(
+                        sender.server,
+                        relay,
+                        destination,
+                        message,
+                        environment,
+                    );
+                }
+                // The reports of this server need a relay too.
+                environment.peers.bypass_peer(relay.server, environment.turn.now);
+                environment.events.broadcast_event(|| LocalEvent::Silence(relay.server));
+                self.handle_server_message(sender, frame, PeerMessage::Agent(message));
             }
             PeerMessage::Agent(message) => {
                 let (agent, mut context) = self.split_agent();

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stampede_base::ByteQueue;
+use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_transport::{LocalFrames, Origin};
 
@@ -21,6 +22,8 @@ pub(super) struct Ingress {
     pub frame_count: u64,
     /// The number of requests received for this worker's partitions.
     pub request_count: u64,
+    /// The peers that have asked to be dialed, each with the id of its request.
+    pub callback_requests: Vec<(ServerId, u64)>,
 }
 
 /// The client requests that other workers have read for this one.

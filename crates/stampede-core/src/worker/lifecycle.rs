@@ -1,5 +1,6 @@
 //! The start and the end of a worker: replay, readiness, and the graceful stop.
 
+pub(super) mod isolation;
 mod readiness;
 
 use rustc_hash::FxHashMap;

@@ -9,6 +9,7 @@ use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
 
+use super::relay::find_agent_relay;
 use crate::{ClientHandle, Destination};
 use crate::{Environment, Replica};
 
@@ -59,6 +60,10 @@ impl PlannerService {
         relay: Relay,
         message: PlannerMessage,
     ) {
+        if relay.hop_count > 0 {
+            let Environment { peers, turn, .. } = &mut *context.environment;
+            peers.record_relayed_message(relay.server, turn.now, &turn.settings);
+        }
         // The answer needs the address of a server that is not in the table yet.
         let servers = &mut context.environment.view.routing.servers;
         if let PlannerMessage::Report(report) = &message
@@ -96,11 +101,21 @@ impl PlannerService {
         // Routes are hints and primaries check commands, so committed state needs no quorum round.
         let is_committed = replica.get_commit_index() >= self.last_written_index;
         for (server, partition, message) in messages {
-            let (destination, message) = (Destination::Server(server), PeerMessage::Agent(message));
-            if is_committed {
-                environment.outbox.send(destination, partition, &message);
-            } else {
-                replica.get_primary_handle().hold_output(destination, partition, &message);
+            // The direct copy is sent too, because a relay may not know the address of a new server.
+            let relayed = find_agent_relay((server, partition), &[], environment).map(|next_hop| {
+                let origin = environment.turn.member.server;
+                let relay = Relay { server: origin, partition: PartitionId::SYSTEM, hop_count: 0 };
+                (next_hop, PeerMessage::RelayedAgent(relay, server, message.clone()))
+            });
+            for (server, message) in
+                relayed.into_iter().chain([(server, PeerMessage::Agent(message))])
+            {
+                let destination = Destination::Server(server);
+                if is_committed {
+                    environment.outbox.send(destination, partition, &message);
+                } else {
+                    replica.get_primary_handle().hold_output(destination, partition, &message);
+                }
             }
         }
         for (client, request_id, response) in responses {

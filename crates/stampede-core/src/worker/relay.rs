@@ -1,6 +1,8 @@
-//! What a server does with a peer's message for a primary that it is not.
+//! What a server does with a peer's message for a primary that it is not, or for another server.
 
+use stampede_protocol::control::AgentMessage;
 use stampede_protocol::frame::Frame;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{PeerMessage, Relay};
 
@@ -11,6 +13,41 @@ use crate::{Destination, Environment, Origin};
 const MAX_HOP_COUNT: u8 = 4;
 /// From this hop count on, a message waits for an election however long that has taken.
 const PARKING_HOP_COUNT: u8 = 2;
+
+/// Returns a server outside `visited` to pass on a message for the agent of `partition` on `target`,
+/// if the direct link may have failed.
+pub(super) fn find_agent_relay(
+    (target, partition): (ServerId, PartitionId),
+    visited: &[ServerId],
+    Environment { view, peers, turn, .. }: &Environment,
+) -> Option<ServerId> {
+    if !peers.is_unreachable(target) {
+        return None;
+    }
+    // A primary reaches one of its backups, and a server that reports reaches a system replica.
+    let partition = if partition == PartitionId::NONE { PartitionId::SYSTEM } else { partition };
+    view.find_next_hop(view.routing.get_route(partition)?, visited, peers, turn.now)
+}
+
+/// Passes the planner's `message`, which came from `sender`, on toward `target`.
+#[cold]
+pub(super) fn relay_agent_message(
+    sender: ServerId,
+    relay: Relay,
+    (target, partition): (ServerId, PartitionId),
+    message: AgentMessage,
+    environment: &mut Environment,
+) {
+    if relay.hop_count >= MAX_HOP_COUNT {
+        return;
+    }
+    // No timeout tells a relay that its own link has failed.
+    environment.peers.probe_peer(target, environment.turn.now);
+    let next_hop = find_agent_relay((target, partition), &[relay.server, sender], environment);
+    let relay = Relay { hop_count: relay.hop_count + 1, ..relay };
+    let message = PeerMessage::RelayedAgent(relay, target, message);
+    environment.outbox.send(Destination::Server(next_hop.unwrap_or(target)), partition, &message);
+}
 
 impl Partition {
     /// Keeps `message` until an election ends, or passes it on toward the primary and tells its

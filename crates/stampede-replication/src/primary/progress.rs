@@ -266,7 +266,9 @@ impl Progress {
 
     /// Returns whether the follower responds, although perhaps from far behind.
     pub fn is_responsive(&self, view: View<'_>) -> bool {
-        let stall_timeout = view.turn.settings.failure_timeout * STALL_TIMEOUT_FACTOR;
+        let Settings { failure_timeout, keepalive_interval, .. } = view.turn.settings;
+        // The follower of an idle partition has only the keepalive rounds to acknowledge.
+        let stall_timeout = (failure_timeout * STALL_TIMEOUT_FACTOR).max(2 * keepalive_interval);
         !view.peers.is_suspected(self.server) && view.turn.now - self.last_advance < stall_timeout
     }
 

@@ -190,7 +190,7 @@ pub(super) async fn send_probe(
     Ok(call_server(state, address, Caller::Probe(probe), time_limit).await?.1)
 }
 
-async fn call_server(
+pub(super) async fn call_server(
     state: &ServerState,
     address: &str,
     caller: Caller,
@@ -208,10 +208,18 @@ pub(super) async fn connect_as(
     tls: Option<Arc<rustls::ClientConfig>>,
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
     let socket = connect_socket(address, CONNECT_TIMEOUT).await?;
-    let mut transport = match tls.map(TlsConnector::from) {
+    let transport = match tls.map(TlsConnector::from) {
         Some(tls) => Either::Right(tls.connect(get_tls_server_name(), socket).await?.into()),
         None => Either::Left(socket),
     };
+    introduce_caller(caller, transport).await
+}
+
+/// Sends the `Hello` of `caller` on `transport`, and returns who answered.
+pub(super) async fn introduce_caller(
+    caller: Caller,
+    mut transport: Transport,
+) -> Result<(Transport, ServerIdentity), HandshakeError> {
     write_message(&mut transport, &Hello::new(caller)).await?;
     let body = read_body(&mut transport).await?;
     let reply: HelloReply = decode(&body).map_err(create_invalid_request)?;

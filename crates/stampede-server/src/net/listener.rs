@@ -19,7 +19,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
 
 use super::duplicate_id::{check_unique_id, register_peer};
@@ -29,6 +29,7 @@ use super::handshake::{
 };
 use super::handshake_pool::HandshakePool;
 use super::join::{create_starting_error, wait_for_acceptance};
+use super::reachability::check_address;
 use super::{Remote, proxy, select_receiver};
 use crate::error::ServerError;
 use crate::http::GATEWAY_TOKEN;
@@ -131,13 +132,21 @@ async fn admit_connection(
     socket: TcpStream,
 ) -> Result<(), HandshakeError> {
     socket.set_nodelay(true)?;
-    let mut transport = match &state.credentials {
+    let transport = match &state.credentials {
         Some(credentials) if is_tls_client(&socket).await? => {
             let acceptor = TlsAcceptor::from(credentials.get_listener_tls_config());
             Either::Right(acceptor.accept(socket).await?.into())
         }
         _ => Either::Left(socket),
     };
+    admit_transport(state, transport).await
+}
+
+/// Answers the `Hello` on an accepted connection or a callback.
+pub(super) async fn admit_transport(
+    state: &Arc<ServerState>,
+    mut transport: Transport,
+) -> Result<(), HandshakeError> {
     let (worker_index, remote, grant) = match admit_caller(state, &mut transport).await {
         Ok(Admission::Worker { worker_index, remote, grant }) => (worker_index, remote, grant),
         Ok(Admission::Proxy { target, token }) => {
@@ -150,8 +159,12 @@ async fn admit_connection(
                 Err(error) => refuse_connection(state, transport, error).await,
             };
         }
-        Ok(Admission::Probe(_)) => {
+        Ok(Admission::Probe(probe)) => {
             write_message(&mut transport, &HelloReply::Ok(state.get_identity())).await?;
+            if let Probe::Callback(callback_id) = probe {
+                state.callbacks.complete_request(callback_id, transport);
+                return Ok(());
+            }
             return Ok(transport.shutdown().await?);
         }
         Err(HandshakeError::Refused(error)) => {
@@ -195,6 +208,7 @@ async fn admit_caller(
         {
             state.report_failure(ServerError::DuplicateId(reason.clone()));
         }
+        Admission::Probe(Probe::CheckAddress(identity)) => check_address(state, identity).await?,
         Admission::Probe(_) => {}
         _ if !state.join.has_started() => return Err(create_starting_error(state).into()),
         _ => {}
@@ -234,7 +248,9 @@ fn authenticate_caller(
         Either::Left(_) => return Err(create_error("this server requires TLS; set the CA file")),
     };
     let certificate = tls.and_then(|tls| tls.peer_certificates()?.first());
-    let has_server_certificate = certificate.is_some_and(is_server_certificate);
+    // On a callback the certificate is that of the proxy, and the caller is its client.
+    let is_callback = matches!(transport, Either::Right(TlsStream::Client(_)));
+    let has_server_certificate = !is_callback && certificate.is_some_and(is_server_certificate);
     let admit_client = |token: &str| {
         let grant = state.credentials.as_ref().map(|credentials| {
             let grant = credentials.authenticate_token(token);

@@ -1,6 +1,7 @@
 //! Connections. The control thread accepts, dials and authenticates them, and then hands each to a
 //! worker as a [`Stream`], so name resolution and TLS handshakes never delay a worker.
 
+pub(crate) mod callback;
 pub(crate) mod dialer;
 pub(crate) mod duplicate_id;
 mod handshake;
@@ -8,6 +9,7 @@ mod handshake_pool;
 pub(crate) mod join;
 pub(crate) mod listener;
 mod proxy;
+pub(crate) mod reachability;
 mod stream;
 
 use stampede_protocol::handshake::{AccessLevel, ServerIdentity};

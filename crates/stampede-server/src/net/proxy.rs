@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use stampede_credentials::Credentials;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -13,11 +14,14 @@ use stampede_protocol::handshake::{Caller, ServerIdentity};
 use stampede_protocol::id::ServerId;
 use tokio::io::copy_bidirectional_with_sizes;
 
-use super::dialer::connect_as;
+use super::callback::request_callback;
+use super::dialer::{connect_as, introduce_caller};
 use super::handshake::{Transport, configure_transport};
 use crate::state::ServerState;
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// A dial that takes longer than this is accompanied by a request for a callback.
+const CALLBACK_DELAY: Duration = Duration::from_millis(30);
 
 /// Connects to the peer `target` as a client with `token`. The address is only what a peer once
 /// announced, so no byte of the client may reach it before it has answered as `target`.
@@ -34,7 +38,19 @@ pub(super) async fn connect_target(
     let address = state.lock_peer_addresses().get(&target).cloned();
     let address = address.ok_or_else(|| create_error("that server is not one of its peers"))?;
     let tls = state.credentials.as_deref().map(Credentials::get_client_tls_config);
-    let result = connect_as(Caller::Client { token }, &address, tls).await;
+    let caller = Caller::Client { token };
+    let mut dial = std::pin::pin!(connect_as(caller.clone(), &address, tls));
+    let mut callback = std::pin::pin!(async {
+        tokio::time::sleep(CALLBACK_DELAY).await;
+        Some(introduce_caller(caller, request_callback(state, target).await?).await)
+    });
+    let result = tokio::select! {
+        result = &mut dial => if result.is_ok() { result } else { callback.await.unwrap_or(result) },
+        result = &mut callback => match result {
+            Some(result) => result,
+            None => dial.await,
+        },
+    };
     let (transport, identity) = result.map_err(|error| create_error(&error.to_string()))?;
     if identity.info.id != target {
         return Err(create_error(&format!("server {} has its address", identity.info.id)));

@@ -92,6 +92,11 @@ impl WorkerIo {
                 Message::DialFailed(server) => {
                     self.network.handle_dial_failure(core, server);
                 }
+                Message::RequestCallback(server, callback_id, receipt) => {
+                    if self.network.request_callback(server, callback_id) {
+                        receipt.try_send(()).ok();
+                    }
+                }
                 Message::FindAddress(server, sender) => {
                     let info = core.get_routing().servers.get(&server);
                     sender.send(info.map(|info| info.address.clone())).ok();

@@ -21,7 +21,7 @@ use stampede_http::EventLoopHost;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::SyncReport;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use self::batching::TurnBatching;
 use self::io::WorkerIo;
@@ -29,6 +29,7 @@ pub(crate) use self::shared_thread::GuestQueue;
 use self::shared_thread::{is_sharing_due, share_thread};
 use self::sharing_policy::SharingPolicy;
 use crate::mailbox::{Mailbox, WAKER_TOKEN};
+use crate::net::callback::dial_callback;
 use crate::net::{Remote, Stream};
 use crate::state::{ServerState, WorkerStatus};
 
@@ -48,6 +49,9 @@ pub(crate) enum Message {
     Synced(SyncReport),
     Connected(Box<(Stream, Remote)>),
     DialFailed(ServerId),
+    /// If the worker has a connection to this peer, it requests the callback with this id, and sends
+    /// a receipt.
+    RequestCallback(ServerId, u64, mpsc::Sender<()>),
     /// Asks for the address of a server in the worker's routing table.
     FindAddress(ServerId, oneshot::Sender<Option<String>>),
     /// Asks the worker to renew its [`WorkerStatus`].
@@ -169,6 +173,9 @@ impl WorkerLoop {
         self.io.now = now;
         let deadline = self.core.run_turn(now, &mut self.io);
         self.io.finish_turn(&self.core);
+        while let Some((requester, id)) = self.core.pop_callback_request() {
+            self.state.runtime.spawn(dial_callback(Arc::clone(&self.state), requester, id));
+        }
         if now >= self.next_load_period {
             self.finish_load_period(now);
         }

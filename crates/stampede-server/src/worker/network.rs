@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering;
 use mio::Registry;
 use rustc_hash::FxHashMap;
 use stampede_core::{ClientHandle, Origin, Worker};
-use stampede_protocol::id::ServerId;
+use stampede_protocol::frame::write_frame;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::Timestamp;
 
 use super::connections::{ClosedConnection, Connections};
@@ -99,6 +101,17 @@ impl Network {
         } else if let Some(failure_count) = link.queue_frames(frames) {
             self.pending_dials.push((server, failure_count));
         }
+    }
+
+    /// Returns false if the worker has no connection to `server`.
+    pub fn request_callback(&mut self, server: ServerId, callback_id: u64) -> bool {
+        let Some(connection_id) = self.links.get(&server).and_then(Link::get_connection_id) else {
+            return false;
+        };
+        let mut frame = Vec::new();
+        write_frame(&mut frame, PartitionId::NONE, &PeerMessage::RequestCallback(callback_id));
+        self.connections.send(connection_id, &frame);
+        true
     }
 
     pub fn start_dials(&mut self, core: &Worker) {

@@ -1,6 +1,11 @@
 //! Joining, repair, drain, evenness, the status and the client generation.
 
+mod capacity;
+mod failed_links;
+mod manual_placement;
+mod probes;
 mod problems;
+mod shutdown;
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -15,7 +15,8 @@ use stampede_sim::{Body, Message, Options, Simulation, Verdict};
 use crate::support::*;
 
 /// The messages that follow timers, whatever the clients do.
-const PERIODIC_NAMES: [&str; 5] = ["Ping", "Pong", "Planner", "Agent", "GetRouting"];
+const PERIODIC_NAMES: [&str; 6] =
+    ["Ping", "Pong", "Planner", "Agent", "RelayedAgent", "GetRouting"];
 /// Enough time for the rounds that nobody waits for.
 const SETTLING_TIME: Duration = Duration::from_millis(100);
 

@@ -1,5 +1,6 @@
 //! TLS, tokens and peer certificates.
 
+mod callbacks;
 mod readers;
 mod reload;
 

@@ -12,6 +12,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::AgentContext;
 use super::commands::CommandLog;
+use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
 
 /// A worker is under pressure if its requests wait this long, and it is busy enough to be the cause.
@@ -161,6 +162,7 @@ impl WorkerMeter {
         commands: &CommandLog,
     ) -> WorkerSample {
         let AgentContext { environment, partitions, engine } = context;
+        probe_sampled_peers(environment);
         let now = environment.turn.now;
         let window = (now - std::mem::replace(&mut self.sampled_at, now)).max(MIN_WINDOW);
         let committed_count = engine.statistics.counters.committed_count;

@@ -4,6 +4,7 @@ use stampede_protocol::control::Redundancy;
 use stampede_protocol::id::{PartitionId, ServerId};
 
 use super::Worker;
+use super::isolation::is_isolated;
 
 /// Why a server fails a probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,6 +24,9 @@ pub enum NotReady {
     /// It suspects all of its peers.
     #[error("the server reaches none of its peers")]
     Isolated,
+    /// Its peers cannot dial it, or have not tried yet.
+    #[error("no peer connects to the advertised address; check --advertise-host and firewalls")]
+    Unreachable,
     /// Its log cannot be written.
     #[error("the disk refuses writes")]
     DiskFailing,
@@ -57,10 +61,7 @@ impl Worker {
         if environment.view.client_generation.is_none() {
             return Err(NotReady::Starting);
         }
-        let is_isolated =
-            environment.peers.iterate_suspected(environment.turn.now).next().is_some()
-                && environment.peers.iterate_responsive(environment.turn.now).next().is_none();
-        if is_isolated { Err(NotReady::Isolated) } else { Ok(()) }
+        if is_isolated(environment) { Err(NotReady::Isolated) } else { Ok(()) }
     }
 
     /// If this succeeds on all workers of a server, any one server of the cluster may be stopped.

@@ -1,0 +1,40 @@
+//! Servers of different capacities.
+
+use std::time::Duration;
+
+use stampede_core::Resources;
+use stampede_protocol::id::ServerId;
+use stampede_sim::{Options, Simulation};
+
+use super::count_replicas;
+
+fn create_filled_cluster(server_count: usize, partition_bytes: usize) -> Simulation {
+    let mut simulation =
+        Simulation::new(Options { partition_count: 32, ..Options::new(1, server_count) });
+    for partition in simulation.list_partitions() {
+        simulation.load_rows(partition, 1, partition_bytes);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    simulation
+}
+
+#[test]
+fn full_server_gives_copies_to_larger_servers_that_hold_as_many_bytes() {
+    let (mut simulation, server) = (create_filled_cluster(4, 100_000), ServerId(4));
+    let (_, copy_count) = count_replicas(&simulation, server);
+    let max_disk_data_bytes = copy_count as u64 * 100_000;
+    simulation.set_resources(server, Resources { max_disk_data_bytes, ..Resources::default() });
+    simulation.set_out_of_memory(server, true);
+    simulation.run_for(Duration::from_secs(5));
+    assert!(count_replicas(&simulation, server).1 <= copy_count * 9 / 10);
+}
+
+#[test]
+fn small_partitions_count_toward_the_capacity_of_a_new_server() {
+    let mut simulation = create_filled_cluster(3, 20_000);
+    let (server, max_disk_data_bytes) = (simulation.add_server(2), 200_000);
+    simulation.set_resources(server, Resources { max_disk_data_bytes, ..Resources::default() });
+    simulation.run_for(Duration::from_secs(10));
+    let (_, copy_count) = count_replicas(&simulation, server);
+    assert!((1..=8).contains(&copy_count), "{copy_count} copies");
+}

@@ -1,0 +1,50 @@
+//! An operator's placement keeps the zone rule, and outlasts a repair.
+
+use std::time::Duration;
+
+use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::id::ServerId;
+use stampede_sim::Options;
+
+use super::count_zones;
+use crate::support::{HOME, create_cluster};
+
+#[test]
+fn migration_beside_a_restarting_backup_keeps_three_zones() {
+    let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 6) });
+    for server in [3, 2, 1] {
+        simulation.migrate(HOME, ServerId(server));
+    }
+    simulation.kill_server(ServerId(2));
+    simulation.run_for(Duration::from_secs(2));
+    // Server 4 is in the zone of server 1.
+    simulation.migrate(HOME, ServerId(4));
+    simulation.start_server(ServerId(2));
+    simulation.wait_until_healthy();
+    assert_eq!(count_zones(&simulation, HOME), 3);
+}
+
+#[test]
+fn pinned_primary_returns_after_its_copy_was_repaired() {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    let pinned = simulation.find_spare_server(HOME);
+    simulation.migrate(HOME, pinned);
+    simulation.call_planner(PlannerRequest::SetPinned(HOME, true)).unwrap();
+    simulation.kill_server(pinned);
+    simulation.run_for(Duration::from_secs(20));
+    assert!(!simulation.get_members(HOME).contains(&pinned));
+    simulation.start_server(pinned);
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(simulation.find_primary(HOME), Some(pinned));
+}
+
+#[test]
+fn drain_ends_the_pin_instead_of_moving_it() {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    let pinned = simulation.find_primary(HOME).unwrap();
+    simulation.call_planner(PlannerRequest::SetPinned(HOME, true)).unwrap();
+    simulation.call_planner(PlannerRequest::SetDraining(pinned, true)).unwrap();
+    simulation.run_for(Duration::from_secs(5));
+    assert!(!simulation.get_members(HOME).contains(&pinned));
+    assert!(!simulation.fetch_cluster_status().partitions[0].is_pinned);
+}

@@ -1,0 +1,62 @@
+//! The status and the probes match the state of the cluster.
+
+use std::time::Duration;
+
+use stampede_core::NotReady;
+use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::admin::status::ServerState;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_sim::{Options, Simulation};
+
+use crate::support::{create_cluster, to_millis};
+
+#[test]
+fn new_planner_knows_that_a_server_is_down() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    simulation.migrate(PartitionId::SYSTEM, ServerId(1));
+    simulation.kill_server(ServerId(4));
+    simulation.run_for(Duration::from_secs(30));
+    simulation.migrate(PartitionId::SYSTEM, ServerId(2));
+    assert_eq!(simulation.fetch_cluster_status().servers[3].state, ServerState::Down);
+    simulation.call_planner(PlannerRequest::SetDraining(ServerId(3), true)).unwrap_err();
+
+    simulation.start_server(ServerId(4));
+    simulation.run_for(Duration::from_secs(5));
+    simulation.migrate(PartitionId::SYSTEM, ServerId(1));
+    assert_eq!(simulation.fetch_cluster_status().servers[3].state, ServerState::Up);
+}
+
+#[test]
+fn server_without_copies_is_not_serving_while_it_is_isolated() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let server = simulation.add_server(2);
+    let check_serving = |simulation: &Simulation| {
+        simulation.iterate_workers(server).try_for_each(|worker| worker.check_serving())
+    };
+    simulation.disconnect(server, ServerId(3));
+    simulation.run_for(Duration::from_secs(12));
+    assert_eq!(check_serving(&simulation), Ok(()));
+    simulation.isolate_from_servers(server);
+    for _ in 0..10 {
+        simulation.run_for(Duration::from_secs(2));
+        assert_eq!(check_serving(&simulation), Err(NotReady::Isolated));
+    }
+    simulation.heal_network();
+    simulation.wait_until("the server is serving", |simulation| check_serving(simulation).is_ok());
+}
+
+#[test]
+fn idle_cluster_with_a_short_failure_timeout_stays_healthy() {
+    let mut options = Options { partition_count: 32, ..Options::new(1, 3) };
+    options.settings.failure_timeout = to_millis(60);
+    options.settings.ping_interval = to_millis(12);
+    let mut simulation = create_cluster(options);
+    for _ in 0..10 {
+        simulation.run_for(to_millis(1130));
+        // A new planner asks for reports, at another phase of the keepalive rounds.
+        let members = simulation.get_members(PartitionId::SYSTEM);
+        simulation.migrate(PartitionId::SYSTEM, members[1]);
+        simulation.run_for(to_millis(200));
+        assert!(simulation.fetch_cluster_status().is_healthy());
+    }
+}
