@@ -124,6 +124,24 @@ impl<'a> Members<'a> {
         })
     }
 
+    /// Returns why no server outside the partition can replace `lost`, if there is such a server.
+    pub fn describe_blocked_repair(self, lost: ServerId) -> Option<&'static str> {
+        let outsiders = self.cluster.servers.values().filter(|server| {
+            server.mode == ServerMode::Active
+                && server.capacity.is_some()
+                && !server.is_down(self.cluster.now)
+                && !self.partition.route.replicas.contains(&server.info.id)
+        });
+        outsiders.clone().next()?;
+        let mut targets =
+            outsiders.filter(|server| !server.is_out_of_memory() && self.can_store_copy(server));
+        if targets.clone().next().is_none() {
+            return Some("no other server has the memory and disk space for a copy");
+        }
+        (!targets.any(|target| self.is_zone_allowed(lost, target)))
+            .then_some("no server in a permitted zone has the memory and disk space for a copy")
+    }
+
     /// Returns a draining server to replace the member `lost`, if every other running server is a
     /// member. The partition would otherwise stay at two copies.
     pub fn choose_draining_target(self, lost: ServerId) -> Option<ServerId> {

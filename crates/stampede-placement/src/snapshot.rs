@@ -1,12 +1,18 @@
 //! The planner's view of the cluster, for a status.
 
-use stampede_protocol::admin::snapshot::{ClusterSnapshot, PartitionSnapshot, ServerSnapshot};
+use stampede_protocol::admin::snapshot::{
+    BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot, ServerSnapshot,
+};
 use stampede_protocol::control::PartitionReport;
 use stampede_protocol::id::ServerId;
 
 use crate::cluster::{Cluster, Partition};
+use crate::members::Members;
 use crate::moves::MoveDriver;
 use crate::record::ServerMode;
+
+/// The number of waiting repairs that one snapshot examines. Each reads all servers.
+const MAX_EXAMINED_REPAIR_COUNT: usize = 64;
 
 pub(crate) fn take_snapshot(
     cluster: &Cluster,
@@ -43,5 +49,19 @@ pub(crate) fn take_snapshot(
         load: partition.load,
     };
     snapshot.partitions = cluster.partitions.iter().map(describe_partition).collect();
+    add_blocked_repairs(cluster, &mut snapshot.partitions);
     snapshot
+}
+
+fn add_blocked_repairs(cluster: &Cluster, snapshots: &mut [PartitionSnapshot]) {
+    let waiting = cluster.partitions.iter().zip(snapshots).filter_map(|(partition, snapshot)| {
+        let members = Members { cluster, partition };
+        let lost = members.find_lost_member().filter(|_| partition.placement.active_move.is_none());
+        Some((members, lost?, snapshot.report.as_mut()?))
+    });
+    for (members, lost, report) in waiting.take(MAX_EXAMINED_REPAIR_COUNT) {
+        if let Some(cause) = members.describe_blocked_repair(lost) {
+            report.failure = Some((BLOCKED_REPAIR_MOVE_ID, cause.to_owned()));
+        }
+    }
 }

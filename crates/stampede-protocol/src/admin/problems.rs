@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 
 use super::latency::Stage;
+use super::snapshot::BLOCKED_REPAIR_PREFIX;
 use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
 use crate::error::ErrorCode;
 
@@ -67,7 +68,12 @@ fn check_copies(status: &ClusterStatus) -> Option<Problem> {
         Some(servers) => format!("Start or replace {servers}"),
         None => "A copy is catching up, or does not answer its primary".to_owned(),
     };
-    let advice = format!("Only two copies are current, so stop no further server. {next_step}.");
+    let mut advice =
+        format!("Only two copies are current, so stop no further server. {next_step}.");
+    let mut reasons = status.partitions.iter().filter_map(|partition| partition.reason.as_ref());
+    if let Some((_, cause)) = reasons.find_map(|reason| reason.split_once(BLOCKED_REPAIR_PREFIX)) {
+        advice += &format!(" The repair is blocked: {cause}. Add servers or raise their limits.");
+    }
     Some(Problem { severity: Severity::Warning, summary, advice })
 }
 

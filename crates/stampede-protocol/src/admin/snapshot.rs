@@ -19,6 +19,12 @@ use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::routing::{Route, RoutingTable, ServerInfo};
 
+/// In a snapshot, a [`PartitionReport::failure`] with this id, which no move has, says why the repair
+/// cannot start.
+pub const BLOCKED_REPAIR_MOVE_ID: u64 = 0;
+/// Precedes that cause at the end of [`PartitionStatus::reason`].
+pub(super) const BLOCKED_REPAIR_PREFIX: &str = "the repair is blocked: ";
+
 /// The number of hot rows that a server reports and that a status lists.
 pub const HOT_ROW_COUNT: usize = 10;
 
@@ -183,11 +189,18 @@ impl PartitionSnapshot {
         };
         let missing = self.route.replicas.iter().filter(|server| !replicas.contains(server));
         let causes = BTreeSet::from_iter(missing).into_iter().filter_map(describe_member);
+        let failure = self.report.as_ref().and_then(|report| report.failure.as_ref());
+        let blocked_repair = failure
+            .filter(|(move_id, _)| *move_id == BLOCKED_REPAIR_MOVE_ID)
+            .map(|(_, cause)| format!("{BLOCKED_REPAIR_PREFIX}{cause}"));
         let (state, reason) = if self.report.is_none() {
             let reason: Vec<_> = std::iter::once(self.describe_outage()).chain(causes).collect();
             (PartitionState::Unavailable, Some(reason.join("; ")))
         } else if replicas.len() < REPLICA_COUNT {
-            (PartitionState::Degraded, Some(causes.collect::<Vec<_>>().join("; ")))
+            (
+                PartitionState::Degraded,
+                Some(Vec::from_iter(causes.chain(blocked_repair)).join("; ")),
+            )
         } else {
             (PartitionState::Healthy, None)
         };

@@ -19,6 +19,20 @@ fn create_filled_cluster(server_count: usize, partition_bytes: usize) -> Simulat
 }
 
 #[test]
+fn status_names_the_lack_of_space_that_blocks_a_repair() {
+    let mut simulation = create_filled_cluster(4, 20_000);
+    for server in simulation.list_servers() {
+        let resources = Resources { max_disk_data_bytes: 500_000, ..Resources::default() };
+        simulation.set_resources(server, resources);
+    }
+    simulation.kill_server(ServerId(4));
+    simulation.run_for(Duration::from_secs(15));
+    let problems = simulation.fetch_cluster_status().problems;
+    let expected = "The repair is blocked: no other server has the memory and disk space";
+    assert!(problems.iter().any(|problem| problem.advice.contains(expected)), "{problems:?}");
+}
+
+#[test]
 fn full_server_gives_copies_to_larger_servers_that_hold_as_many_bytes() {
     let (mut simulation, server) = (create_filled_cluster(4, 100_000), ServerId(4));
     let (_, copy_count) = count_replicas(&simulation, server);
