@@ -49,7 +49,7 @@ A version is a log index, and nothing that survives says how far the lost log we
 | Skip a fixed 2^40 indexes | Two restores of one backup reuse each other's versions |
 | Skip a random number | Reuse is improbable, but a later restore may issue lower versions than an earlier one |
 | Put the lineage into the version | Exceeds 2^53, which JSON readers round. A restore starts no lineage |
-| Continue at the operator's clock in microseconds | Chosen. It holds while a log averages under a million entries a second. A clock that is behind the log, or outside the years 2026 to 2112, gets the random skip |
+| Continue at the operator's clock in microseconds | Chosen, and [later given a minimum skip](versions-from-the-wall-clock.md). It holds while a log averages under a million entries a second. A clock that is behind the log, or outside the years 2026 to 2112, gets the random skip |
 
 `--trust-disks` skips too, because a rolled-back disk can make it lose commits. Skipping by an image would copy every partition
 before it serves again. So the barrier is an entry that carries its own index. It also holds the configuration and a

@@ -2,33 +2,62 @@
 //!
 //! A client may still hold a version that a lost commit wrote, so no later write may get it. No
 //! surviving copy knows how far the lost log went, nor how often a backup was restored elsewhere.
-//! But a log grows by less than one entry per microsecond, so if every partition continues at the
-//! Unix time in microseconds, that time is above all earlier versions. See `journal/forced-recovery.md`.
+//! So each command skips more indexes than the lost log can have used, including the skips of the
+//! lesser commands in it. See `journal/versions-from-the-wall-clock.md`.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::recovery::ForcedQuorum;
 
-/// The years 2026 to 2112. Versions stay below 2^53, so that every JSON parser reads them exactly.
-const PLAUSIBLE_CLOCK_US: Range<u64> = 1_767_225_600_000_000..1 << 52;
-/// How many indexes are skipped if the clock is wrong. At 100,000 entries a second, the lost log
-/// would take 127 days to reach the lowest.
-const FALLBACK_SKIPPED_COUNT: Range<u64> = 1 << 40..1 << 41;
+/// Trusted disks lose entries only if one was rolled back. At 100,000 a second, this is 12 hours.
+const TRUSTED_SKIPPED_COUNT: Range<u64> = 1 << 32..1 << 33;
+/// The entries of 63 days, or 64 recoveries from trusted disks.
+const LOSSY_SKIPPED_COUNT: u64 = 1 << 39;
+/// The entries of 2.8 years, or seven lossy recoveries. Through a chain of 400 restores, versions stay
+/// below 2^53, so that every JSON parser reads them exactly.
+const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
+/// Separates commands whose clocks show the same time.
+const MAX_CLOCK_JITTER_US: u64 = 1 << 18;
+/// The year 2112. A later clock is wrong, and would use up the versions.
+const MAX_CLOCK_US: u64 = 1 << 52;
 
-/// Returns an index above all that a partition has used, of which `known_index` is the highest known.
+/// Returns the first index after a recovery by `quorum`, whose highest known index is `known_index`.
+pub(crate) fn choose_recovery_index(
+    known_index: LogIndex,
+    quorum: &ForcedQuorum,
+    unix_time: Duration,
+    rng: &mut impl Rng,
+) -> LogIndex {
+    if matches!(quorum, ForcedQuorum::NewLineage { .. }) {
+        return skip_indexes(known_index, LOSSY_SKIPPED_COUNT, unix_time, rng);
+    }
+    known_index.saturating_add(rng.random_range(TRUSTED_SKIPPED_COUNT))
+}
+
+/// Returns the first index after the restore of a log that ends at `known_index`.
 pub fn choose_first_index(
     known_index: LogIndex,
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    match u64::try_from(unix_time.as_micros()) {
-        Ok(clock_us) if PLAUSIBLE_CLOCK_US.contains(&clock_us) && clock_us > known_index => {
-            clock_us
-        }
-        _ => known_index.saturating_add(rng.random_range(FALLBACK_SKIPPED_COUNT)),
-    }
+    skip_indexes(known_index, RESTORE_SKIPPED_COUNT, unix_time, rng)
+}
+
+/// Returns an index at least `min_count` above `known_index`, for every `unix_time`. The time only
+/// orders two commands that continue the same log, and so know nothing of each other.
+fn skip_indexes(
+    known_index: LogIndex,
+    min_count: u64,
+    unix_time: Duration,
+    rng: &mut impl Rng,
+) -> LogIndex {
+    let clock_us = (unix_time.as_micros() % u128::from(MAX_CLOCK_US)) as u64;
+    // After a recent skip the log is ahead of the clock, whose low bits then give the order.
+    let base_index = known_index.saturating_add(clock_us % min_count).max(clock_us);
+    base_index.saturating_add(min_count + rng.random_range(0..MAX_CLOCK_JITTER_US))
 }
 
 #[cfg(test)]
@@ -47,14 +76,28 @@ mod tests {
 
     #[test]
     fn later_restore_of_one_backup_continues_above_the_earlier_restore() {
-        assert!(choose_at(50, NOW_US + 1_000_000) > choose_at(50, NOW_US) + 999_999);
+        for known_index in [50, choose_at(50, NOW_US)] {
+            assert!(
+                choose_at(known_index, NOW_US + 1_000_000)
+                    > choose_at(known_index, NOW_US) + 700_000
+            );
+        }
     }
 
     #[test]
-    fn wrong_clock_still_skips_the_lost_indexes() {
-        for (known_index, clock_us) in [(50, 1000), (NOW_US, NOW_US - 1), (50, u64::MAX)] {
-            let skipped_count = choose_at(known_index, clock_us) - known_index;
-            assert!(FALLBACK_SKIPPED_COUNT.contains(&skipped_count), "clock_us {clock_us}");
+    fn every_clock_skips_the_lost_indexes() {
+        for known_index in [50, NOW_US] {
+            for clock_us in [1000, NOW_US - 1, NOW_US + 1, u64::MAX] {
+                let index = choose_at(known_index, clock_us);
+                assert!((known_index + (1 << 43)..1 << 53).contains(&index), "clock_us {clock_us}");
+            }
         }
+    }
+
+    #[test]
+    fn restore_with_a_late_clock_continues_above_a_lossy_recovery_of_its_source() {
+        let (now, rng) = (Duration::from_micros(NOW_US), &mut SmallRng::seed_from_u64(1));
+        let source_index = skip_indexes(50, LOSSY_SKIPPED_COUNT, now, rng);
+        assert!(choose_first_index(50, now - Duration::from_secs(80 * 86_400), rng) > source_index);
     }
 }

@@ -11,7 +11,7 @@ use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, ReplicaStatus};
 use stampede_protocol::routing::ServerInfo;
 
-use crate::choose_first_index;
+use crate::versions::choose_recovery_index;
 
 /// What a partition without a primary needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -81,7 +81,10 @@ impl PartitionPlan {
             },
             _ => ForcedQuorum::TrustedDisks(voters[..].into()),
         };
-        Some(ForcedElection { first_index: choose_first_index(*max_index, unix_time, rng), quorum })
+        Some(ForcedElection {
+            first_index: choose_recovery_index(*max_index, &quorum, unix_time, rng),
+            quorum,
+        })
     }
 }
 

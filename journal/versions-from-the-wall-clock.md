@@ -1,0 +1,22 @@
+# `restore` and `recover` took versions from the wall clock
+
+A model that compared the manual's pages found this; no run had shown it. Both commands continued the log at the operator's Unix time in
+microseconds. If the source had been recovered after the backup, a restore with a clock behind that recovery issued lower
+versions than the source, or the same ones. A clock just ahead of the surviving log skipped almost nothing.
+
+Each command now has a minimum skip, whatever the clock shows, and that exceeds the skips of the lesser commands.
+
+| Command | Skips | Covers a lost log with |
+|---|---|---|
+| `recover --trust-disks` | 2^32 to 2^33, at random | 12 hours at 100,000 entries a second |
+| `recover --accept-data-loss` | 2^39, plus a term that grows with the clock | 63 days, or 64 of the above |
+| `restore` | 2^43, plus a term that grows with the clock | 2.8 years, or seven of the above |
+
+Two commands that continue the same log share no information, so only a clock can order them. Restores and lossy recoveries keep the
+clock for that. A first attempt made the lossy skip random, and `returning_servers` failed: of two rival lineages the one with the higher
+indexes wins, and it must be the later one. So a restore whose clock is over 80 days behind can still stay below a lossy recovery of its source.
+
+Tests: `every_clock_skips_the_lost_indexes` and `restore_with_a_late_clock_continues_above_a_lossy_recovery_of_its_source`.
+
+Versions pass 2^53 after a chain of at least 400 restores. A restore also puts the log 100 to 200 days ahead of the clock. Until the clock
+has caught up, only its low bits order rival lossy recoveries, and those wrap every 6.4 days.
