@@ -136,4 +136,4 @@ In the first, the backlog drained at about 3,000 a second once the arrivals ende
 | No interactive checkouts | all | nearly all |
 
 So the 2% of interactive checkouts set the capacity, and early reservations cost some of it, presumably because they pass the backlog at the offered rate. Neither
-slow turns nor any variant reproduced the fall to a tenth. **It is not explained.**
+slow turns nor any variant reproduced the fall to a tenth. A cause was [found later](slow-rounds-collapse-baskets.md).

@@ -35,6 +35,19 @@ fn goodput_of_contended_transactions_does_not_fall_under_overload() {
 }
 
 #[test]
+fn contended_baskets_keep_their_goodput_when_rounds_are_slow() {
+    let mut experiment = create_experiment(Disturbance::Migration);
+    experiment.options.max_sync_latency = Duration::from_millis(12);
+    experiment.mix =
+        BasketMix { min_size: 2, max_size: 60, interactive_fraction: 0.02, ..experiment.mix };
+    let report = experiment.run_at_rate(1000.0);
+    let periods = &report.timeline[5..];
+    let commit_count: usize = periods.iter().map(|period| period.commit_count).sum();
+    let arrival_count: usize = periods.iter().map(|period| period.arrival_count).sum();
+    assert!(100 * commit_count >= 85 * arrival_count, "{report}");
+}
+
+#[test]
 fn interactive_baskets_end_their_deadlocks_at_once() {
     let mut experiment = create_experiment(Disturbance::Migration);
     experiment.mix =

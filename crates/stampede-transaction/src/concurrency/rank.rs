@@ -5,9 +5,10 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
 
-/// The bounds of the period within which writers precede readers.
+/// The bounds of the period within which writers precede readers. Commits that take more than half of
+/// the maximum form a convoy: see `journal/slow-rounds-collapse-baskets.md`.
 const MIN_PERIOD_US: u64 = 1 << 12;
-const MAX_PERIOD_US: u64 = 1 << 15;
+const MAX_PERIOD_US: u64 = 1 << 19;
 /// The number of intents over which their lifetime is averaged.
 const LIFETIME_SAMPLE_COUNT: u64 = 64;
 /// How far a client's clock may be ahead of the majority's before its priorities are replaced.

@@ -1,0 +1,28 @@
+# Slow rounds collapsed contended baskets
+
+**Found by** a benchmark on a busy machine: with rounds of 6 to 14 ms, baskets fell to [a twentieth](contention-collapse.md#slow-rounds-still-collapse-them) of their goodput.
+
+**Reproduction.** The stability experiment with syncs of up to 12 ms, 2 to 60 rows, half of them reads, and 2% interactive. It committed about 330 of
+1,000 offered a second, and 370 of 4,500, with or without interactive checkouts and with almost no wounds.
+
+**Cause.** Within one period, the adds of a hot row precede its readers. The period follows the lifetime of intents, but was capped at 32 ms. With slow
+rounds, one alternation of adds and reads takes longer than that, so each period started later than the last. The window of `Prepare`s then
+admitted only as many transactions into a period as had ended in 32 ms, so the groups stayed small.
+
+**Fix.** The cap is 512 ms.
+
+| Simulator, one run of 6 s each, commits a second in each half second after the first 1.5 s | 32 ms | 128 ms | 512 ms |
+|---|---|---|---|
+| 1,000 offered | 290 to 340 | all, p50 392 ms | all, p50 94 ms |
+| 4,500 offered | 310 to 422 | 742 to 3,492 | 1,322 to 3,962 |
+| 700 offered, 20% interactive | 156 to 260 | | 112 to 904 |
+| 2,000 offered, 1 to 10 rows, 5% interactive, syncs of up to 24 ms | 1,066 to 1,422 | | 1,472 to 2,300 |
+
+**Test.** `contended_baskets_keep_their_goodput_when_rounds_are_slow`.
+
+**Cost.** While intents last over 16 ms on average, a reader of a contended row can wait for up to 512 ms of later adds, instead of 32.
+
+**Without a clear gain:** a minimum window of 4,096 `Prepare`s, and a period of four lifetimes.
+
+**What remains.** The period takes about a second to grow, and above the capacity the goodput still varies by a factor of three or more.
+The backlog after a slow server still drains only at the spare capacity.
