@@ -166,3 +166,5 @@ Seed 12037927 at `c2034cd` fails, one of 40,000. Slow links to a server's backup
 
 Seeds 13046396 and 13081039 at `67d3325`, two of 100,000, end with the same refusal of a probe, 0.4 and 1.0 s after the faults were
 repaired. Both have three servers of one worker and 320 partitions, and their histories had passed the check. Their cause was not traced.
+
+Both this and the timeouts of a saturated disk were fixed later: see [refusals](refusals-outlast-an-overload.md) and [timeouts](saturated-disk-causes-timeouts.md).

@@ -40,6 +40,8 @@ const SHEDDING_PERIOD: Duration = Duration::from_millis(750);
 /// Once requests are shed, the queue holds this multiple of the limit, and a flow above its share of
 /// that is refused on arrival.
 const SHEDDING_QUEUE_FACTOR: usize = 2;
+/// Refusals on arrival end once the queue has been empty for this long.
+const DRAINED_PERIOD: Duration = Duration::from_millis(20);
 const MIN_FLOW_SHARE: usize = 4 * QUANTUM;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The requests that leave the queue at once. A whole backlog would make turns of tens of milliseconds.
@@ -93,6 +95,10 @@ pub(super) struct AdmissionQueue {
     /// How many more requests may start before the next [`Self::update_limit`].
     free_count: usize,
     last_shed: Option<Timestamp>,
+    /// When a request last left the queue to start.
+    last_dequeued_at: Timestamp,
+    /// The end of the last [`DRAINED_PERIOD`] in which the queue was empty.
+    drained_at: Timestamp,
     flows: BTreeMap<Flow, ByteQueue<QueuedRequest>>,
     last_served_flow: Option<Flow>,
     queued_count: usize,
@@ -118,6 +124,8 @@ impl Default for AdmissionQueue {
             limit: InFlightLimit::default(),
             free_count: InFlightLimit::default().get_count(),
             last_shed: None,
+            last_dequeued_at: Timestamp::default(),
+            drained_at: Timestamp::default(),
             flows: BTreeMap::new(),
             last_served_flow: None,
             queued_count: 0,
@@ -186,6 +194,12 @@ impl AdmissionQueue {
         let is_hot = class == Class::Ordinary && self.count_request(frame.partition);
         let flow = Flow { client, class: if is_hot { Class::Hot } else { class } };
         let is_shedding = self.is_shedding(environment.turn.now);
+        if self.queued_bytes == 0 && environment.turn.now - self.last_dequeued_at >= DRAINED_PERIOD
+        {
+            self.drained_at = environment.turn.now;
+        }
+        // Otherwise each burst would be refused, and so extend an overload that has ended.
+        let has_standing_queue = is_shedding && self.last_shed >= Some(self.drained_at);
         let flow_count = self.flows.len().max(1);
         let queue = self.flows.entry(flow).or_default();
         let exceeds_share =
@@ -193,7 +207,7 @@ impl AdmissionQueue {
         let max_length =
             (SHEDDING_QUEUE_FACTOR * self.limit.get_count() / flow_count).max(MIN_FLOW_SHARE);
         let is_excess = request.is_overdue(is_shedding, environment.turn.now)
-            || (is_shedding && queue.get_length() >= max_length);
+            || (has_standing_queue && queue.get_length() >= max_length);
         if (is_excess && class != Class::Settlement)
             || (self.queued_bytes >= MAX_QUEUED_BYTES && exceeds_share)
         {
@@ -265,7 +279,7 @@ impl AdmissionQueue {
             else {
                 if self.flows.is_empty() { break } else { continue }
             };
-            self.last_served_flow = Some(flow);
+            (self.last_served_flow, self.last_dequeued_at) = (Some(flow), now);
             let remaining_count = std::cell::Cell::new(QUANTUM.min(self.free_count));
             queue.drain_while(
                 |_| remaining_count.get() > 0,

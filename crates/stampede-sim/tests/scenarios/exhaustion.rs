@@ -95,7 +95,11 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
 
 /// Offers `rate` deposits a second to disks that cannot keep up. Returns the commits per second too.
 fn overload_disks(rate: u64, timeout: Duration) -> (f64, Tally) {
-    let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    overload_disks_with_seed(1, rate, timeout)
+}
+
+fn overload_disks_with_seed(seed: u64, rate: u64, timeout: Duration) -> (f64, Tally) {
+    let mut options = Options { worker_counts: vec![1; 3], ..Options::new(seed, 3) };
     options.disk_byte_cost = Duration::from_micros(2);
     let mut simulation = create_cluster(options);
     let start = simulation.get_time();
@@ -123,6 +127,37 @@ fn goodput_holds_when_overloaded_disks_could_delay_rounds_beyond_the_timeout() {
     assert!(goodput >= 0.85 * capacity, "{goodput:.0} of {capacity:.0} commits a second");
     // Some requests time out before the first slow round has lowered the limit.
     assert!(tally.other_count * 100 < tally.committed_count, "{tally:?}");
+}
+
+#[test]
+fn sudden_overload_of_the_disks_causes_refusals_instead_of_timeouts() {
+    for seed in 2..=5 {
+        let (_, tally) = overload_disks_with_seed(seed, 21_000, to_millis(500));
+        assert!(tally.other_count * 100 < tally.committed_count, "seed {seed}: {tally:?}");
+    }
+}
+
+#[test]
+fn burst_after_an_overload_is_not_refused() {
+    let options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let servers = simulation.list_servers();
+    let delay_links = |simulation: &mut Simulation, delay| {
+        for &source in &servers {
+            for &destination in servers.iter().filter(|&&server| server != source) {
+                simulation.delay_link(source, destination, delay);
+            }
+        }
+    };
+    delay_links(&mut simulation, to_millis(50));
+    assert!(offer_load(&mut simulation, 3000, 3).refused_count > 0);
+    delay_links(&mut simulation, Duration::ZERO);
+    simulation.run_for(to_millis(100));
+
+    let deposit = create_deposit(&simulation, &[HOME]);
+    let mut tickets = Vec::from_iter((0..500).map(|_| simulation.start_transaction(1, &deposit)));
+    tickets.retain(|&ticket| simulation.wait_for_transaction(ticket).is_err());
+    assert_eq!(tickets.len(), 0, "deposits failed after the overload");
 }
 
 #[test]

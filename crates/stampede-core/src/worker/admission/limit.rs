@@ -23,6 +23,8 @@ const IDLE_LIMIT: usize = 4096;
 /// longer one is taken for a queue in front of a saturated disk.
 const TIMEOUT_DIVISOR: u32 = 8;
 const MIN_ROUND_TARGET: Duration = Duration::from_millis(60);
+/// How much longer than the previous round one may be at the start of an overload.
+const ROUND_GROWTH_FACTOR: u32 = 3;
 
 /// How long all responses up to `time` have waited for replication.
 #[derive(Clone, Copy, Default)]
@@ -154,8 +156,10 @@ impl InFlightLimit {
         let target = MIN_ROUND_TARGET.max(self.timeout / TIMEOUT_DIVISOR);
         self.round_latency = (self.round_latency * 7 + latency.min(target)) / 8;
         let peak_count = std::mem::take(&mut self.peak_count);
-        if latency > target {
-            self.round_limit = self.round_limit.min(peak_count as f32);
+        // The next sample may come too late, so the limit applies before the target is reached.
+        if latency > target / ROUND_GROWTH_FACTOR {
+            let headroom = target.div_duration_f32(latency).max(1.0);
+            self.round_limit = self.round_limit.min(peak_count as f32 * headroom);
         }
         // A change shows only one `latency` later, so half of the correction takes that long.
         let latency = latency.max(target / 4);
