@@ -98,7 +98,9 @@ class Injector:
 
     def erase_disk(self) -> None:
         """Restart a server with an empty disk."""
-        server = self.rng.choice(self.servers)
+        self._restart_without_disk(self.rng.choice(self.servers))
+
+    def _restart_without_disk(self, server: Server) -> None:
         server.stop_process()
         server.replace_disk(None)
         server.start_process()
@@ -125,10 +127,11 @@ class Injector:
     def kill_all_and_damage_disk(self) -> None:
         """Kill all servers at once, and restart them, one with a damaged data directory."""
         self._kill_processes()
-        damage_directory(self.rng.choice(self.servers).data_directory, self.rng)
+        damaged_server = self.rng.choice(self.servers)
+        damage_directory(damaged_server.data_directory, self.rng)
         for server in self.servers:
             server.start_process()
-        self._recover_from_lost_disk()
+        self._recover_from_lost_disk(damaged_server)
 
     def exhaust_memory(self) -> None:
         """Run a server with a memory limit that it already exceeds."""
@@ -172,16 +175,17 @@ class Injector:
     def kill_all_servers(self) -> None:
         """Kill all servers at once, and restart them, in half of the cases one without its disk."""
         self._kill_processes()
-        if is_disk_lost := self.rng.random() < 0.5:
-            self.rng.choice(self.servers).replace_disk(None)
+        erased_server = self.rng.choice(self.servers) if self.rng.random() < 0.5 else None
+        if erased_server:
+            erased_server.replace_disk(None)
         for server in self.rng.sample(self.servers, len(self.servers)):
             server.start_process()
             time.sleep(self.rng.uniform(0, 0.3))
-        if is_disk_lost:
-            self._recover_from_lost_disk()
+        if erased_server:
+            self._recover_from_lost_disk(erased_server)
 
-    def _recover_from_lost_disk(self) -> None:
-        """Run `recover --trust-disks` if partitions need it although every server answers."""
+    def _recover_from_lost_disk(self, server: Server) -> None:
+        """Run `recover --trust-disks` if the lost state of `server` alone blocks partitions."""
 
         def try_recovery() -> bool:
             result = self.cluster.run_command("recover")
@@ -189,7 +193,11 @@ class Injector:
                 return False
             plan = json.loads(result.stdout)["plan"]
             blocked = [entry for entry in plan["partitions"] if entry["remedy"] == "trust_disks"]
-            if blocked and not any(entry["unreachable_servers"] for entry in blocked):
+            if blocked and all(
+                (entry["unreachable_servers"], entry["stateless_servers"])
+                == ([], [server.server_id])
+                for entry in blocked
+            ):
                 self.cluster.run_command("recover", "--trust-disks", "--yes")
             return not plan["partitions"]
 
@@ -203,12 +211,13 @@ class Injector:
 
     def kill_all_during_fetch(self) -> None:
         """Restart a server with an empty disk, and kill all while it fetches its partitions."""
-        self.erase_disk()
+        erased_server = self.rng.choice(self.servers)
+        self._restart_without_disk(erased_server)
         time.sleep(self.rng.uniform(0.1, 1.5))
         self._kill_processes()
         for server in self.servers:
             server.start_process()
-        self._recover_from_lost_disk()
+        self._recover_from_lost_disk(erased_server)
 
     def kill_during_catch_up(self) -> None:
         """Isolate a server, and kill a random one just after the links return."""
