@@ -18,7 +18,7 @@ use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
 use crate::service::Timer;
-use crate::service::reservations::LeaseExtension;
+use crate::service::reservations::{LeaseExpiries, LeaseExtension};
 use crate::work_budget::WorkBudget;
 use crate::{Messenger, PartitionService, Statistics};
 
@@ -33,7 +33,9 @@ pub(crate) struct Policies {
     pub period: PeriodEstimator,
     pub timeouts: TimeoutEstimator,
     pub lease_extension: LeaseExtension,
-    /// The partitions that left a `Prepare` unanswered at that time, and have sent nothing since.
+    pub lease_expiries: LeaseExpiries,
+    /// The partitions that left a `Prepare` or inquiries unanswered at that time, and have sent nothing
+    /// since.
     pub unresponsive_partitions: FxHashMap<PartitionId, Timestamp>,
 }
 

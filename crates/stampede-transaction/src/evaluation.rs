@@ -42,6 +42,7 @@ pub(crate) fn evaluate_operations<'a>(
     if deferral == Deferral::All {
         return Evaluation::Deferred;
     }
+    execution.is_reservation = is_reservation;
     for _ in 0..MAX_EXPIRY_ROUND_COUNT {
         let source = Source {
             rows: context.primary.get_state().get_store(Space::Rows),
@@ -88,9 +89,9 @@ pub(crate) fn evaluate_operations<'a>(
     Evaluation::Deferred
 }
 
-/// Finds a version check on a row that the blocked `execution` writes and for which other
-/// transactions hold or await reservations. They will change the version, so waiting would only delay
-/// the retry.
+/// Finds a version check on a row that the blocked `execution` writes and for which older
+/// transactions hold or await reservations. They are likely to change the version, so waiting would only
+/// delay the retry. A retry keeps its age, and so eventually waits.
 fn find_contended_check(
     context: &mut Context,
     execution: &Execution,

@@ -1,7 +1,7 @@
 //! Protects an attempt of an interactive transaction: schedules its rows, reserves them, and
 //! releases both.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -29,6 +29,8 @@ pub(super) struct PendingReservation<T> {
     reads: Transaction,
     /// The number of partitions that have not answered their `Reserve`.
     remaining_count: usize,
+    /// Whether those `Reserve`s are empty, and only wait for partitions without a reachable primary.
+    is_probing: bool,
     /// When the `Reserve`s were sent.
     reserve_time: Timestamp,
 }
@@ -62,15 +64,33 @@ impl<T> ClientMachine<T> {
         let reservation = self.rng.random();
         let session = Session { reservation: Some(reservation), ..session };
         (transaction.0.session, transaction.0.scheduler) = (Some(session), scheduler);
+        // The transaction would hold its other rows while it waits for these partitions.
+        let mut unreachable = BTreeSet::from_iter(reads.iterate().map(|read| locate_key(read.key)));
+        unreachable.retain(|&partition| {
+            !is_local && self.executor.router.find_primary(partition, self.executor.now).is_none()
+        });
         let pending = PendingReservation {
             token,
             transaction,
             session,
             reads,
-            remaining_count: 0,
+            remaining_count: unreachable.len(),
+            is_probing: !unreachable.is_empty(),
             reserve_time: Timestamp::default(),
         };
-        match scheduler {
+        if unreachable.is_empty() {
+            return self.request_rows(reservation, pending);
+        }
+        for partition in unreachable {
+            let submission = Submission::new(Kind::Reserve, session, &[]).with_partition(partition);
+            let continuation = Continuation::Reservation(reservation, Box::default());
+            self.executor.submit_request(submission, continuation);
+        }
+        self.reservations.insert(reservation, pending);
+    }
+
+    fn request_rows(&mut self, reservation: u64, pending: PendingReservation<T>) {
+        match pending.transaction.0.scheduler {
             Some(scheduler) => self.submit_schedule(reservation, pending, scheduler),
             None => self.submit_reserves(reservation, pending),
         }
@@ -137,12 +157,16 @@ impl<T> ClientMachine<T> {
         answer: Answer,
     ) {
         let Some(mut pending) = self.reservations.remove(&reservation) else { return };
-        if let Answer::Success(results) = answer {
-            pending.transaction.0.handle_reservation(reads, &results);
+        match answer {
+            Answer::Success(_) if reads.get_operation_count() == 0 => {}
+            Answer::Success(results) => pending.transaction.0.handle_reservation(reads, &results),
+            _ => pending.is_probing = false,
         }
         pending.remaining_count -= 1;
         if pending.remaining_count > 0 {
             self.reservations.insert(reservation, pending);
+        } else if std::mem::take(&mut pending.is_probing) {
+            self.request_rows(reservation, pending);
         } else {
             self.contended_rows.record_reserve_latency(self.executor.now - pending.reserve_time);
             let step = pending.transaction.0.resume_attempt();

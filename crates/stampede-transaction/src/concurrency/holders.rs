@@ -27,7 +27,7 @@ pub(crate) struct HeldLocks {
     is_stalled: bool,
 }
 
-/// One holder's use of one lock. The claims on a lock form a doubly linked list, the newest first.
+/// One holder's use of one lock. The claims on a lock form two doubly linked lists, the newest first.
 #[derive(Default)]
 pub(super) struct Claim {
     /// The intent, or `None` for a reservation.
@@ -69,8 +69,8 @@ impl Holders {
         let claim_index = self.claims.allocate_item();
         self.claims.prefetch_free_item(1);
         let claim = &mut self.claims[claim_index];
-        let next = lock.first_claim.replace(claim_index);
         let mode = access.mode;
+        let next = lock.get_first_claim_mut(mode).replace(claim_index);
         claim.intent = if let Holder::Intent(slot) = holder { Some(slot) } else { None };
         claim.rank = requester.rank;
         claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();
@@ -87,6 +87,7 @@ impl Holders {
         }
         match next {
             Some(next) => self.claims[next].previous = Some(claim_index),
+            None if mode == Mode::Guard => {}
             None => lock.oldest_claim_number = self.next_number,
         }
         self.next_number += 1;
@@ -112,11 +113,11 @@ impl Holders {
         lock.holder_counts[mode as usize] -= 1;
         match previous {
             Some(previous) => self.claims[previous].next = next,
-            None => lock.first_claim = next,
+            None => *lock.get_first_claim_mut(mode) = next,
         }
         if let Some(next) = next {
             self.claims[next].previous = previous;
-        } else if let Some(previous) = previous {
+        } else if let Some(previous) = previous.filter(|_| mode != Mode::Guard) {
             lock.oldest_claim_number = self.claims[previous].number;
         }
         self.claims.free_item(claim_index);
@@ -134,8 +135,10 @@ impl Holders {
     /// Iterates over the claims on `lock`.
     pub fn iterate_claims(&self, lock: &Lock) -> impl Iterator<Item = &Claim> {
         let get_claim = |claim_index: u32| &self.claims[claim_index];
-        std::iter::successors(lock.first_claim.map(get_claim), move |claim| {
-            claim.next.map(get_claim)
+        [lock.first_claim, lock.first_guard_claim].into_iter().flat_map(move |first_claim| {
+            std::iter::successors(first_claim.map(get_claim), move |claim| {
+                claim.next.map(get_claim)
+            })
         })
     }
 

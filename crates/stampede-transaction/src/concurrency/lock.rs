@@ -24,7 +24,7 @@ pub(super) struct Lock {
     pub user_count: u32,
     /// Indexed by mode.
     pub holder_counts: [u32; Mode::ALL.len()],
-    /// The start of the list of the holders' claims.
+    /// The start of the list of the holders' claims, without those in [`Mode::Guard`].
     pub first_claim: Option<u32>,
     /// The number of the last claim in that list, if there is one.
     pub oldest_claim_number: ClaimNumber,
@@ -33,6 +33,8 @@ pub(super) struct Lock {
     /// Empty for a range.
     pub sort_key: SortKey,
     pub ledger: Ledger,
+    /// The start of the list of the claims in [`Mode::Guard`], for which no read waits.
+    pub first_guard_claim: Option<u32>,
     /// A release reads none of the fields from here on.
     pub addition: LatestAddition,
     /// The holder in [`Mode::Reserve`].
@@ -53,6 +55,12 @@ impl Lock {
             Extent::Row(sort_key) => self.sort_key = SortKey::from_slice(sort_key),
             Extent::Range(range) => self.range = Some(Box::new(range.clone())),
         }
+    }
+
+    /// Returns the start of the list that holds the claims in `mode`.
+    #[inline]
+    pub fn get_first_claim_mut(&mut self, mode: Mode) -> &mut Option<u32> {
+        if mode == Mode::Guard { &mut self.first_guard_claim } else { &mut self.first_claim }
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 //! All of it is derived state. A new primary rebuilds its part from the replicated intents.
 
 mod addition;
+mod client_clock;
 mod escrow;
 mod holders;
 mod lock;
@@ -21,10 +22,11 @@ use smallvec::smallvec;
 
 use stampede_store::GroupHash;
 
+pub(crate) use self::client_clock::ClientClock;
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
 use self::lock_table::LockTable;
-pub(crate) use self::rank::{ClientClock, PeriodEstimator, Rank};
+pub(crate) use self::rank::{PeriodEstimator, Rank};
 pub(crate) use self::requester::{Requester, Verdict};
 use self::wait_queue::WaiterClass;
 pub(crate) use self::wait_queue::WaiterId;
@@ -111,15 +113,19 @@ impl LockManager {
         is_free
     }
 
-    /// Returns whether a reservation is held or queued for the row of `access`.
+    /// Returns whether a reservation that is older than `requester` is held or queued for the row of
+    /// `access`.
     pub fn has_reservation(&self, access: &Access, requester: &Requester) -> bool {
         let (group, extent) = requester.locate_access(access);
         let mut is_found = false;
         self.table.visit_extent(group, extent, |id| {
             let lock = &self.table[id];
+            let is_older =
+                |claim: &holders::Claim| claim.mode == Mode::Reserve && claim.rank < requester.rank;
             is_found |= lock.range.is_none()
-                && (lock.holder_counts[Mode::Reserve as usize] > 0
-                    || lock.has_older_waiter(&[Mode::Reserve], Rank::LAST));
+                && (lock.has_older_waiter(&[Mode::Reserve], requester.rank)
+                    || lock.holder_counts[Mode::Reserve as usize] > 0
+                        && self.holders.iterate_claims(lock).any(is_older));
         });
         is_found
     }

@@ -2,7 +2,6 @@
 
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
 
 /// The bounds of the period within which writers precede readers. Commits that take more than half of
@@ -11,10 +10,6 @@ const MIN_PERIOD_US: u64 = 1 << 12;
 const MAX_PERIOD_US: u64 = 1 << 19;
 /// The number of intents over which their lifetime is averaged.
 const LIFETIME_SAMPLE_COUNT: u64 = 64;
-/// How far a client's clock may be ahead of the majority's before its priorities are replaced.
-const MAX_CLOCK_LEAD_US: u64 = 100_000;
-/// Bounds the number of transactions that it takes to follow a new majority.
-const MAX_VOTE_COUNT: u32 = 64;
 
 /// The position of an attempt in wait queues. The lower rank is the older one, and goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,39 +68,6 @@ impl PeriodEstimator {
         }
         let period_us = (2 * self.lifetime_sum_us / LIFETIME_SAMPLE_COUNT).next_power_of_two();
         (priority | (period_us.clamp(MIN_PERIOD_US, MAX_PERIOD_US) - 1)) << 1 | 1
-    }
-}
-
-/// Tracks the clock that most clients use, and keeps a client whose clock is ahead from starving.
-#[derive(Default)]
-pub(crate) struct ClientClock {
-    /// The priority of a new transaction minus this worker's time, in microseconds, wrapping.
-    offset_us: u64,
-    /// The lead of `offset_us` in a majority vote among recent transactions.
-    vote_count: u32,
-}
-
-impl ClientClock {
-    /// Counts the priority of a transaction that may be new.
-    #[inline]
-    pub fn record_priority(&mut self, priority: Priority, now: Timestamp) {
-        let offset_us = priority.0.wrapping_sub(now.0);
-        if (offset_us.wrapping_sub(self.offset_us) as i64).unsigned_abs() <= MAX_CLOCK_LEAD_US {
-            self.vote_count = MAX_VOTE_COUNT.min(self.vote_count + 1);
-            self.offset_us = offset_us;
-        } else if self.vote_count == 0 {
-            self.offset_us = offset_us;
-        } else {
-            self.vote_count -= 1;
-        }
-    }
-
-    /// Replaces a priority that lies in the future by the present.
-    pub fn clamp_priority(&self, priority: Priority, now: Timestamp) -> Priority {
-        let present = now.0.wrapping_add(self.offset_us);
-        let is_ahead =
-            self.vote_count > 0 && priority.0.saturating_sub(present) > MAX_CLOCK_LEAD_US;
-        if is_ahead { Priority(present) } else { priority }
     }
 }
 

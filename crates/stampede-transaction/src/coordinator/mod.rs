@@ -149,9 +149,6 @@ impl Coordinator {
         {
             return Err(error);
         }
-        if reservation.is_none() {
-            context.policies.client_clock.record_priority(execute.priority, context.now);
-        }
         // The participants of a direct attempt validate their own operations.
         let is_split =
             direct_attempt.is_some() && operations.len() <= DirectPrepare::MAX_OPERATION_BYTES;
@@ -237,7 +234,9 @@ impl Coordinator {
         let listed_index = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
                 let Some(index) = task.votes.find_voter(sender.partition) else { return };
-                self.attempts.window.record_message(sender.partition, body, context.now);
+                if !task.is_outside_window {
+                    self.attempts.window.record_message(sender.partition, body, context.now);
+                }
                 return self.attempts.advance_task(context, slot, |task, context| {
                     task.handle_message(context, &mut self.results, sender, index, body)
                 });
@@ -501,7 +500,11 @@ impl Coordinator {
         let Some(slot) = self.attempts.get_next_slot() else {
             return Err(create_overload_error(context, "too many transactions are in progress"));
         };
-        let priority = context.policies.client_clock.clamp_priority(execute.priority, context.now);
+        let priority = context.policies.client_clock.convert_priority(
+            caller.client,
+            execute.priority,
+            context.now,
+        );
         let order = context
             .policies
             .period
@@ -572,6 +575,7 @@ impl Coordinator {
             deadline: context.now + Duration::from_millis(execute.timeout_ms.into()),
             phase,
             is_blocked: false,
+            is_outside_window: is_stalled,
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
             timeout_count: 0,
             waiter: None,

@@ -202,7 +202,7 @@ impl AttemptTable {
     ) {
         let Attempt::Running(task) = &mut self.slots[slot] else { return };
         self.active_task_count -= usize::from(!task.is_blocked);
-        self.window.prepare_count -= task.votes.count_prepares();
+        self.window.prepare_count -= task.count_window_prepares();
         let attempt = task.votes.attempt;
         let progress = step(task, context);
         if task.votes.attempt != attempt {
@@ -210,7 +210,7 @@ impl AttemptTable {
             self.index.remove_value(hash_attempt(home, attempt), slot);
             self.index.insert_value(hash_attempt(home, task.votes.attempt), slot);
         }
-        self.window.prepare_count += task.votes.count_prepares();
+        self.window.prepare_count += task.count_window_prepares();
         self.active_task_count += usize::from(!task.is_blocked);
         if task.trace.is_sampled() {
             task.update_trace(context, &progress);
@@ -248,7 +248,7 @@ impl AttemptTable {
         locks.remove_waiter(&mut task.waiter);
         service.load.remove_request(task.plan.get_request_length());
         self.active_task_count -= usize::from(!task.is_blocked);
-        self.window.prepare_count -= task.votes.count_prepares();
+        self.window.prepare_count -= task.count_window_prepares();
         self.spare_buffers.recycle_plan(&mut task.plan);
         task.identity.id.inspect(|id| self.running_ids.remove_value(KeyHash::from_key(id), slot));
     }

@@ -31,7 +31,7 @@ use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, ImmediateMessage};
 use crate::outcomes::admit_reply;
-use crate::retry::ISOLATION_DELAY;
+use crate::retry::{ISOLATION_DELAY, MIN_VOTE_TIMEOUT};
 use crate::slots::Slot;
 
 /// The vote timeout doubles with each attempt that it ends, so that a slow participant still commits.
@@ -86,6 +86,8 @@ pub(super) struct Task {
     /// The task has waited long for a lock or for an unavailable partition. It uses no CPU time, and
     /// must not keep other requests from being admitted.
     pub is_blocked: bool,
+    /// The task waits for an unavailable partition, and so takes no room in the [window](super::window).
+    pub is_outside_window: bool,
     /// An attempt of the client or of another primary came first. Its intents may have stalled, but are
     /// about to abort.
     pub follows_foreign_attempt: bool,
@@ -117,6 +119,12 @@ impl Task {
             return self.run_phase(context, results);
         }
         self.send_prepares(context)
+    }
+
+    /// Returns the number of the task's `Prepare`s that the [window](super::window) counts.
+    #[inline]
+    pub fn count_window_prepares(&self) -> usize {
+        if self.is_outside_window { 0 } else { self.votes.count_prepares() }
     }
 
     /// Returns whether the task is deferred with so little of its timeout left that its work may be wasted.
@@ -174,7 +182,16 @@ impl Task {
                 return result.unwrap_or_else(|error| self.abort_transaction(context, error));
             }
             (Evaluation::Ready, Phase::Reserving(freshness)) => {
-                grant_reservation(context, &execution, &requester, self.identity.reservation);
+                let (reservation, caller) = (self.identity.reservation, self.callers[0]);
+                if context.policies.lease_expiries.has_expiry_after(caller.client, self.start_time)
+                {
+                    drop(execution);
+                    // A live client sends the request again, and keeps its priority.
+                    let message = "another reservation of this connection expired unused";
+                    return self
+                        .abort_transaction(context, Error::new(ErrorCode::Conflict, message));
+                }
+                grant_reservation(context, &execution, &requester, reservation, caller);
                 send_reserved_rows(
                     context,
                     execution.results,
@@ -465,6 +482,7 @@ impl Task {
             return self.restart_direct_read(context, results);
         }
         self.votes.record_queued(context, index);
+        self.is_outside_window |= is_stalled;
         self.trace.set_row(|| {
             name_first_row(self.plan.get_operations(&self.votes.get_voters()[index].share))
         });
@@ -517,7 +535,10 @@ impl Task {
     ) -> Progress {
         context.record_mark(Mark::ParticipantSilent);
         let address = self.votes.get_voters()[index].get_address(self.votes.attempt);
-        context.policies.unresponsive_partitions.entry(address.partition).or_insert(context.now);
+        let unresponsive = context.policies.unresponsive_partitions.entry(address.partition);
+        // A partition that is merely overloaded sends other messages meanwhile.
+        self.is_outside_window |=
+            context.now - *unresponsive.or_insert(context.now) >= MIN_VOTE_TIMEOUT;
         context.messenger.report_timeout(address);
         if self.votes.record_timeout(context, index) >= ISOLATION_DELAY
             && self.isolate_participant(context, index)

@@ -109,6 +109,8 @@ pub(crate) struct Execution<'a> {
     other_work_bytes: usize,
     has_failed: bool,
     has_large_update: bool,
+    /// Whether the results may exceed one response, up to [`MAX_EXAMINED_BYTES`].
+    pub is_reservation: bool,
     /// The encoded results.
     pub results: &'a mut Vec<u8>,
     /// The deletions of the overdue rows that the execution met. If there are any, its outcome is void.
@@ -128,6 +130,7 @@ impl<'a> Execution<'a> {
             other_work_bytes: 0,
             has_failed: false,
             has_large_update: false,
+            is_reservation: false,
             results,
             overdue_rows: Vec::new(),
         }
@@ -400,6 +403,9 @@ impl<'a> Execution<'a> {
         }
         if self.staged_bytes > MAX_STAGED_BYTES {
             return Err(create_limit_error("written", self.staged_bytes, MAX_STAGED_BYTES));
+        }
+        if self.is_reservation && self.results.len() <= MAX_EXAMINED_BYTES {
+            return Ok(());
         }
         check_results_length(self.results.len())
     }

@@ -6,7 +6,7 @@ use stampede_base::Trace;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::result::read_get_result;
+use stampede_protocol::result::{check_results_length, read_get_result};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Reserve, TransactionResponse};
@@ -34,6 +34,7 @@ pub(crate) fn grant_reservation(
     execution: &Execution,
     requester: &Requester,
     reservation: Option<u64>,
+    caller: Caller,
 ) {
     context.statistics.counters.reservation_count += 1;
     // Two copies of the request may have been in the queue.
@@ -45,6 +46,7 @@ pub(crate) fn grant_reservation(
                 execution,
                 requester,
                 reservation,
+                caller.client,
                 &context.primary,
                 context.now,
             );
@@ -61,6 +63,13 @@ pub(crate) fn send_reserved_rows(
     callers: &[Caller],
     trace: &mut Trace,
 ) {
+    // The rows stay reserved, and the client reads them in several requests.
+    if let Err(error) = check_results_length(results.len()) {
+        for caller in callers {
+            caller.hold_response(&mut context.primary, TransactionResponse::Aborted(error.clone()));
+        }
+        return;
+    }
     let can_send = freshness == Freshness::Committed
         && has_only_committed_rows(results, context.primary.get_commit_index());
     if can_send {
@@ -111,7 +120,8 @@ pub(crate) fn check_reservations(context: &mut Context) {
         let extension = &mut policies.lease_extension;
         state.reservations.record_round_latencies(extension, primary.get_commit_index(), *now);
         let extension = extension.get_duration(*now);
-        state.reservations.release_overdue(locks, &mut service.load, extension, messenger.turn);
+        let (load, expiries) = (&mut service.load, &mut policies.lease_expiries);
+        state.reservations.release_overdue(locks, load, extension, expiries, messenger.turn);
     });
 }
 

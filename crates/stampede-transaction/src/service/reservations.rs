@@ -9,6 +9,7 @@ use stampede_base::Turn;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
+use stampede_transport::ClientHandle;
 
 use super::load::PartitionLoad;
 use crate::concurrency::{HeldLocks, Holder, LockManager, Requester};
@@ -29,6 +30,8 @@ const FAST_ROUND_LATENCY: Duration = Duration::from_millis(10);
 const MAX_ROUND_LATENCY: Duration = Duration::from_millis(500);
 /// A latency sample counts for this multiple of its value.
 const SAMPLE_LIFETIME_FACTOR: u32 = 20;
+/// How long [`LeaseExpiries`] keeps an entry. A request that waits longer costs one more lease.
+const EXPIRY_RETENTION: Duration = Duration::from_secs(60);
 
 /// Extends reservations by the time that their owners wait for slow replication rounds, which is no
 /// sign of a dead client or of a deadlock.
@@ -53,7 +56,27 @@ impl LeaseExtension {
     }
 }
 
+/// When a reservation of each connection last expired. Such a client may be dead, and each of its
+/// queued requests would then hold its rows for another [`LEASE`].
+#[derive(Default)]
+pub(crate) struct LeaseExpiries(FxHashMap<ClientHandle, Timestamp>);
+
+impl LeaseExpiries {
+    fn record_expiry(&mut self, client: ClientHandle, now: Timestamp) {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, expiry| now - *expiry < EXPIRY_RETENTION);
+        }
+        self.0.insert(client, now);
+    }
+
+    /// Returns whether a reservation of `client` has expired after `time`.
+    pub fn has_expiry_after(&self, client: ClientHandle, time: Timestamp) -> bool {
+        self.0.get(&client) > Some(&time)
+    }
+}
+
 pub(crate) struct Reservation {
+    owner: ClientHandle,
     grant_time: Timestamp,
     /// The entry whose commit releases the response to the client (R2).
     awaited_index: LogIndex,
@@ -69,13 +92,20 @@ impl Reservation {
         execution: &Execution,
         requester: &Requester,
         id: u64,
+        owner: ClientHandle,
         primary: &PrimaryHandle,
         now: Timestamp,
     ) -> Self {
         let mut held = HeldLocks::default();
         locks.acquire_locks(execution, requester, Holder::Reservation(id), &mut held);
         let request_bytes = execution.get_accesses().len() * LockManager::BYTES_PER_LOCK;
-        Self { grant_time: now, awaited_index: primary.get_next_index() - 1, held, request_bytes }
+        Self {
+            owner,
+            grant_time: now,
+            awaited_index: primary.get_next_index() - 1,
+            held,
+            request_bytes,
+        }
     }
 }
 
@@ -141,13 +171,15 @@ impl Reservations {
         locks: &mut LockManager,
         load: &mut PartitionLoad,
         extension: Duration,
+        expiries: &mut LeaseExpiries,
         turn: &mut Turn,
     ) {
         let mut overdue = Vec::new();
-        for (&reservation, Reservation { grant_time, held, .. }) in &self.0 {
+        for (&reservation, Reservation { owner, grant_time, held, .. }) in &self.0 {
             let age = (turn.now - *grant_time).saturating_sub(extension);
             if age >= LEASE {
                 turn.record_mark(Mark::ReservationExpired);
+                expiries.record_expiry(*owner, turn.now);
             } else if age >= GRACE_PERIOD && locks.has_older_waiter(held, age) {
                 turn.record_mark(Mark::ReservationPreempted);
             } else {

@@ -1,0 +1,277 @@
+//! No dead client, wrong clock or outage elsewhere keeps a transaction from a contended row.
+
+use std::time::Duration;
+
+use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
+use stampede_client::{Target, TransactionOptions};
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::transaction::{Priority, Reserve, TransactionRequest};
+use stampede_protocol::{Comparison, Row, Scan, Transaction};
+use stampede_sim::{Options, Simulation, Ticket, Verdict};
+
+use crate::support::*;
+
+/// The partition that loses its quorum.
+const UNAVAILABLE: PartitionId = PartitionId(2);
+
+/// Repeats an interactive transaction.
+struct TransactionLoop {
+    client_index: usize,
+    reads: Vec<Transaction>,
+    writes: Transaction,
+    ticket: Option<Ticket>,
+    read_index: usize,
+    commit_count: usize,
+    is_stopping: bool,
+}
+
+impl TransactionLoop {
+    fn new(client_index: usize, reads: &[Transaction], writes: &Transaction) -> Self {
+        let (reads, writes) = (reads.to_vec(), writes.clone());
+        Self {
+            client_index,
+            reads,
+            writes,
+            ticket: None,
+            read_index: 0,
+            commit_count: 0,
+            is_stopping: false,
+        }
+    }
+
+    fn take_step(&mut self, simulation: &mut Simulation) {
+        if self.ticket.is_some_and(|ticket| !simulation.has_reply(ticket)) {
+            return;
+        }
+        let mut transaction;
+        (transaction, self.read_index) =
+            match self.ticket.take().map(|id| simulation.wait_for_reply(id)) {
+                Some(Reply::Interactive(transaction, InteractiveEvent::Restart)) => {
+                    (transaction, 0)
+                }
+                Some(Reply::Interactive(transaction, InteractiveEvent::Read(Ok(_)))) => {
+                    (transaction, self.read_index + 1)
+                }
+                reply => {
+                    if let Some(Reply::Interactive(_, InteractiveEvent::Finished(Ok(_)))) = reply {
+                        self.commit_count += 1;
+                    }
+                    if self.is_stopping {
+                        return;
+                    }
+                    (InteractiveTransaction::new(TransactionOptions::default()), 0)
+                }
+            };
+        self.ticket = Some(simulation.start_request(self.client_index, |machine, token| {
+            if let Some(read) = self.reads.get(self.read_index) {
+                return machine.read(transaction, read, token);
+            }
+            transaction.write(&self.writes).unwrap();
+            machine.commit(transaction, token);
+        }));
+    }
+}
+
+/// Returns `loop_count` loops that read and overwrite the accounts of `partitions`.
+fn create_loops(
+    simulation: &Simulation,
+    client_index: usize,
+    partitions: &[PartitionId],
+    loop_count: usize,
+) -> Vec<TransactionLoop> {
+    let reads = [create_account_reads(simulation, partitions)];
+    let writes = create_deposit(simulation, partitions);
+    (0..loop_count).map(|_| TransactionLoop::new(client_index, &reads, &writes)).collect()
+}
+
+fn create_account_reads(simulation: &Simulation, partitions: &[PartitionId]) -> Transaction {
+    let mut reads = Transaction::new();
+    partitions.iter().for_each(|&partition| reads.get((TABLE, &simulation.find_key(partition))));
+    reads
+}
+
+fn run_loops(simulation: &mut Simulation, loops: &mut [TransactionLoop], duration: Duration) {
+    let end = simulation.get_time() + duration;
+    while simulation.get_time() < end {
+        loops.iter_mut().for_each(|transaction_loop| transaction_loop.take_step(simulation));
+        simulation.run_for(Duration::from_micros(200));
+    }
+}
+
+fn count_commits(loops: &[TransactionLoop]) -> usize {
+    loops.iter().map(|transaction_loop| transaction_loop.commit_count).sum()
+}
+
+/// Returns a cluster in which only [`UNAVAILABLE`] needs the servers that [`kill_quorum`] kills.
+fn create_split_cluster() -> Simulation {
+    let options = Options { worker_counts: vec![1; 6], partition_count: 3, ..Options::new(1, 6) };
+    let mut simulation = create_cluster(options);
+    simulation.move_copies(HOME, &[1, 2, 3].map(ServerId));
+    simulation.move_copies(PARTICIPANT, &[2, 3, 4].map(ServerId));
+    simulation.move_copies(UNAVAILABLE, &[4, 5, 6].map(ServerId));
+    simulation.wait_until_healthy();
+    simulation.run_for(to_millis(2000));
+    simulation
+}
+
+fn kill_quorum(simulation: &mut Simulation) {
+    [5, 6].into_iter().for_each(|server| simulation.kill_server(ServerId(server)));
+}
+
+#[test]
+fn queued_reservations_of_a_frozen_client_delay_others_for_one_lease() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let read = create_account_reads(&simulation, &[HOME]);
+    let priority = Priority(simulation.get_wall_clock_us());
+    for reservation in 0..20 {
+        let reserve =
+            Reserve { reservation, priority, timeout_ms: 5000, operations: read.as_bytes() };
+        let body = RequestBody::Transaction(TransactionRequest::Reserve(reserve));
+        simulation.start_request(2, |machine, token| {
+            machine.call(Target::Primary(HOME), &body, None, token);
+        });
+    }
+    simulation.run_for(to_millis(10));
+    let mut loops = create_loops(&simulation, 1, &[HOME], 1);
+    run_loops(&mut simulation, &mut loops, to_millis(220));
+    assert!(count_commits(&loops) > 0);
+    assert_eq!(simulation.count_marks("reservation expired"), 1);
+}
+
+#[test]
+fn transactions_that_need_an_unavailable_partition_reserve_no_other_row() {
+    let mut simulation = create_split_cluster();
+    let partitions = [HOME, UNAVAILABLE];
+    // After these conflicts the client reserves both rows at the first read.
+    let mut loops = create_loops(&simulation, 1, &[HOME], 8);
+    run_loops(&mut simulation, &mut loops, to_millis(100));
+    loops.iter_mut().for_each(|transaction_loop| transaction_loop.is_stopping = true);
+    run_loops(&mut simulation, &mut loops, to_millis(30));
+    assert!(loops.iter().all(|transaction_loop| transaction_loop.ticket.is_none()));
+    kill_quorum(&mut simulation);
+    simulation.run_for(to_millis(10));
+    let mut loops = create_loops(&simulation, 2, &[HOME], 1);
+    for _ in 0..40 {
+        loops.extend(create_loops(&simulation, 1, &partitions, 1));
+        run_loops(&mut simulation, &mut loops, to_millis(25));
+    }
+    assert_eq!(simulation.count_marks("reservation expired"), 0);
+    assert!(count_commits(&loops) > 100, "{} commits", count_commits(&loops));
+}
+
+#[test]
+fn clients_share_a_row_whatever_their_clocks() {
+    for offset_s in [-10, -1, 10] {
+        for partitions in [&[HOME][..], &[HOME, PARTICIPANT]] {
+            let mut simulation = create_cluster(Options::new(1, 3));
+            simulation.restart_client(2, offset_s * 1_000_000);
+            let create = |client_index| create_loops(&simulation, client_index, partitions, 4);
+            let mut loops = Vec::from_iter((0..3).flat_map(create));
+            run_loops(&mut simulation, &mut loops, to_millis(800));
+            let counts = Vec::from_iter(loops.chunks(4).map(count_commits));
+            let is_fair = counts.iter().all(|&count| count > count_commits(&loops) / 4);
+            assert!(is_fair, "commits {counts:?} with an offset of {offset_s} s");
+        }
+    }
+}
+
+#[test]
+fn read_among_additions_does_not_wait_for_a_guard() {
+    let mut simulation = create_split_cluster();
+    let key = simulation.find_key(PARTICIPANT);
+    simulation.execute(0, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
+    for _ in 0..10 {
+        simulation.execute(1, &create_deposit(&simulation, &[HOME, HOME])).unwrap();
+    }
+    let mut guarded = create_deposit(&simulation, &[UNAVAILABLE]);
+    guarded.check((TABLE, &key)).if_field(FIELD, Comparison::Gte, 0);
+    let [home, participant] = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    simulation.delay_link(home, participant, to_millis(10));
+    let deposit = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
+    let run_deposits = |simulation: &mut Simulation| {
+        for _ in 0..50 {
+            simulation.start_transaction(1, &deposit);
+            simulation.run_for(to_millis(1));
+        }
+    };
+    run_deposits(&mut simulation);
+    let vote_count = intercept(&mut simulation, Verdict::Drop, |message| {
+        message.partition == UNAVAILABLE
+            && matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
+    });
+    simulation.start_transaction(2, &guarded);
+    wait_for_count(&mut simulation, &vote_count, 1);
+    kill_quorum(&mut simulation);
+    for _ in 0..10 {
+        let read = create_account_reads(&simulation, &[PARTICIPANT]);
+        let ticket = simulation.start_transaction(0, &read);
+        run_deposits(&mut simulation);
+        assert!(simulation.has_reply(ticket));
+    }
+}
+
+#[test]
+fn version_check_with_a_write_does_not_starve_among_reservations() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let key = simulation.find_key(HOME);
+    let mut reads = [Transaction::new(), create_account_reads(&simulation, &[HOME])];
+    reads[0].get(("prices", &key));
+    let writes = create_deposit(&simulation, &[HOME]);
+    let mut loops = Vec::from_iter((0..8).map(|_| TransactionLoop::new(1, &reads, &writes)));
+    run_loops(&mut simulation, &mut loops, to_millis(100));
+    let mut change = Transaction::new();
+    change.check(("prices", &key)).if_version(0);
+    change.put(("prices", &key), &Row::new());
+    let ticket = simulation.start_transaction(0, &change);
+    run_loops(&mut simulation, &mut loops, to_millis(300));
+    assert!(simulation.has_reply(ticket));
+    simulation.wait_for_transaction(ticket).unwrap();
+}
+
+#[test]
+fn reads_above_the_result_limit_do_not_starve_beside_a_writer() {
+    let mut options = Options::new(1, 3);
+    options.cpu.kilobyte_cost = Duration::from_micros(1);
+    let mut simulation = create_cluster(options);
+    let key = simulation.find_key(HOME);
+    let mut reads = vec![create_account_reads(&simulation, &[HOME])];
+    for index in 0..10 {
+        let (table, mut write, mut read) =
+            (format!("t{index}"), Transaction::new(), Transaction::new());
+        write.put((&*table, &key), &Row::new().with("padding", vec![0_u8; 900_000]));
+        simulation.execute(0, &write).unwrap();
+        read.scan(&*table, &key, &Scan::new());
+        reads.push(read);
+    }
+    let mut loops = create_loops(&simulation, 1, &[HOME], 1);
+    loops.push(TransactionLoop::new(2, &reads, &create_deposit(&simulation, &[HOME])));
+    run_loops(&mut simulation, &mut loops, to_millis(400));
+    assert!(loops.iter().all(|transaction_loop| transaction_loop.commit_count > 0));
+}
+
+#[test]
+fn prepares_for_an_unavailable_partition_defer_no_other_transaction() {
+    let mut simulation = create_split_cluster();
+    let [stalled, mut contended] =
+        [UNAVAILABLE, PARTICIPANT].map(|other| create_deposit(&simulation, &[HOME, HOME, other]));
+    contended.put(("carts", &simulation.find_key(PARTICIPANT)), &Row::new());
+    for client_index in [0, 1].repeat(10) {
+        simulation.execute(client_index, &create_deposit(&simulation, &[HOME, HOME])).unwrap();
+    }
+    kill_quorum(&mut simulation);
+    for _ in 0..900 {
+        simulation.start_transaction(0, &stalled);
+        simulation.run_for(to_millis(1));
+    }
+    for _ in 0..5 {
+        let tickets = [(); 60].map(|()| {
+            simulation.run_for(to_millis(1) / 2);
+            simulation.start_transaction(1, &contended)
+        });
+        simulation.run_for(to_millis(150));
+        assert!(tickets.iter().all(|&ticket| simulation.has_reply(ticket)));
+    }
+    assert_eq!(simulation.count_marks("task deferred"), 0);
+}
