@@ -236,6 +236,36 @@ impl Engine {
         Ok(())
     }
 
+    /// Records that `request` has reached `partition`, which this worker does not serve.
+    pub fn record_unserved_request(
+        &mut self,
+        partition: PartitionId,
+        request: &TransactionRequest,
+    ) {
+        if let TransactionRequest::Execute(Execute { attempt: Some(attempt), .. }) = *request {
+            self.coordinator.tokens.record_refusal(partition, attempt);
+        }
+    }
+
+    /// Answers `message` for `home`, which this worker does not serve, if its direct attempt came too
+    /// late for this worker's token. The home may have no primary for long. Returns whether it answered.
+    pub fn try_abort_attempt(
+        &self,
+        mut messenger: Messenger,
+        home: PartitionId,
+        relay: Relay,
+        message: &CommitMessage,
+    ) -> bool {
+        let can_abort = matches!(
+            message.body,
+            CommitBody::Prepared { .. } | CommitBody::Queued { .. } | CommitBody::Inquire(_)
+        ) && self.coordinator.tokens.is_unstartable(home, message.attempt);
+        if can_abort {
+            messenger.abort_unstartable_attempt(home, Address::from_sender(relay, message));
+        }
+        can_abort
+    }
+
     /// Handles a message from the primary of another partition.
     #[inline]
     pub fn handle_message(

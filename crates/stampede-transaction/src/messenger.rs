@@ -124,6 +124,17 @@ impl<'a> Messenger<'a> {
         self.outbox.send(Destination::Server(own_server), partition, &(relay, message));
     }
 
+    /// Aborts an attempt that nobody has started or can start, on behalf of `home` (R16). That depends on
+    /// no replicated state, and so needs no marker.
+    pub(crate) fn abort_unstartable_attempt(&mut self, home: PartitionId, address: Address) {
+        if let Some(destination) = self.select_destination(address) {
+            let relay = Relay { server: self.turn.member.server, partition: home, hop_count: 0 };
+            let message =
+                CommitMessage { marker: 0, attempt: address.attempt, body: CommitBody::Abort };
+            self.outbox.send(destination, address.partition, &(relay, message));
+        }
+    }
+
     #[inline]
     pub(crate) fn locate_primary(&self, partition: PartitionId, attempt: AttemptId) -> Address {
         let server = self.view.locate_primary(partition, self.peers, self.turn.now);

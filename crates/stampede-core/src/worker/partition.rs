@@ -95,6 +95,7 @@ impl Partition {
                 }
             };
         }
+        engine.record_unserved_request(frame.partition, request);
         // A write that is parked beyond its timeout would end as `outcome_unknown`.
         let park_ms = environment.turn.settings.park_timeout.as_millis();
         let is_urgent = matches!(request, TransactionRequest::Execute(execute)
@@ -147,7 +148,14 @@ impl Partition {
         if let Some(partition) = self.borrow_serving(environment, engine) {
             engine.handle_message(partition, relay, message);
             self.request_count += 1;
-        } else if self.service.get_serving().is_none() {
+        } else if self.service.get_serving().is_none()
+            && !engine.try_abort_attempt(
+                environment.borrow_messenger(),
+                source.1.partition,
+                relay,
+                message,
+            )
+        {
             self.park_or_relay(source, PeerMessage::Commit(relay, message.clone()), environment);
         }
     }

@@ -494,12 +494,34 @@ fn prepare_for_an_unresponsive_home_locks_no_row() {
     let mut simulation = create_split_cluster(Options::new(1, 6));
     let mut script = ScriptedAttempt::new(&mut simulation);
     simulation.execute(0, &script.share).unwrap();
-    let [_, backups @ ..] = simulation.get_members(HOME);
-    backups.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.get_members(HOME).into_iter().for_each(|server| simulation.pause_server(server));
     for _ in 0..4 {
         script.send_prepare(&mut simulation);
         script.attempt.issuer += 1;
         simulation.run_for(to_millis(1500));
     }
     assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+}
+
+#[test]
+fn former_primary_aborts_only_the_attempts_that_it_never_started() {
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    let mut script = ScriptedAttempt::new(&mut simulation);
+    simulation.execute(0, &script.transaction).unwrap();
+    simulation.run_for(to_millis(10));
+    drop_commits(&mut simulation);
+    script.send_prepare(&mut simulation);
+    script.send_execute(&mut simulation).unwrap();
+    let [_, backups @ ..] = simulation.get_members(HOME);
+    backups.into_iter().for_each(|server| simulation.pause_server(server));
+    simulation.run_for(to_millis(3000));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    script = ScriptedAttempt::new(&mut simulation);
+    let [_, backups @ ..] = simulation.get_members(HOME);
+    backups.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.run_for(to_millis(3000));
+    script.send_prepare(&mut simulation);
+    wait_for_abort(&mut simulation);
 }

@@ -60,7 +60,7 @@ const MAX_CALLER_COUNT: usize = 4;
 #[derive(Default)]
 pub(crate) struct Coordinator {
     pub attempts: AttemptTable,
-    tokens: TokenTable,
+    pub tokens: TokenTable,
     results: Vec<u8>,
 }
 

@@ -4,6 +4,7 @@
 //! one that the worker has closed for its issuer. A closed attempt never becomes open again. A client's
 //! requests reach a worker in order, so one number for each client closes few attempts needlessly.
 
+use std::collections::HashSet;
 use std::collections::hash_map::{Entry, HashMap};
 
 use rand::Rng;
@@ -15,13 +16,19 @@ use crate::marks::Mark;
 
 /// The issuers beyond which a worker forgets its closed attempts.
 const MAX_ISSUER_COUNT: usize = 100_000;
+/// The refused attempts beyond which a worker forgets them.
+const MAX_REFUSED_ATTEMPT_COUNT: usize = 16_384;
 
 #[derive(Default)]
-pub(super) struct TokenTable {
+pub(crate) struct TokenTable {
     /// Indexed by partition.
     tokens: Vec<Option<HomeToken>>,
     /// The highest closed sequence number of each issuer. Clients choose those, so the hash is keyed.
     closed_sequences: HashMap<u64, u32>,
+    /// The last token of each home that this worker has stopped serving. Nobody can start its attempts.
+    retired_tokens: HashMap<PartitionId, HomeToken>,
+    /// Attempts of retired tokens that were never started, whatever `closed_sequences` says later.
+    refused_attempts: HashSet<(PartitionId, AttemptId)>,
 }
 
 impl TokenTable {
@@ -33,7 +40,30 @@ impl TokenTable {
     }
 
     pub fn remove_token(&mut self, home: PartitionId) {
-        self.tokens.get_mut(usize::from(home.0)).map(Option::take);
+        if let Some(token) = self.tokens.get_mut(usize::from(home.0)).and_then(Option::take) {
+            self.retired_tokens.insert(home, token);
+        }
+    }
+
+    /// Returns whether `attempt` has a retired token of `home`, and this worker never started it.
+    pub fn is_unstartable(&self, home: PartitionId, attempt: AttemptId) -> bool {
+        let is_retired = attempt.is_direct()
+            && self
+                .retired_tokens
+                .get(&home)
+                .is_some_and(|&token| attempt.get_token() == Some(token));
+        is_retired && self.closed_sequences.get(&attempt.issuer) < Some(&attempt.get_sequence())
+            || self.refused_attempts.contains(&(home, attempt))
+    }
+
+    /// Keeps [`Self::is_unstartable`] true for `attempt` when later attempts of its issuer close.
+    pub fn record_refusal(&mut self, home: PartitionId, attempt: AttemptId) {
+        if self.is_unstartable(home, attempt) {
+            if self.refused_attempts.len() == MAX_REFUSED_ATTEMPT_COUNT {
+                self.refused_attempts.clear();
+            }
+            self.refused_attempts.insert((home, attempt));
+        }
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -77,6 +107,7 @@ impl TokenTable {
     #[cold]
     fn forget_closed_attempts(&mut self, turn: &mut Turn) {
         self.closed_sequences = HashMap::new();
+        self.retired_tokens.clear();
         for (home, _) in self.list_tokens() {
             self.draw_token(home, turn);
         }

@@ -242,7 +242,7 @@ fn reads_above_the_result_limit_do_not_starve_beside_a_writer() {
             (format!("t{index}"), Transaction::new(), Transaction::new());
         write.put((&*table, &key), &Row::new().with("padding", vec![0_u8; 900_000]));
         simulation.execute(0, &write).unwrap();
-        read.scan(&*table, &key, &Scan::new());
+        read.scan(&table, &key, &Scan::new());
         reads.push(read);
     }
     let mut loops = create_loops(&simulation, 1, &[HOME], 1);
