@@ -234,7 +234,7 @@ impl Coordinator {
         let listed_index = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
                 let Some(index) = task.votes.find_voter(sender.partition) else { return };
-                if !task.is_outside_window {
+                if task.stalled_participant.is_none() {
                     self.attempts.window.record_message(sender.partition, body, context.now);
                 }
                 return self.attempts.advance_task(context, slot, |task, context| {
@@ -516,11 +516,10 @@ impl Coordinator {
         let plan =
             Plan::new(operations, runs, home, partition_count, |share| votes.add_voter(share));
         let unresponsive = &context.policies.unresponsive_partitions;
-        let is_stalled = !unresponsive.is_empty()
-            && votes
-                .get_voters()
-                .iter()
-                .any(|voter| unresponsive.contains_key(&voter.share.partition));
+        let mut participants = votes.get_voters().iter().map(|voter| voter.share.partition);
+        let stalled_participant =
+            participants.find(|partition| unresponsive.contains_key(partition));
+        let is_stalled = stalled_participant.is_some();
         if is_stalled {
             votes.select_suspects(|partition| {
                 unresponsive
@@ -575,7 +574,7 @@ impl Coordinator {
             deadline: context.now + Duration::from_millis(execute.timeout_ms.into()),
             phase,
             is_blocked: false,
-            is_outside_window: is_stalled,
+            stalled_participant,
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
             timeout_count: 0,
             waiter: None,

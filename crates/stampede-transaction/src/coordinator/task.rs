@@ -7,7 +7,7 @@ use stampede_base::Trace;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::LogIndex;
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::result::check_results_length;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Priority};
@@ -86,8 +86,9 @@ pub(super) struct Task {
     /// The task has waited long for a lock or for an unavailable partition. It uses no CPU time, and
     /// must not keep other requests from being admitted.
     pub is_blocked: bool,
-    /// The task waits for an unavailable partition, and so takes no room in the [window](super::window).
-    pub is_outside_window: bool,
+    /// A participant that is unresponsive or waits for a stalled intent. Until that ends, the task takes
+    /// no room in the [window](super::window).
+    pub stalled_participant: Option<PartitionId>,
     /// An attempt of the client or of another primary came first. Its intents may have stalled, but are
     /// about to abort.
     pub follows_foreign_attempt: bool,
@@ -124,7 +125,7 @@ impl Task {
     /// Returns the number of the task's `Prepare`s that the [window](super::window) counts.
     #[inline]
     pub fn count_window_prepares(&self) -> usize {
-        if self.is_outside_window { 0 } else { self.votes.count_prepares() }
+        if self.stalled_participant.is_some() { 0 } else { self.votes.count_prepares() }
     }
 
     /// Returns whether the task is deferred with so little of its timeout left that its work may be wasted.
@@ -259,6 +260,11 @@ impl Task {
         index: usize,
         body: &CommitBody,
     ) -> Progress {
+        if matches!(body, CommitBody::Queued { is_stalled: true }) {
+            self.stalled_participant = Some(sender.partition);
+        } else {
+            self.stalled_participant.take_if(|partition| *partition == sender.partition);
+        }
         let voter = &self.votes.get_voters()[index];
         match *body {
             CommitBody::Prepared { intent_index, digest, results: vote_results }
@@ -482,7 +488,6 @@ impl Task {
             return self.restart_direct_read(context, results);
         }
         self.votes.record_queued(context, index);
-        self.is_outside_window |= is_stalled;
         self.trace.set_row(|| {
             name_first_row(self.plan.get_operations(&self.votes.get_voters()[index].share))
         });
@@ -537,8 +542,9 @@ impl Task {
         let address = self.votes.get_voters()[index].get_address(self.votes.attempt);
         let unresponsive = context.policies.unresponsive_partitions.entry(address.partition);
         // A partition that is merely overloaded sends other messages meanwhile.
-        self.is_outside_window |=
-            context.now - *unresponsive.or_insert(context.now) >= MIN_VOTE_TIMEOUT;
+        if context.now - *unresponsive.or_insert(context.now) >= MIN_VOTE_TIMEOUT {
+            self.stalled_participant = Some(address.partition);
+        }
         context.messenger.report_timeout(address);
         if self.votes.record_timeout(context, index) >= ISOLATION_DELAY
             && self.isolate_participant(context, index)
