@@ -24,6 +24,9 @@ Once a backlog sheds, it refuses all requests that have waited 200 ms: older one
 | 8 servers, 11,000 offered | 271 to 3,853 | 3,097 to 4,149 |
 | 0.3 MB/s, 2,000 offered | 7 to 440 | 400 to 506 |
 
+Seeds 1 to 40 of the scenario keep at least 95% of their capacity. Four real servers that shared 40 Mbit/s committed 4,275 a second of 8,000 offered, and 4,213 of
+40,000; all failures were `overloaded`. c14ded4 committed 4,522 and 4,081, and so did not collapse there, but 864 requests of its second run failed with other errors. Each is one run.
+
 **Tests.** `goodput_holds_when_the_network_is_overloaded` has its original bounds and seed, and two seeds that collapsed.
 `goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity`, and unit tests in `request_window.rs`, `pacer.rs` and `backlog.rs`.
 

@@ -18,11 +18,25 @@ admitted only as many transactions into a period as had ended in 32 ms, so the g
 | 700 offered, 20% interactive | 156 to 260 | | 112 to 904 |
 | 2,000 offered, 1 to 10 rows, 5% interactive, syncs of up to 24 ms | 1,066 to 1,422 | | 1,472 to 2,300 |
 
+Four real servers on a busy machine, one run each, in which the generator lagged. Every audit passed.
+`stampede bench baskets --servers 4 --workers 1 --partitions 128 --stock-rows 20000 --shoppers 20000 --duration 9 --server-arg=--min-turn-us=3000`:
+
+| Commits a second, and failures | c14ded4 | 4a3a17f |
+|---|---|---|
+| 2 to 60 rows, 600 offered, a failover | 150, 68% | 628, none |
+| 20 rows, 2,000 offered | 98, 95% | 1,138, 38% |
+| 2 to 200 rows, 2,000 offered | 114, 93% | 269, 87% |
+
 **Test.** `contended_baskets_keep_their_goodput_when_rounds_are_slow`.
 
 **Cost.** While intents last over 16 ms on average, a reader of a contended row can wait for up to 512 ms of later adds, instead of 32.
 
 **Without a clear gain:** a minimum window of 4,096 `Prepare`s, and a period of four lifetimes.
 
-**What remains.** The period takes about a second to grow, and above the capacity the goodput still varies by a factor of three or more.
-The backlog after a slow server still drains only at the spare capacity.
+## What remains
+
+- **The backlog after a slow server** drains only at the spare capacity. With round trips of 3 ms and 800 baskets a second nothing fails, but the latency
+  is normal only after about two seconds. `baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second` is an expected failure.
+- **Goodput above the capacity is not level with slow rounds.** It varies by a factor of three between half seconds. Real servers committed 396 baskets of 2 to 200 rows at
+  600 offered, and 269 at 2,000; 453 without interactive checkouts. A minimum window of 2,048 `Prepare`s gave no clear gain in the simulator. The cause was not traced.
+- The run in which commits took 3.4 s to settle after a kill was not reproduced.

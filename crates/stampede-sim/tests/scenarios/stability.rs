@@ -47,6 +47,21 @@ fn contended_baskets_keep_their_goodput_when_rounds_are_slow() {
     assert!(100 * commit_count >= 85 * arrival_count, "{report}");
 }
 
+/// An expected failure: see "Known issues" in the README. The backlog takes about two seconds to
+/// drain. Any of the seeds may show that, so a change of timings does not make the test pass.
+#[test]
+#[should_panic(expected = "the backlog has outlasted the slow server")]
+fn baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second() {
+    for seed in 1..=5 {
+        let mut experiment = create_experiment(Disturbance::SlowServer);
+        experiment.options = Experiment::create_cluster_options(seed, Duration::from_millis(3));
+        experiment.mix =
+            BasketMix { min_size: 2, max_size: 60, interactive_fraction: 0.02, ..experiment.mix };
+        let report = experiment.run_at_rate(800.0);
+        assert!(report.has_recovered(), "the backlog has outlasted the slow server:\n{report}");
+    }
+}
+
 #[test]
 fn interactive_baskets_end_their_deadlocks_at_once() {
     let mut experiment = create_experiment(Disturbance::Migration);
