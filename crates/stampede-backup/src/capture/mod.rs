@@ -104,6 +104,7 @@ struct PartitionState {
     /// The server and the id of the current stream.
     stream: Option<(ServerId, u64)>,
     is_following: bool,
+    unrouted_since: Option<Instant>,
     /// The source of each stream that has failed.
     failed_servers: Vec<ServerId>,
 }
@@ -241,11 +242,19 @@ impl Capture {
             let state = &mut self.partitions[usize::from(partition.0)];
             let server = (routing.get_route(partition))
                 .and_then(|route| choose_source(partition, route, &state.failed_servers))
-                .and_then(|server| routing.servers.get(&server))
-                .ok_or_else(|| BackupError::Partition {
-                    partition,
-                    source: create_unavailable_error("no server is known to hold a copy"),
-                })?;
+                .and_then(|server| routing.servers.get(&server));
+            let Some(server) = server else {
+                // A server that has just started knows only the routes of its own partitions.
+                if state.unrouted_since.get_or_insert_with(Instant::now).elapsed()
+                    > self.options.settings.timeout
+                {
+                    let source = create_unavailable_error("no server is known to hold a copy");
+                    return Err(BackupError::Partition { partition, source });
+                }
+                self.unassigned_partitions.push(partition);
+                continue;
+            };
+            state.unrouted_since = None;
             let stream_id = rand::random();
             state.stream = Some((server.id, stream_id));
             // A source that has failed has closed its channel.

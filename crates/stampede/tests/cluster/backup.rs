@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use stampede_backup::{Backup, restore_backup};
+use stampede_backup::{Backup, capture_backup, restore_backup};
 use stampede_client::{
-    Client, ErrorCode, Loader, OperationResult, Row, Status, StatusQuery, Target, Transaction,
-    TransactionOptions,
+    Client, Connection, ErrorCode, Loader, OperationResult, Row, Status, StatusQuery, Target,
+    Transaction, TransactionOptions,
 };
 use stampede_protocol::client::RequestBody;
+use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
@@ -29,8 +30,8 @@ use tokio::sync::Notify;
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::harness::{
-    EXECUTABLE, PARTITION_COUNT, TestCluster, assert_command_fails, create_increment, read_counter,
-    run_on_cluster, wait_until,
+    EXECUTABLE, PARTITION_COUNT, TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment,
+    read_counter, run_on_cluster, wait_until,
 };
 
 const SHOPPER_COUNT: usize = 64;
@@ -467,4 +468,25 @@ async fn damage_after_the_verification_of_a_backup_is_reported() {
     std::fs::write(&path, content).unwrap();
     let error = backup.count_rows(&|_, _, _| ()).await.unwrap_err();
     assert!(error.to_string().contains("damaged"), "{error}");
+}
+
+/// Until the planner answers, a restarted server knows the routes of its own partitions only.
+#[tokio::test]
+async fn capture_waits_for_routes_that_its_seed_does_not_know_yet() {
+    let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
+    let mut options = cluster.create_client_options(AccessLevel::Admin);
+    options.addresses.truncate(1);
+    options.settings.timeout = TEST_TIMEOUT;
+    cluster.kill_server(0);
+    (1..5).for_each(|index| cluster.pause_server(index));
+    cluster.restart_server(0).unwrap();
+    let resume_servers = async {
+        let is_started =
+            async || Connection::connect(&options.addresses[0], &options).await.is_ok();
+        wait_until("the seed accepts clients", is_started).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        (1..5).for_each(|index| cluster.resume_server(index));
+    };
+    let capture = capture_backup(&options, &[], std::io::sink(), &|_, _, _| ());
+    tokio::join!(capture, resume_servers).0.unwrap();
 }
