@@ -22,3 +22,6 @@ were left out and still have a quorum serve until they hear of the recovery, sin
 
 **A false alarm.** One of 40,000 random runs reported two committed entries at one index. One was the old lineage's. The other was the survivor's last
 entry, which the new lineage had committed, and which a follower held before the barrier. The invariant now skips a replica in that state.
+
+**Still open.** A model tester of the fix showed that the later command may find two copies of a partition. It then trusts them and starts no lineage, so the
+earlier recovery has the higher generation and wins: 10 of 16 partitions lost a later commit (`reproductions/recovery/earlier_recovery_discards_later_commits.py`).

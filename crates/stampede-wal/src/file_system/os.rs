@@ -10,6 +10,7 @@ use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::{BlockBuffer, BlockFile, DiskFeatures, FileSystem, MAX_BLOCK_BYTES};
 use crate::error::{IoContext, WalError};
+use crate::format::manifest::parse_segment_name;
 
 const LOCK_FILE: &str = "lock";
 /// Only the owner may read the rows.
@@ -70,9 +71,11 @@ fn probe_features(file: &File) -> DiskFeatures {
     DiskFeatures { has_direct_io, has_preallocation, has_nonblocking_writes }
 }
 
-/// Fills the first `length` bytes of `buffer` through `read_at`. An unreadable block becomes zeros, which
-/// fail their checksum like any other damage.
+/// Fills the first `length` bytes of `buffer` through `read_at`. If `name` is a segment, an unreadable
+/// block becomes zeros, which fail their checksum like any other damage. Damage to the other files can
+/// discard the whole log, which a transient error must not do.
 fn read_blocks(
+    name: &str,
     buffer: &mut [u8],
     length: usize,
     read_at: impl Fn(&mut [u8], u64) -> io::Result<usize>,
@@ -86,6 +89,7 @@ fn read_blocks(
             Ok(read_bytes) => offset += read_bytes,
             Err(error)
                 if Errno::from_io_error(&error) != Some(Errno::IO)
+                    || parse_segment_name(name).is_none()
                     || unreadable_count == MAX_UNREADABLE_BLOCK_COUNT =>
             {
                 return Err(error);
@@ -123,7 +127,7 @@ impl FileSystem for OsFileSystem {
         let file = self.open_with_options(name, File::options().read(true))?;
         let length = file.metadata()?.len().min(max_length) as usize;
         buffer.set_length(length.next_multiple_of(MAX_BLOCK_BYTES));
-        read_blocks(buffer, length, |blocks, offset| file.read_at(blocks, offset))?;
+        read_blocks(name, buffer, length, |blocks, offset| file.read_at(blocks, offset))?;
         buffer.set_length(length);
         Ok(())
     }
@@ -190,7 +194,8 @@ mod tests {
             let length = 32 * MAX_BLOCK_BYTES;
             let (mut buffer, mut expected) = (vec![2; length], vec![1; length]);
             expected[unreadable.clone()].fill(0);
-            let result = read_blocks(&mut buffer, length, read_at);
+            read_blocks("manifest", &mut buffer, length, read_at).unwrap_err();
+            let result = read_blocks("wal-000001.log", &mut buffer, length, read_at);
             assert_eq!(result.is_ok(), unreadable_count <= MAX_UNREADABLE_BLOCK_COUNT);
             assert!(result.is_err() || buffer == expected);
         }
