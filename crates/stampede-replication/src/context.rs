@@ -14,6 +14,8 @@ use crate::shared::SharedResources;
 /// The logs of a server may take its free memory, between these parts of the memory limit.
 const MIN_LOG_BUDGET_DIVISOR: u64 = 64;
 const MAX_LOG_BUDGET_DIVISOR: u64 = 8;
+/// Three of the largest entries, so that a full server can still be copied under writes.
+const MIN_LOG_BUDGET_BYTES: u64 = 48 << 20;
 
 /// The inputs and outputs of a replica, for one call.
 pub struct Context<'a> {
@@ -47,13 +49,17 @@ impl Context<'_> {
         View { turn: self.turn, peers: self.peers, cluster: self.cluster }
     }
 
-    /// Returns the memory that this worker's logs may take for followers and image streams.
+    /// Returns the memory that this worker's logs may take for followers and image streams, if the
+    /// server uses `1 / divisor` of its budget: an equal share, or all that the other workers leave.
     #[inline]
-    pub fn compute_log_budget(&self) -> u64 {
+    pub fn compute_log_budget(&self, divisor: u64) -> u64 {
         let limit_bytes = self.turn.settings.memory_limit_bytes;
         let free_bytes = limit_bytes.saturating_sub(self.turn.resources.resident_bytes);
-        free_bytes.clamp(limit_bytes / MIN_LOG_BUDGET_DIVISOR, limit_bytes / MAX_LOG_BUDGET_DIVISOR)
-            / u64::from(self.cluster.info.worker_count)
+        let min_bytes = MIN_LOG_BUDGET_BYTES.max(limit_bytes / MIN_LOG_BUDGET_DIVISOR);
+        let server_bytes =
+            free_bytes.max(min_bytes).min(limit_bytes / MAX_LOG_BUDGET_DIVISOR) / divisor;
+        (server_bytes / u64::from(self.cluster.info.worker_count))
+            .max(server_bytes.saturating_sub(self.shared.other_log_bytes))
     }
 
     pub(crate) fn record_mark(&mut self, mark: Mark) {

@@ -2,8 +2,22 @@
 
 use std::collections::BinaryHeap;
 
-use super::PartitionTable;
+use super::{PartitionTable, Worker};
 use crate::Environment;
+
+impl Worker {
+    /// Returns the size of the entries that this worker holds in memory.
+    #[inline]
+    pub fn get_log_bytes(&self) -> u64 {
+        self.environment.replication.get_log_bytes()
+    }
+
+    /// Reports the sum of [`Self::get_log_bytes`] over the other workers of the server.
+    #[inline]
+    pub fn set_other_log_bytes(&mut self, byte_count: u64) {
+        self.environment.replication.other_log_bytes = byte_count;
+    }
+}
 
 /// Halves the longest logs while all together exceed the budget. So the slowest readers lose their
 /// entries first.
@@ -32,5 +46,5 @@ pub(super) fn enforce_log_budget(partitions: &mut PartitionTable, environment: &
 fn is_over_budget(environment: &mut Environment) -> bool {
     let shared = &environment.replication;
     let byte_count = shared.get_log_bytes() - shared.get_unstable_bytes();
-    byte_count > 0 && byte_count > environment.borrow_context().compute_log_budget()
+    byte_count > 0 && byte_count > environment.borrow_context().compute_log_budget(1)
 }

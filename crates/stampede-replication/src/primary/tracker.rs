@@ -143,7 +143,7 @@ impl ProgressTracker {
     #[inline]
     pub fn compute_trim_index(&self, commit_index: LogIndex, context: &Context<'_>) -> LogIndex {
         let max_bytes =
-            context.turn.settings.max_worker_log_bytes.min(context.compute_log_budget() / 2);
+            context.turn.settings.max_worker_log_bytes.min(context.compute_log_budget(2));
         let is_over_budget = context.shared.log_bytes > max_bytes;
         (self.followers.iter())
             .filter(|follower| !is_over_budget || follower.is_responsive(context.get_view()))

@@ -46,6 +46,8 @@ pub struct SharedResources {
     pub catch_up: CatchUpBudgets,
     /// The pace of the comparisons of copies.
     pub comparisons: ComparisonQueue,
+    /// The total size of the logs of the server's other workers.
+    pub other_log_bytes: u64,
     /// The total size of the logs of this worker's replicas.
     pub(crate) log_bytes: u64,
     /// The part of `log_bytes` that is uncommitted or unapplied, and so cannot be trimmed.
@@ -67,6 +69,7 @@ impl SharedResources {
             discarded_stores: Vec::new(),
             catch_up: CatchUpBudgets::default(),
             comparisons: ComparisonQueue::new(usize::from(seed as u16)),
+            other_log_bytes: 0,
             log_bytes: 0,
             unstable_bytes: 0,
         }

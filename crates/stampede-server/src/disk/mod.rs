@@ -90,6 +90,8 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     is_stalled: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
     pub is_out_of_space: AtomicBool,
+    /// The size of the log entries that all workers hold in memory.
+    pub retained_bytes: AtomicU64,
 }
 
 impl<F: FileSystem> DiskQueue<F> {
@@ -107,6 +109,7 @@ impl<F: FileSystem> DiskQueue<F> {
             pressure_bits: AtomicU64::new(LogPressure::default().to_bits()),
             is_stalled: AtomicBool::new(true),
             is_out_of_space: AtomicBool::new(false),
+            retained_bytes: AtomicU64::new(0),
         }
     }
 

@@ -1,6 +1,7 @@
 //! A worker's access to the server's log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use mio::Registry;
 use stampede_core::{Durability, Pressure, Worker};
@@ -21,6 +22,8 @@ pub(super) struct WorkerDisk {
     index: u16,
     state: Arc<ServerState>,
     ring: Option<DiskRing>,
+    /// This worker's part of the entries that the server holds in memory.
+    retained_bytes: u64,
     ring_error: Option<std::io::Error>,
 }
 
@@ -31,7 +34,7 @@ impl WorkerDisk {
             Ok(ring) => (ring, None),
             Err(error) => (None, Some(error)),
         };
-        Self { index, state, ring, ring_error }
+        Self { index, state, ring, ring_error, retained_bytes: 0 }
     }
 
     /// Blocks until the log is open, and keeps the ring if the log can use it.
@@ -66,6 +69,7 @@ impl WorkerDisk {
 
     /// Reports the end of a sync that this worker started, to `core` and to the other workers.
     pub fn poll_sync(&mut self, core: &mut Worker) {
+        self.exchange_retained_bytes(core);
         let Some(ring) = &mut self.ring else { return };
         ring.poll_completion(&self.state.disk, |index, report| {
             if index == self.index {
@@ -74,6 +78,16 @@ impl WorkerDisk {
                 self.state.send_message(index, Message::Synced(report));
             }
         });
+    }
+
+    /// Publishes the size of the entries of `core`, and tells it that of the other workers.
+    fn exchange_retained_bytes(&mut self, core: &mut Worker) {
+        let total_bytes = &self.state.disk.retained_bytes;
+        let old_bytes = std::mem::replace(&mut self.retained_bytes, core.get_log_bytes());
+        if self.retained_bytes != old_bytes {
+            total_bytes.fetch_add(self.retained_bytes.wrapping_sub(old_bytes), Ordering::Relaxed);
+        }
+        core.set_other_log_bytes(total_bytes.load(Ordering::Relaxed) - self.retained_bytes);
     }
 
     /// Ends the worker's sync in progress, and leaves the queued batches to the write thread.

@@ -288,7 +288,10 @@ impl Process {
     pub fn handle_worker_timer(&mut self, worker_index: u16, options: &Options, io: &mut Io) {
         let now = io.scheduler.now;
         self.sample_disk_space(io);
+        let server_log_bytes: u64 =
+            self.threads.iter().map(|thread| thread.worker.get_log_bytes()).sum();
         let Some(thread) = self.threads.get_mut(usize::from(worker_index)) else { return };
+        thread.worker.set_other_log_bytes(server_log_bytes - thread.worker.get_log_bytes());
         thread.log_pressure = self.disk_thread.compute_pressure();
         if !thread.timer.take_expiry(now) || self.is_paused {
             return;

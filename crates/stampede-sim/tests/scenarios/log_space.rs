@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use stampede_client::Target;
-use stampede_core::Durability;
+use stampede_core::{Durability, Resources};
 use stampede_protocol::Transaction;
 use stampede_protocol::client::RequestBody;
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::image::{ImageAction, ImageRequest};
-use stampede_sim::{DiskCondition, Options, Simulation, run_seed_with_options};
+use stampede_sim::{DiskCondition, Options, Simulation, Verdict, run_seed_with_options};
 use stampede_wal::LogMetrics;
 
 use crate::support::*;
@@ -201,9 +202,15 @@ fn commits_of_intents_on_large_rows_wait_for_replication() {
     transaction.update(("counters", &simulation.find_key(HOME))).add(FIELD, 1);
     transaction.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, 1);
     simulation.execute(0, &transaction).unwrap();
+    intercept(&mut simulation, Verdict::Hold, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit { .. }))
+    });
     for _ in 0..OVERLOAD_CLIENT_COUNT {
         simulation.start_transaction(0, &transaction);
+        simulation.run_for(Duration::from_micros(250));
     }
+    simulation.clear_filter();
+    simulation.release_held_messages();
     let primary = simulation.find_primary(PARTICIPANT).unwrap();
     for _ in 0..3000 {
         simulation.run_for(to_millis(1));
@@ -216,7 +223,8 @@ fn commits_of_intents_on_large_rows_wait_for_replication() {
 #[test]
 fn replay_frees_the_copies_that_were_removed() {
     let mut simulation = create_cluster(Options::new(1, 4));
-    simulation.load_rows(HOME, 8, 1000);
+    // The rows are applied only if their segment precedes that of the tombstone.
+    (0..4).for_each(|_| simulation.load_rows(HOME, 8, 4000));
     let source = simulation.find_primary(HOME).unwrap();
     simulation.migrate(HOME, simulation.find_spare_server(HOME));
     simulation.run_for(to_millis(1000));
@@ -225,6 +233,24 @@ fn replay_frees_the_copies_that_were_removed() {
     for worker in simulation.iterate_workers(source) {
         assert_eq!(worker.get_metrics().discarded_bytes, 0);
     }
+}
+
+#[test]
+fn stream_of_a_full_server_may_use_the_budget_of_idle_workers() {
+    let mut options = Options { worker_counts: vec![4; 3], ..create_options() };
+    options.settings.memory_limit_bytes = MEMORY_LIMIT_BYTES;
+    options.settings.image_window_bytes = 2000;
+    let mut simulation = create_filled_cluster(options);
+    let server = simulation.find_primary(HOME).unwrap();
+    simulation.set_resources(
+        server,
+        Resources { resident_bytes: MEMORY_LIMIT_BYTES, ..Resources::default() },
+    );
+    let request = ImageRequest { stream_id: 1, action: ImageAction::Start { is_following: true } };
+    simulation.call(Target::Replica(server, HOME), &RequestBody::Image(request)).unwrap();
+    simulation.load_rows(HOME, 48, ROW_BYTES as usize);
+    assert!(measure_retained_bytes(&simulation, server) > MEMORY_LIMIT_BYTES / 16);
+    assert_eq!(simulation.count_marks("log trimmed ahead of a reader"), 0);
 }
 
 #[test]

@@ -73,6 +73,11 @@ impl CheckpointScheduler {
         self.cycle_start_segment
     }
 
+    /// Lets the next cycle start in the segment in which the last one has ended.
+    pub(super) fn allow_next_cycle(&mut self) {
+        self.min_start_segment = 0;
+    }
+
     pub(super) fn get_cycle_bytes(&self) -> u64 {
         self.cycle_bytes
     }

@@ -70,6 +70,8 @@ pub struct WalWriter<F: FileSystem> {
     queued_batches: VecDeque<(u16, EncodedBatch)>,
     /// The size of the batches that are not durable, without compression.
     pending_record_bytes: u64,
+    /// The size of the batches that were appended since the last cycle ended.
+    bytes_since_cycle: u64,
     /// No write starts until this is durable.
     unsaved_cluster_record: Option<Vec<u8>>,
     /// Whether a checkpoint cycle has ended since the manifest was last copied.
@@ -114,6 +116,7 @@ impl<F: FileSystem> WalWriter<F> {
             blocks: Some(BlockBuffer::default()),
             queued_batches: VecDeque::new(),
             pending_record_bytes: 0,
+            bytes_since_cycle: 0,
             unsaved_cluster_record: None,
             is_manifest_stale: false,
             is_watermark_due: false,
@@ -134,7 +137,9 @@ impl<F: FileSystem> WalWriter<F> {
         self.unstable_bytes.resize(self.unstable_bytes.len().max(index + 1), 0);
         self.unstable_bytes[index] = batch.source.unstable_bytes;
         self.pending_record_bytes += batch.get_uncompressed_bytes() as u64;
+        self.bytes_since_cycle += batch.get_uncompressed_bytes() as u64;
         self.queued_batches.push_back((worker_index, batch));
+        self.start_cycle_if_exhausted();
         self.complete_empty_batches();
     }
 
@@ -401,6 +406,7 @@ impl<F: FileSystem> WalWriter<F> {
         if was_checkpointing && !self.is_checkpointing() {
             self.is_manifest_stale = true;
             self.metrics.checkpoint_count += 1;
+            self.bytes_since_cycle = 0;
             let checkpoint_bytes =
                 self.checkpoints.finish_cycle(self.segments.get_segment_number());
             if self.sample_segment.is_none() {

@@ -44,6 +44,16 @@ impl<F: FileSystem> WalWriter<F> {
             || self.compute_free_bytes() == 0
     }
 
+    /// A log without free space cannot wait for a sample or for the next segment.
+    pub(super) fn start_cycle_if_exhausted(&mut self) {
+        if self.bytes_since_cycle >= self.options.segment_bytes / MIN_CREDIT_DIVISOR
+            && self.compute_free_bytes() == 0
+        {
+            self.checkpoints.allow_next_cycle();
+            self.start_cycle_if_due();
+        }
+    }
+
     /// Returns whether the log has outgrown what a cycle at its ordinary pace leaves.
     fn is_cycle_overdue(&self) -> bool {
         let threshold_bytes =

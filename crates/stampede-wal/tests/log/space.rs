@@ -100,6 +100,38 @@ fn log_without_a_spare_file_continues_in_the_unused_ends_of_its_segments() {
 }
 
 #[test]
+fn log_without_free_space_starts_a_cycle_in_the_segment_in_which_the_last_one_ended() {
+    let options = LogOptions { segment_bytes: 16 * SEGMENT_BYTES, ..create_options(true, 1) };
+    let (mut log, _) = open_log(MemoryFileSystem::new(0), options).unwrap();
+    log.update_space(SpaceSample { data_bytes: 0, capacity_bytes: 0, available_bytes: 0 });
+    let mut write_batch = |checkpoints| {
+        sync_batch(&mut log, DiskBatch { checkpoints, partition_total: 1, ..create_batch(0) })
+    };
+    while write_batch(Vec::new()).segment_number < 2 {}
+    let mut report = write_batch(vec![(PartitionId::SYSTEM, 1)]);
+    while report.cycle_start_segment == 1 {
+        report = write_batch(Vec::new());
+    }
+    assert_eq!(report.cycle_start_segment, 2);
+}
+
+/// A known issue: only a checkpoint frees a segment, and it needs space first.
+#[test]
+#[should_panic(expected = "no space after the start")]
+fn log_whose_segments_fill_the_file_system_starts() {
+    let disk = MemoryFileSystem::new(0);
+    let mut log = write_batches(disk.clone(), true, 40);
+    disk.set_out_of_space(true);
+    let can_write = |log: &mut WalWriter<MemoryFileSystem>| {
+        append_batch(log, create_batch(0));
+        (0..9).any(|_| log.flush_blocking().is_ok())
+    };
+    while can_write(&mut log) {}
+    let (mut log, _) = open_log(disk, create_options(true, 2)).unwrap();
+    assert!(can_write(&mut log), "no space after the start");
+}
+
+#[test]
 fn files_are_removed_after_the_data_shrinks() {
     let disk = MemoryFileSystem::new(0);
     let mut worker = Worker::start(&disk, 10 * SEGMENT_BYTES, 1 << 30);
