@@ -22,7 +22,8 @@ Only a stalled disk is abandoned for its backlog.
 A log that has no file left truncates its sealed segments and continues in shorter ones. No segment can be dropped before a checkpoint
 replaces it, so a directory in which that space cannot hold the rest of a cycle still needs free space. That remains open
 (`log_whose_segments_fill_the_file_system_starts`): clusters that the previous release had filled with this load did not start in 2 of 2 runs, and did with
-180 MiB more. Thirty crashes in a row on a full file system do no harm.
+180 MiB more. Thirty crashes in a row on a full file system did no harm. With transactions of 7 to 14 MB on a file system that another
+program has filled, servers still run out of segments and need the truncation. Every such run ended ready, and the cause is not traced.
 
 **Rejected.** A notice that makes primaries wait for a congested follower: one slow disk would then limit every partition that it holds.
 Enforcing a `--disk-limit` below five times the data: every cycle then cancelled the running fetch, and 4 of 1,500 random runs never recovered.
