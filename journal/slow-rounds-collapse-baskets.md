@@ -40,3 +40,6 @@ Four real servers on a busy machine, one run each, in which the generator lagged
 - **Goodput above the capacity is not level with slow rounds.** It varies by a factor of three between half seconds. Real servers committed 396 baskets of 2 to 200 rows at
   600 offered, and 269 at 2,000; 453 without interactive checkouts. A minimum window of 2,048 `Prepare`s gave no clear gain in the simulator. The cause was not traced.
 - The run in which commits took 3.4 s to settle after a kill was not reproduced.
+- **A cutover under contended overload lowers the goodput for about 600 ms.** `goodput_of_contended_transactions_does_not_fall_under_overload` failed for one of 23 seed offsets.
+  There the planner moved one primary for its load, and the commits per 200 ms fell from 1,524 to 810, 323 and 498 before they recovered. The run had 356 vote timeouts, and
+  an earlier failing run 716. The likely cause, not confirmed, is that homes learn of `Prepare`s lost at the former primary only by that timeout, which is 480 ms under load.
