@@ -13,4 +13,7 @@ copy is rebuilt first. Copying from the primary would only move the fault to tha
 
 **Cost.** Such a move starts later by the time of a comparison, which a worker paces at 32 MB a second. A repair does not wait.
 
+**A regression.** Comparisons ran oldest first, so a model tester of the fix saw a move of 1 MB wait 14 s behind `verify`. They now take turns
+(`each_active_comparison_is_first_in_turn`). The same tester measured 10.2 s instead of 0.27 s for a drain with 450 MB in the cluster.
+
 **What remains.** A source that diverges during the copy is still duplicated, and so is one of only two copies.

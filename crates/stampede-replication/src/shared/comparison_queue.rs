@@ -62,6 +62,9 @@ impl ComparisonQueue {
             return Vec::new();
         }
         self.next_step_time = now + STEP_INTERVAL;
+        // The first takes the step's budget. A move waits for its comparison, so none may stay last.
+        let rotation_count = self.active.len().min(1);
+        self.active.rotate_left(rotation_count);
         std::mem::take(&mut self.active)
     }
 
@@ -72,5 +75,23 @@ impl ComparisonQueue {
         } else {
             self.next_step_time
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_active_comparison_is_first_in_turn() {
+        let (mut queue, mut now) = (ComparisonQueue::new(0), Timestamp(0));
+        (0..3).for_each(|index| queue.add_active(PartitionId(index)));
+        let first_partitions = [(); 3].map(|()| {
+            now = now + STEP_INTERVAL;
+            let due = queue.take_due(now);
+            due.iter().for_each(|&partition| queue.add_active(partition));
+            due[0]
+        });
+        assert_eq!(BTreeSet::from(first_partitions).len(), 3);
     }
 }
