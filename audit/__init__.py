@@ -1,5 +1,5 @@
 """A black-box audit of Stampede's guarantees, through its public clients.
 
 It shares no code with the load generator, the history checker or the simulator.
-`docs/guarantees.md` describes how to run it.
+`docs/audit.md` describes how to run it.
 """
