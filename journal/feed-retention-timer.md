@@ -10,4 +10,5 @@ size, plus twice the changes that have arrived since the last one, and is charge
 
 **Tests.** `dropping_changes_does_not_log_the_definition_for_each` and `backlog_returns_to_its_share_without_a_further_write` (simulator).
 
-**Cost.** A burst above the share that nobody reads is now dropped after its minute, also without a further write.
+**Cost.** A burst above the share that nobody reads can be dropped without a further write.
+[A later fix](feed-timer-dropped-a-constant-backlog.md) limits when.

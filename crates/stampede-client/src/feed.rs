@@ -171,11 +171,12 @@ impl Client {
         segment: Segment,
         cursor: Option<&[u8]>,
     ) -> Result<FeedPage, Error> {
-        self.read_budgeted_feed_page(name, segment, cursor, |_| Ok(())).await
+        PageReader::new(self, name, segment, cursor).await?.read_page(|_| Ok(())).await
     }
 
     /// Like [`Self::read_feed_page`]. Before each batch of requests, it calls `reserve_bytes` with the
-    /// highest encoded size of the changes that it then holds, and fails if that does.
+    /// highest encoded size of the changes that it then holds, and fails if that does. That size is at
+    /// most 2 MiB.
     pub async fn read_budgeted_feed_page(
         &self,
         name: &str,
@@ -183,7 +184,11 @@ impl Client {
         cursor: Option<&[u8]>,
         reserve_bytes: impl FnMut(usize) -> Result<(), Error>,
     ) -> Result<FeedPage, Error> {
-        PageReader::new(self, name, segment, cursor).await?.read_page(reserve_bytes).await
+        PageReader::new(self, name, segment, cursor)
+            .await?
+            .limit_page_size()
+            .read_page(reserve_bytes)
+            .await
     }
 
     async fn attempt_creation(&self, definition: &FeedDefinition) -> Result<(), Error> {

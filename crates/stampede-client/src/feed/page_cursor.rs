@@ -13,13 +13,18 @@ use stampede_protocol::feed::{FeedId, MAX_CHANGE_PAGE_BYTES, Receipt};
 use stampede_protocol::frame::{decode, read_trailing_field};
 use stampede_protocol::id::PartitionId;
 
-/// The number of partitions that are polled together. As many are fetched, and as many revisited.
+/// The number of partitions that are polled together. As many backlogs are requeued after a fetch.
 pub(super) const POLLED_PARTITION_COUNT: usize = 64;
+/// One page fetches the backlogs of one batch of polls, and the requeued ones.
+const MAX_FETCH_COUNT: usize = 2 * POLLED_PARTITION_COUNT;
 /// The size of a page is this much, doubled once for each of its [`ReadState::page_scale`].
 const MIN_PAGE_BYTES: u32 = 32 << 10;
 const INITIAL_PAGE_SCALE: u8 = 3;
-const MAX_PAGE_SCALE: u8 = 6;
-/// Pages shrink if their fetches take longer than this, and grow below a quarter of it.
+/// The highest scale under a memory budget. A page exceeds it only after one with a large backlog.
+const BUDGETED_PAGE_SCALE: u8 = 6;
+/// It leaves 64 KiB for each of [`MAX_FETCH_COUNT`] backlogs.
+const MAX_PAGE_SCALE: u8 = 8;
+/// Pages shrink if their fetches take longer than this, and grow below half of it.
 const TARGET_FETCH_DURATION: Duration = Duration::from_secs(2);
 /// The timeout for a partition that has answered its previous request, and the longest one of a poll.
 pub(super) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,6 +77,49 @@ pub(super) struct Backlog {
     pub partition: PartitionId,
     pub first_change_bytes: u32,
     pub total_bytes: u32,
+    /// Whether a fetch has reported it, and not a poll.
+    pub is_requeued: bool,
+}
+
+impl Backlog {
+    /// Returns the size of a fetch that empties the backlog, which may have grown since its report.
+    fn estimate_fetch_bytes(&self) -> u32 {
+        self.total_bytes.saturating_mul(2).max(self.first_change_bytes).min(MAX_CHANGE_PAGE_BYTES)
+    }
+}
+
+impl ReadState {
+    /// Queues `backlog`. Beyond [`POLLED_PARTITION_COUNT`] requeued backlogs, the smallest waits for its
+    /// next poll, so that the polls of the other partitions go on.
+    pub fn queue_backlog(&mut self, backlog: Backlog) {
+        self.backlogs.push_back(backlog);
+        let requeued = self.backlogs.iter().enumerate().filter(|(_, other)| other.is_requeued);
+        if requeued.clone().count() > POLLED_PARTITION_COUNT
+            && let Some((index, _)) = requeued.min_by_key(|(_, other)| other.total_bytes)
+        {
+            self.backlogs.remove(index);
+        }
+    }
+
+    /// Limits the next page to [`BUDGETED_PAGE_SCALE`].
+    pub fn limit_page_scale(&mut self) {
+        self.page_scale = self.page_scale.min(BUDGETED_PAGE_SCALE);
+    }
+}
+
+/// Returns the max-min fair share of `page_bytes`: large backlogs divide what small ones do not need.
+fn compute_share_bytes(backlogs: &VecDeque<Backlog>, mut page_bytes: u32) -> u32 {
+    let mut sizes =
+        Vec::from_iter(backlogs.iter().take(MAX_FETCH_COUNT).map(Backlog::estimate_fetch_bytes));
+    sizes.sort_unstable();
+    for (index, &fetch_bytes) in sizes.iter().enumerate() {
+        let share_bytes = page_bytes / (sizes.len() - index) as u32;
+        if fetch_bytes > share_bytes {
+            return share_bytes;
+        }
+        page_bytes -= fetch_bytes;
+    }
+    MAX_CHANGE_PAGE_BYTES
 }
 
 /// What a batch asks of one partition, besides applying its receipt.
@@ -100,7 +148,7 @@ impl PageCursor {
     pub fn decode(name: &str, bytes: Option<&[u8]>) -> Result<Self, Error> {
         let is_valid = |Self { receipts, failed_partitions, state, .. }: &Self| {
             receipts.len().max(failed_partitions.len()).max(state.backlogs.len())
-                <= 4 * POLLED_PARTITION_COUNT
+                <= 5 * POLLED_PARTITION_COUNT
                 && (state.feed_id.is_none() || state.name == name)
         };
         let cursor = bytes.map_or(Some(Self::default()), |bytes| decode(bytes).ok());
@@ -120,17 +168,18 @@ impl PageCursor {
     /// Removes the backlogs that the next page fetches, and returns their requests.
     pub fn plan_fetches(&mut self) -> BTreeMap<PartitionId, PartitionRequest> {
         let ReadState { backlogs, page_scale, .. } = &mut self.state;
-        let mut free_bytes = MIN_PAGE_BYTES << MAX_PAGE_SCALE.min(*page_scale);
-        let share_bytes = free_bytes / backlogs.len().clamp(1, POLLED_PARTITION_COUNT) as u32;
+        // Only a page with many backlogs needs to exceed the budgeted size.
+        let max_page_bytes = ((MIN_PAGE_BYTES << MAX_PAGE_SCALE) / MAX_FETCH_COUNT as u32
+            * backlogs.len() as u32)
+            .max(MIN_PAGE_BYTES << BUDGETED_PAGE_SCALE);
+        let mut free_bytes = max_page_bytes.min(MIN_PAGE_BYTES << MAX_PAGE_SCALE.min(*page_scale));
+        let share_bytes = compute_share_bytes(backlogs, free_bytes);
         let mut requests = BTreeMap::new();
-        while requests.len() < POLLED_PARTITION_COUNT
-            && let Some(&Backlog { partition, first_change_bytes, total_bytes }) = backlogs.front()
+        while requests.len() < MAX_FETCH_COUNT
+            && let Some(backlog @ &Backlog { partition, first_change_bytes, .. }) = backlogs.front()
         {
             let min_bytes = first_change_bytes.clamp(1, MAX_CHANGE_PAGE_BYTES);
-            // The backlog may have grown since the poll.
-            let max_bytes = share_bytes
-                .min(total_bytes.saturating_mul(2))
-                .clamp(min_bytes, MAX_CHANGE_PAGE_BYTES);
+            let max_bytes = share_bytes.min(backlog.estimate_fetch_bytes()).max(min_bytes);
             if max_bytes > free_bytes && !requests.is_empty() {
                 break;
             }
@@ -143,12 +192,15 @@ impl PageCursor {
         requests
     }
 
-    /// Adapts the size of a page to the `duration` of the last one's fetches.
-    pub fn record_fetch_duration(&mut self, duration: Duration) {
+    /// Adapts the size of a page to the `duration` of the last one's fetches of `fetched_bytes`.
+    pub fn record_fetch_duration(&mut self, duration: Duration, fetched_bytes: usize) {
         let scale = &mut self.state.page_scale;
+        // The duration of a small page does not show the bandwidth of the link.
+        let is_large = fetched_bytes >= (MIN_PAGE_BYTES << BUDGETED_PAGE_SCALE) as usize / 4;
+        let max_scale = if is_large { MAX_PAGE_SCALE } else { BUDGETED_PAGE_SCALE };
         if duration > TARGET_FETCH_DURATION {
             *scale = scale.saturating_sub(1);
-        } else if duration < TARGET_FETCH_DURATION / 4 && *scale < MAX_PAGE_SCALE {
+        } else if duration < TARGET_FETCH_DURATION / 2 && *scale < max_scale {
             *scale += 1;
         }
     }
@@ -176,13 +228,14 @@ mod tests {
 
     #[test]
     fn pages_fit_the_timeout_of_a_slow_link_and_grow_on_a_fast_one() {
-        for (bytes_per_s, expected_bytes) in [(60_000, 64 << 10), (100_000_000, 2 << 20)] {
+        for (bytes_per_s, expected_bytes) in [(60_000, 64 << 10), (100_000_000, 8 << 20)] {
             let (mut cursor, mut page_bytes) = (PageCursor::default(), 0);
             for _ in 0..10 {
                 let create_backlog = |number| Backlog {
                     partition: PartitionId(number),
                     first_change_bytes: 400,
                     total_bytes: 1 << 20,
+                    is_requeued: false,
                 };
                 cursor.state.backlogs = (0..128).map(create_backlog).collect();
                 page_bytes = cursor
@@ -192,7 +245,7 @@ mod tests {
                     .sum::<u32>();
                 let duration = Duration::from_secs(page_bytes.into()) / bytes_per_s;
                 assert!(duration < RESPONSE_TIMEOUT, "{page_bytes} bytes take {duration:?}");
-                cursor.record_fetch_duration(duration);
+                cursor.record_fetch_duration(duration, page_bytes as usize);
             }
             assert_eq!(page_bytes, expected_bytes);
         }

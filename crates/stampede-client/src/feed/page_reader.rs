@@ -87,6 +87,12 @@ impl<'a> PageReader<'a> {
         })
     }
 
+    /// Limits the page to the size for callers that share a memory budget.
+    pub fn limit_page_size(mut self) -> Self {
+        self.cursor.state.limit_page_scale();
+        self
+    }
+
     /// Returns the first changes that it finds, or an empty page once every partition is confirmed.
     pub async fn read_page(
         mut self,
@@ -200,7 +206,7 @@ impl<'a> PageReader<'a> {
     }
 
     fn handle_responses(&mut self, responses: Vec<PartitionResponse>) -> Result<(), Error> {
-        let (mut poll_latencies, mut fetch_duration) = (Vec::new(), None);
+        let (mut poll_latencies, mut fetch_duration, mut fetched_bytes) = (Vec::new(), None, 0);
         for PartitionResponse { partition, request, results, latency } in responses {
             self.cursor.failed_partitions.retain(|&other| other != partition);
             let is_fetch = matches!(request, PartitionRequest::Fetch { .. });
@@ -213,6 +219,7 @@ impl<'a> PageReader<'a> {
                     self.cursor.receipts.remove(&partition);
                     self.handle_page(partition, decode_results(&results)?, is_fetch)?;
                     poll_latencies.push(latency);
+                    fetched_bytes += results.len();
                 }
                 Err(error) if error.code.is_retryable() => {
                     if is_fetch && error.code != ErrorCode::Overloaded {
@@ -226,7 +233,7 @@ impl<'a> PageReader<'a> {
             }
         }
         if let Some(duration) = fetch_duration {
-            self.cursor.record_fetch_duration(duration);
+            self.cursor.record_fetch_duration(duration, fetched_bytes);
         } else if let Some(&latency) = poll_latencies.get(poll_latencies.len() / 2) {
             self.cursor.state.poll_latency = latency;
         }
@@ -255,21 +262,19 @@ impl<'a> PageReader<'a> {
             self.page.lost_count += page.lost_count;
             decode_changes(partition, page.changes, &mut self.page.changes)?;
             receipts.insert(partition, page.receipt);
-            if page.has_more {
-                *round_count = 0;
-            }
-            // With many backlogs it waits for its next poll, so that the polls of the others go on.
-            if !page.has_more || state.backlogs.len() >= POLLED_PARTITION_COUNT {
+            if !page.has_more {
                 return Ok(());
             }
+            *round_count = 0;
         }
         if page.has_more || page.lost_count > 0 {
             self.unconfirmed_partitions.entry(partition).or_insert(page.next_index);
             let total_bytes = page.backlog_bytes.try_into().unwrap_or(u32::MAX);
-            state.backlogs.push_back(Backlog {
+            state.queue_backlog(Backlog {
                 partition,
                 first_change_bytes: page.next_change_bytes,
                 total_bytes,
+                is_requeued: is_fetch,
             });
         } else if let Some(start_index) = self.unconfirmed_partitions.get_mut(&partition) {
             *start_index = page.next_index.min(*start_index);
@@ -293,12 +298,10 @@ mod tests {
     use super::*;
     use crate::ClientOptions;
 
-    #[tokio::test]
-    async fn partition_is_confirmed_once_its_intents_from_before_the_call_are_resolved() {
-        let (client, partition) =
-            (Client::new(ClientOptions::new(["127.0.0.1:0"])).unwrap(), PartitionId(0));
-        let mut reader = PageReader {
-            client: &client,
+    fn create_reader(client: &Client) -> PageReader<'_> {
+        let partition = PartitionId(0);
+        PageReader {
+            client,
             name: "orders",
             partitions: vec![partition],
             pause: Duration::ZERO,
@@ -307,7 +310,14 @@ mod tests {
             unconfirmed_partitions: [(partition, LogIndex::MAX)].into(),
             waiting_partitions: Vec::new(),
             last_error: None,
-        };
+        }
+    }
+
+    #[tokio::test]
+    async fn partition_is_confirmed_once_its_intents_from_before_the_call_are_resolved() {
+        let (client, partition) =
+            (Client::new(ClientOptions::new(["127.0.0.1:0"])).unwrap(), PartitionId(0));
+        let mut reader = create_reader(&client);
         for (intent_index, next_index, is_confirmed) in
             [(8, 10, false), (9, 12, false), (10, 14, true)]
         {
@@ -325,5 +335,51 @@ mod tests {
             reader.handle_page(partition, page, false).unwrap();
             assert_eq!(reader.unconfirmed_partitions.is_empty(), is_confirmed);
         }
+    }
+
+    /// Returns the `max_bytes` of partition 0 in each of 20 pages. Each page also has 64 newly polled
+    /// partitions with `polled_bytes` each, whose responses arrive first.
+    fn plan_hot_partition_fetches(polled_bytes: u32) -> Vec<u32> {
+        let client = Client::new(ClientOptions::new(["127.0.0.1:0"])).unwrap();
+        let (mut reader, hot_partition) = (create_reader(&client), PartitionId(0));
+        let create_page = |backlog_bytes: u32, max_bytes| ChangePage {
+            // A fetch with a loss is handled like one with changes.
+            lost_count: u64::from(max_bytes > 0),
+            changes: &[],
+            receipt: Receipt { position: Default::default(), total_lost_count: 0 },
+            has_more: backlog_bytes > max_bytes,
+            feed_id: FeedId(1),
+            next_change_bytes: 300,
+            backlog_bytes: backlog_bytes.into(),
+            first_intent_index: None,
+            next_index: 1,
+        };
+        reader.handle_page(hot_partition, create_page(50 << 20, 0), false).unwrap();
+        let plan_page = |page_index: u16| {
+            let requests = reader.cursor.plan_fetches();
+            assert!(reader.cursor.state.backlogs.len() <= POLLED_PARTITION_COUNT, "polls stop");
+            for partition in (1..=64).map(|number| PartitionId(page_index * 64 + number)) {
+                reader.handle_page(partition, create_page(polled_bytes, 0), false).unwrap();
+            }
+            for (&partition, request) in requests.iter().rev() {
+                let bytes = if partition == hot_partition { 50 << 20 } else { polled_bytes };
+                let page = create_page(bytes, request.get_max_bytes());
+                reader.handle_page(partition, page, true).unwrap();
+            }
+            requests.get(&hot_partition).map_or(0, |request| request.get_max_bytes())
+        };
+        (0..20).map(plan_page).collect()
+    }
+
+    #[tokio::test]
+    async fn largest_backlog_is_fetched_with_every_page() {
+        let sizes = plan_hot_partition_fetches(1 << 20);
+        assert!(!sizes.contains(&0), "{sizes:?}");
+    }
+
+    #[tokio::test]
+    async fn large_backlog_gets_the_page_bytes_that_small_ones_do_not_need() {
+        let sizes = plan_hot_partition_fetches(600);
+        assert!(sizes.iter().all(|&bytes| bytes >= 128 << 10), "{sizes:?}");
     }
 }

@@ -30,6 +30,8 @@ const PAGE_BYTES: usize = 64 << 10;
 /// large transaction costs a prompt consumer nothing.
 const EXCESS_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCESS_BYTES: u64 = 64 << 20;
+/// How often a partition with an excess checks whether its server is at the memory or disk limit.
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The rows of intents that one page inspects. It assumes that the next one is in a table of the feed.
 const MAX_INSPECTED_KEY_COUNT: usize = 1024;
 
@@ -61,6 +63,13 @@ pub(super) struct FeedCursor {
     /// When the consumer last acknowledged a page, unless the backlog has since grown beyond its share.
     #[serde(skip)]
     last_receipt_time: Option<Timestamp>,
+    /// Whether the excess has grown since the last step of the retention that kept it.
+    #[serde(skip)]
+    has_excess_grown: bool,
+    /// Whether, since `excess_start`, the server has been at its memory or disk limit, or the backlog
+    /// has exceeded the `max_bytes` of the whole feed.
+    #[serde(skip)]
+    has_reached_limit: bool,
 }
 
 impl FeedCursor {
@@ -78,6 +87,8 @@ impl FeedCursor {
             backlog_bytes: 0,
             excess_start: None,
             last_receipt_time: None,
+            has_excess_grown: false,
+            has_reached_limit: false,
         }
     }
 
@@ -143,7 +154,7 @@ impl FeedCursor {
     pub fn record_receipt(&mut self, partition_count: u16, now: Timestamp) {
         self.last_receipt_time = Some(now);
         if self.get_excess_bytes(partition_count) == 0 {
-            self.excess_start = None;
+            (self.excess_start, self.has_reached_limit) = (None, false);
         }
     }
 
@@ -153,6 +164,7 @@ impl FeedCursor {
         self.backlog_bytes = self.backlog_bytes.saturating_add(byte_count);
         let has_excess = self.get_excess_bytes(partition_count) > 0;
         self.last_receipt_time.take_if(|_| has_excess);
+        self.has_excess_grown = has_excess;
         has_excess
     }
 
@@ -205,12 +217,16 @@ impl FeedCursor {
     }
 
     /// Skips the oldest changes if the backlog has exceeded its share for too long or by too much.
-    /// Returns when further ones are due. A backlog that only shrinks has until its consumer stops.
+    /// Returns when to call it again.
+    ///
+    /// A partition cannot tell a stopped consumer from one that is reading other partitions. So it keeps
+    /// an excess that does not grow, unless `has_reached_limit` is set and the receipts have stopped.
     pub fn enforce_retention(
         &mut self,
         primary: &mut PrimaryHandle,
         partition_count: u16,
         mut limit: StepLimit,
+        is_server_full: bool,
         now: Timestamp,
     ) -> Timestamp {
         if self.get_excess_bytes(partition_count) == 0 {
@@ -218,8 +234,14 @@ impl FeedCursor {
         }
         let start = *self.excess_start.get_or_insert(now);
         let end = self.last_receipt_time.map_or(start, |time| time.max(start)) + EXCESS_DURATION;
-        let (max_excess_bytes, mut deadline) =
-            if now < end { (MAX_EXCESS_BYTES, end) } else { (0, Timestamp::NEVER) };
+        self.has_reached_limit |= is_server_full || self.backlog_bytes > self.definition.max_bytes;
+        let is_due = now >= end && (self.has_excess_grown || self.has_reached_limit);
+        self.has_excess_grown &= is_due;
+        let (max_excess_bytes, mut deadline) = if is_due {
+            (0, Timestamp::NEVER)
+        } else {
+            (MAX_EXCESS_BYTES, now + PRESSURE_CHECK_INTERVAL)
+        };
         if self.get_excess_bytes(partition_count) <= max_excess_bytes {
             return deadline;
         }

@@ -24,8 +24,14 @@ pub(crate) fn enforce_retention(context: &mut Context) {
     if feeds.retention_limit != StepLimit::default()
         || !context.policies.budget.is_exhausted() && !context.primary.is_congested()
     {
-        deadline =
-            deadline.max(feeds.drop_changes(&mut context.primary, partition_count, context.now));
+        let pressure = &context.messenger.turn.pressure;
+        let is_server_full = pressure.is_out_of_memory || pressure.is_out_of_disk_space;
+        deadline = deadline.max(feeds.drop_changes(
+            &mut context.primary,
+            partition_count,
+            is_server_full,
+            context.now,
+        ));
         context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
         context.primary.finish_entry();
     }
@@ -39,6 +45,7 @@ impl Feeds {
         &mut self,
         primary: &mut PrimaryHandle,
         partition_count: u16,
+        is_server_full: bool,
         now: Timestamp,
     ) -> Timestamp {
         let (limit, mut deadline) = (std::mem::take(&mut self.retention_limit), Timestamp::NEVER);
@@ -47,8 +54,13 @@ impl Feeds {
             let is_trimmed = if cursor.incarnation.is_deleted {
                 self.continue_deletion(primary, index, limit)
             } else {
-                deadline =
-                    deadline.min(cursor.enforce_retention(primary, partition_count, limit, now));
+                deadline = deadline.min(cursor.enforce_retention(
+                    primary,
+                    partition_count,
+                    limit,
+                    is_server_full,
+                    now,
+                ));
                 self.trim_queues(primary, index, limit)
             };
             if !is_trimmed {

@@ -46,6 +46,41 @@ fn backlog_returns_to_its_share_without_a_further_write() {
     }
 }
 
+/// Returns a cluster in which the backlog of `HOME`, 300 changes, has exceeded its share for two
+/// minutes. It is below the feed's `max_bytes`, and last grew within the first minute.
+fn create_cluster_with_constant_excess() -> Simulation {
+    let mut options = Options::new(1, 3);
+    options.partition_count = 16;
+    let mut simulation = create_cluster(options);
+    create_feed(&mut simulation, "unread", &[TABLE], 160_000);
+    put_rows(&mut simulation, 0..200, 200);
+    simulation.run_for(to_millis(30_000));
+    put_rows(&mut simulation, 200..300, 200);
+    simulation.run_for(to_millis(90_000));
+    simulation
+}
+
+#[test]
+fn backlog_that_does_not_grow_is_kept_while_memory_is_free() {
+    let content = drain_feed(&mut create_cluster_with_constant_excess(), HOME, "unread");
+    assert_eq!((content.positions.len(), content.lost_count), (300, 0));
+}
+
+#[test]
+fn kept_excess_is_dropped_at_the_memory_limit_or_when_it_grows() {
+    for is_out_of_memory in [false, true] {
+        let mut simulation = create_cluster_with_constant_excess();
+        assert!(simulation.count_records(HOME, Space::Metadata) > 300);
+        if is_out_of_memory {
+            simulation.set_out_of_memory(simulation.get_members(HOME)[0], true);
+        } else {
+            put_rows(&mut simulation, 300..301, 200);
+        }
+        simulation.run_for(to_millis(2000));
+        assert!(simulation.count_records(HOME, Space::Metadata) < 60);
+    }
+}
+
 #[test]
 fn dropping_changes_does_not_log_the_definition_for_each() {
     let mut simulation = create_cluster(Options::new(1, 3));
