@@ -73,7 +73,13 @@ pub(crate) async fn dial_peer(state: Arc<ServerState>, request: DialRequest) {
     let DialRequest { worker_index, server, address, failure_count } = request;
     wait_for_backoff(failure_count, MAX_PEER_RETRY_DELAY).await;
     let dial = exchange_hello(&state, &address, worker_index, Some(server));
+    let start_time = std::time::Instant::now();
     let result = state.dial_limiter.run_dial(dial).await;
+    if let Err(HandshakeError::Io(error)) = &result
+        && error.kind() == io::ErrorKind::ConnectionRefused
+    {
+        state.peer_incarnations.record_refused_dial(server, &address, start_time);
+    }
     if let Err(error) = async { assign_peer(&state, worker_index, result?).await }.await {
         if failure_count == 0 && worker_index == 0 {
             tracing::warn!(%server, address, %error, "cannot connect to peer");

@@ -29,11 +29,14 @@ const SIMULTANEOUS_JOIN_WINDOW: Duration = Duration::from_secs(5);
 /// The code of the refusal. No other refusal of a handshake has it.
 const DUPLICATE_ID_CODE: ErrorCode = ErrorCode::Conflict;
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 struct KnownProcess {
     incarnation: Incarnation,
     address: String,
     accepted_at: Instant,
+    last_handshake_at: Instant,
+    /// Whether `address` has refused a connection since `last_handshake_at`. A paused process does not.
+    was_port_closed: bool,
 }
 
 /// The process of each peer in its last accepted handshake.
@@ -45,14 +48,41 @@ impl PeerIncarnations {
         self.lock_map().get(&server).cloned()
     }
 
+    /// Records that `address` has refused a dial of `server` that began at `start_time`.
+    pub(super) fn record_refused_dial(&self, server: ServerId, address: &str, start_time: Instant) {
+        if let Some(known) = self.lock_map().get_mut(&server) {
+            known.was_port_closed |=
+                known.address == address && known.last_handshake_at < start_time;
+        }
+    }
+
+    /// Records a handshake of `peer`, if it is the known process of its id.
+    fn record_handshake(&self, peer: &ServerIdentity) {
+        if let Some(known) = self.lock_map().get_mut(&peer.info.id)
+            && known.incarnation == peer.incarnation
+        {
+            (known.last_handshake_at, known.was_port_closed) = (Instant::now(), false);
+        }
+    }
+
     /// Records `peer`. Returns false if a third process has replaced `expected` meanwhile.
     fn replace_process(&self, expected: Option<&KnownProcess>, peer: &ServerIdentity) -> bool {
         let mut map = self.lock_map();
-        let is_unchanged = map.get(&peer.info.id) == expected;
+        let is_unchanged = map.get(&peer.info.id).map(|known| known.incarnation)
+            == expected.map(|known| known.incarnation);
         if is_unchanged {
             let (incarnation, address) = (peer.incarnation, peer.info.address.clone());
             let accepted_at = Instant::now();
-            map.insert(peer.info.id, KnownProcess { incarnation, address, accepted_at });
+            map.insert(
+                peer.info.id,
+                KnownProcess {
+                    incarnation,
+                    address,
+                    accepted_at,
+                    last_handshake_at: accepted_at,
+                    was_port_closed: false,
+                },
+            );
         }
         is_unchanged
     }
@@ -82,6 +112,7 @@ pub(super) async fn register_peer(state: &ServerState, peer: &ServerIdentity) ->
     loop {
         let known = state.peer_incarnations.get_process(peer.info.id);
         if known.as_ref().is_some_and(|known| known.incarnation == peer.incarnation) {
+            state.peer_incarnations.record_handshake(peer);
             return Ok(());
         }
         if let Some(owner) = find_other_owner(state, peer, known.as_ref()).await? {
@@ -112,7 +143,8 @@ async fn stop_duplicate(state: &ServerState, duplicate: &ServerIdentity, owner: 
 }
 
 /// Returns the other process that answers with the id of `caller` at the known address of that id.
-/// Fails while a process there accepts connections without answering, as a paused one does.
+/// Fails while a process there accepts connections without answering, as a paused one does, unless
+/// the port was closed in between: the listener is then another program.
 async fn find_other_owner(
     state: &ServerState,
     caller: &ServerIdentity,
@@ -136,7 +168,7 @@ async fn find_other_owner(
     match send_probe(state, &address, Probe::Identify, PROBE_TIMEOUT).await {
         Err(HandshakeError::Io(error))
             if error.kind() == ErrorKind::TimedOut
-                && known.is_some()
+                && known.is_some_and(|known| !known.was_port_closed)
                 && address != caller.info.address
                 && is_port_open(&address).await =>
         {

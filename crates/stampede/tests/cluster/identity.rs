@@ -188,3 +188,19 @@ async fn duplicate_does_not_displace_a_paused_server() {
     duplicate.wait_for_log("a server with id 3 is running at").await;
     cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
 }
+
+#[tokio::test]
+async fn moved_server_rejoins_while_a_silent_listener_has_its_former_port() {
+    let mut cluster = TestCluster::start().await;
+    cluster.stop_server(2).await;
+    // Meanwhile the peers dial the closed port, at least four times a second.
+    let unused = reserve_addresses().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let (server, seeds) = (&cluster.get_servers()[2], &cluster.get_addresses()[..2]);
+    let _listener = TcpListener::bind(&server.address).await.unwrap();
+    let mut arguments = build_arguments(&unused.get_servers()[2], seeds, &server.data_dir);
+    arguments.push("--id=3".to_owned());
+    let _moved_server = ExtraServer::spawn(&arguments);
+    let is_ready = async || matches!(unused.fetch_path(2, "/readyz").await, Ok((200, _)));
+    wait_until("the moved server has rejoined", is_ready).await;
+}
