@@ -98,7 +98,7 @@ Each entry has who found the bug, how it showed, its cause, the fix and its test
   [failed-status-query-said-aborted](failed-status-query-said-aborted.md), [long-key-counted-as-operation](long-key-counted-as-operation.md),
   [refused-writes-drained-the-key-reserve](refused-writes-drained-the-key-reserve.md), [resend-reports-another-error](resend-reports-another-error.md),
   [short-retention-expired-other-keys](short-retention-expired-other-keys.md)
-- **Commits, waits and expiry:** [deferred-commit-lost-in-handover](deferred-commit-lost-in-handover.md),
+- **Commits, waits and expiry:** [client-clock-behind](client-clock-behind.md), [deferred-commit-lost-in-handover](deferred-commit-lost-in-handover.md),
   [direct-prepare-during-an-outage](direct-prepare-during-an-outage.md), [intent-conditions-tested-again](intent-conditions-tested-again.md),
   [passive-read-behind-a-guard](passive-read-behind-a-guard.md), [pause-inside-a-turn](pause-inside-a-turn.md),
   [rejection-of-a-mismatched-prepare](rejection-of-a-mismatched-prepare.md), [reservation-above-the-result-limit](reservation-above-the-result-limit.md),
@@ -115,7 +115,8 @@ Each entry has who found the bug, how it showed, its cause, the fix and its test
 - **Starting, stopping and monitoring:** [capture-through-a-retired-seed](capture-through-a-retired-seed.md),
   [failed-start-deleted-the-checkpoint](failed-start-deleted-the-checkpoint.md), [foreign-data-directory](foreign-data-directory.md),
   [graceful-stop-ends-early](graceful-stop-ends-early.md), [reload-of-an-unusable-certificate](reload-of-an-unusable-certificate.md),
-  [two-servers-with-one-id](two-servers-with-one-id.md), [wrong-probe-results](wrong-probe-results.md)
+  [reused-port-blocked-a-moved-server](reused-port-blocked-a-moved-server.md), [two-servers-with-one-id](two-servers-with-one-id.md),
+  [wrong-probe-results](wrong-probe-results.md)
 - **The log and the disk:** [hung-file-system-stops-the-control-thread](hung-file-system-stops-the-control-thread.md), [io-uring-enter-errors](io-uring-enter-errors.md),
   [missing-open-segment](missing-open-segment.md), [overload-fills-the-disk](overload-fills-the-disk.md),
   [repairable-damage-prevented-a-start](repairable-damage-prevented-a-start.md), [replay-keeps-removed-copies](replay-keeps-removed-copies.md),
@@ -127,16 +128,17 @@ Each entry has who found the bug, how it showed, its cause, the fix and its test
   [idle-connections-took-the-descriptors](idle-connections-took-the-descriptors.md), [oversized-scan-and-feed-requests](oversized-scan-and-feed-requests.md),
   [prefault-priority-inversion](prefault-priority-inversion.md), [requests-that-bypassed-admission](requests-that-bypassed-admission.md),
   [scheduler-tested-too-many-rows](scheduler-tested-too-many-rows.md), [simultaneous-expiry](simultaneous-expiry.md)
-- **Clients and HTTP:** [blocking-client-between-calls](blocking-client-between-calls.md), [client-clock-behind](client-clock-behind.md),
-  [client-left-a-live-cluster](client-left-a-live-cluster.md), [client-never-connects](client-never-connects.md), [commit-after-the-timeout](commit-after-the-timeout.md),
+- **Clients and HTTP:** [blocking-client-between-calls](blocking-client-between-calls.md), [client-left-a-live-cluster](client-left-a-live-cluster.md),
+  [client-never-connects](client-never-connects.md), [commit-after-the-timeout](commit-after-the-timeout.md),
   [committed-call-reported-as-failed](committed-call-reported-as-failed.md), [fork-with-a-reused-process-id](fork-with-a-reused-process-id.md),
   [http-half-close](http-half-close.md), [label-of-a-later-operation](label-of-a-later-operation.md),
   [late-write-overwrites-its-successor](late-write-overwrites-its-successor.md), [reservation-of-a-cancelled-call](reservation-of-a-cancelled-call.md),
   [writes-lost-with-a-read](writes-lost-with-a-read.md), [writes-of-an-ended-attempt](writes-of-an-ended-attempt.md)
 - **Change feeds:** [feed-catch-up-order](feed-catch-up-order.md), [feed-deletions-at-the-memory-limit](feed-deletions-at-the-memory-limit.md),
   [feed-empty-page-after-commit](feed-empty-page-after-commit.md), [feed-foreign-cursor](feed-foreign-cursor.md),
-  [feed-interrupted-deletion](feed-interrupted-deletion.md), [feed-late-deletion](feed-late-deletion.md), [feed-page-size](feed-page-size.md),
-  [feed-retention-timer](feed-retention-timer.md), [feed-rows-of-large-transactions](feed-rows-of-large-transactions.md), [feed-torn-line](feed-torn-line.md),
+  [feed-hot-partition-starved](feed-hot-partition-starved.md), [feed-interrupted-deletion](feed-interrupted-deletion.md), [feed-late-deletion](feed-late-deletion.md),
+  [feed-page-size](feed-page-size.md), [feed-retention-timer](feed-retention-timer.md), [feed-rows-of-large-transactions](feed-rows-of-large-transactions.md),
+  [feed-timer-dropped-a-constant-backlog](feed-timer-dropped-a-constant-backlog.md), [feed-torn-line](feed-torn-line.md),
   [feed-unavailable-partition](feed-unavailable-partition.md), [restored-feed-repeats-a-change](restored-feed-repeats-a-change.md)
 - **Scans, export and archive:** [archive-directory-renamed](archive-directory-renamed.md), [archive-file-size](archive-file-size.md),
   [archive-names-after-clock-step](archive-names-after-clock-step.md), [export-after-restart](export-after-restart.md),
