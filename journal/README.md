@@ -91,6 +91,8 @@ One entry per design decision, with the problem, the options with their numbers,
 
 ## Bugs
 
+See also [the open bugs](open-bugs.md), and [what the fixes cost](cost-of-the-fixes.md).
+
 Each entry has who found the bug, how it showed, its cause, the fix and its test. What remains open is in the [known issues](../README.md#known-issues).
 
 - **Outcomes and keys:** [aborted-for-an-unknown-period](aborted-for-an-unknown-period.md),

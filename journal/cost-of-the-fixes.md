@@ -1,0 +1,27 @@
+# What the fixes since c14ded4 cost
+
+Each cell lists three runs of `stampede bench`, alternating with the other commit, on one virtual machine of 32 AMD EPYC threads. Latencies are those of checkouts.
+
+| `stampede bench ...` | Figure | c14ded4 | d51a247 |
+|---|---|---|---|
+| `flash-sale --workers 2 --rate 400000 --duration 10` | CPU per transaction, us | 11.2, 11.3, 11.2 | 11.7, 11.1, 11.6 |
+| | p99, ms | 6.1, 6.1, 6.0 | 6.9, 6.1, 6.7 |
+| `migration --moves 1 --rate 30000` | The move, s | 2.0, 1.6, 2.0 | **26.2, 26.2, 26.3** |
+| | Longest commit gap, ms | 2.6, 2.9, 3.0 | 7.1, 6.8, 5.7 |
+| `sale-start --rate 280000 --duration 3 --stock-rows 100000 --shoppers 100000 --variant no-copy` | p99 of the whole run, ms | 7.6, 101, 116 | 105, 45, 50 |
+
+The move is slower because it [compares the copies first](move-duplicates-diverged-copy.md), at the pace of the periodic comparison.
+
+An earlier series, on a busier host, lacks the last fixes of overload, waits and placement:
+
+| `stampede bench ... --workers 2` | Figure | c14ded4 | 577cb59 |
+|---|---|---|---|
+| `flash-sale --rate 400000 --duration 10` | CPU per transaction, us | 12.0, 11.9, 11.8 | 12.2, 12.1, 12.1 |
+| | p99, ms | 18.9, 7.9, 6.8 | 7.9, 13.6, 7.0 |
+| `flash-sale --rate 1200000 --duration 5` | Commits per second, thousands | 649, 766, 830 | 721, 772, 843 |
+| | Checkouts per second, thousands | 126, 162, 175 | 134, 145, 155 |
+| | p99, ms | 207, 202, 177 | 1,204, 221, 114 |
+| `hot-rows --rate 25000 --duration 4` | p99, ms | 5.6, 5.3, 3.0 | 5.3, 3.4, 3.3 |
+| `failover --rate 300000 --duration 5` | p99, ms | 115, 90, 87 | 86, 94, 78 |
+
+Keyed transactions and HTTP were not measured.
