@@ -130,9 +130,24 @@ impl InstalledIntent {
         context.locks.release_locks(&mut self.held);
     }
 
+    /// Returns its share of the partition's `intent_work_bytes`. A read-only intent logs no row, and
+    /// a stalled one stays for as long as its home is unavailable, so neither counts.
+    #[inline]
+    pub fn get_pending_work_bytes(&self) -> u64 {
+        let is_stalled = self.unanswered_count > STALLED_INQUIRY_COUNT;
+        if is_stalled || self.written_groups.is_empty() { 0 } else { self.work_bytes.into() }
+    }
+
+    /// Sets `unanswered_count` of an intent in the entry table, and updates the partition's load.
+    fn set_unanswered_count(&mut self, context: &mut Context, unanswered_count: u32) {
+        context.service.load.intent_work_bytes -= self.get_pending_work_bytes();
+        self.unanswered_count = unanswered_count;
+        context.service.load.intent_work_bytes += self.get_pending_work_bytes();
+    }
+
     /// Records that the home still runs the attempt.
     pub fn record_running(&mut self, context: &mut Context) {
-        self.unanswered_count = 0;
+        self.set_unanswered_count(context, 0);
         context.locks.set_stalled(&mut self.held, false);
     }
 
@@ -189,7 +204,7 @@ impl InstalledIntent {
             context.locks.set_stalled(&mut self.held, true);
             context.policies.unresponsive_partitions.entry(header.home).or_insert(context.now);
         }
-        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        self.set_unanswered_count(context, self.unanswered_count.saturating_add(1));
         self.send_inquiry(context, header);
     }
 

@@ -88,7 +88,7 @@ impl EntryTable {
         match &entry.stage {
             Stage::Queued(queued) => service.load.add_request(queued.operations.len()),
             Stage::Installed(intent) => {
-                service.load.intent_work_bytes += u64::from(intent.work_bytes)
+                service.load.intent_work_bytes += intent.get_pending_work_bytes()
             }
         }
         let hash = hash_entry(service.partition, entry.header.home, entry.header.attempt);
@@ -104,7 +104,7 @@ impl EntryTable {
         intent: InstalledIntent,
     ) {
         self.discharge_entry(service, slot);
-        service.load.intent_work_bytes += u64::from(intent.work_bytes);
+        service.load.intent_work_bytes += intent.get_pending_work_bytes();
         self.slots[slot].stage = Stage::Installed(intent);
     }
 
@@ -122,7 +122,7 @@ impl EntryTable {
         match &self.slots[slot].stage {
             Stage::Queued(queued) => service.load.remove_request(queued.operations.len()),
             Stage::Installed(intent) => {
-                service.load.intent_work_bytes -= u64::from(intent.work_bytes)
+                service.load.intent_work_bytes -= intent.get_pending_work_bytes()
             }
         }
     }

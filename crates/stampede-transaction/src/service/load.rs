@@ -5,7 +5,7 @@
 pub(crate) struct PartitionLoad {
     pub request_count: u32,
     pub request_bytes: u32,
-    /// The work that the commits of large intents will take.
+    /// The work that the commits of large intents will take, without read-only and stalled ones.
     pub intent_work_bytes: u64,
     /// The idempotency keys that were admitted since a member reached a limit.
     pub key_reserve_used_bytes: u32,

@@ -275,3 +275,34 @@ fn prepares_for_an_unavailable_partition_defer_no_other_transaction() {
     }
     assert_eq!(simulation.count_marks("task deferred"), 0);
 }
+
+#[test]
+fn in_doubt_intents_on_a_large_row_refuse_no_unrelated_write() {
+    for has_write in [false, true] {
+        let mut simulation = create_split_cluster();
+        let [key, home_key] = [PARTICIPANT, UNAVAILABLE].map(|id| simulation.find_key(id));
+        let mut rows = Transaction::new();
+        rows.put(("documents", &key), &Row::new().with(FIELD, 1).with("text", vec![0_u8; 900_000]));
+        rows.put((TABLE, &key), &Row::new().with("text", vec![0_u8; 20_000]));
+        simulation.execute(0, &rows).unwrap();
+        let vote_count = intercept(&mut simulation, Verdict::Drop, |message| {
+            message.partition == UNAVAILABLE
+                && matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
+        });
+        for index in 0..200 {
+            let (table, mut transaction) = (format!("t{index}"), Transaction::new());
+            transaction.update((&*table, &home_key)).add(FIELD, 1);
+            transaction.check(("documents", &key)).if_field(FIELD, Comparison::Eq, 1);
+            if has_write {
+                transaction.update((&*table, &key)).add(FIELD, 1);
+            }
+            simulation.start_transaction(1, &transaction);
+        }
+        wait_for_count(&mut simulation, &vote_count, 100);
+        simulation.run_for(to_millis(100));
+        kill_quorum(&mut simulation);
+        simulation.run_for(to_millis(2000));
+        let unrelated = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
+        simulation.execute(0, &unrelated).unwrap();
+    }
+}
