@@ -13,3 +13,7 @@ the servers that it suspects. Every server contacts the seeds, so they know all 
 **Test.** `cluster_resumes_at_new_addresses_through_a_seed_without_the_system_partition`, which timed out before.
 
 **Cost.** Two small messages for each server and second, only without a planner.
+
+**A second restart.** A model tester of recovery restarted the system partition's servers again before they had met, and the cluster stayed down: an offer is made
+once, and was only in the receiver's memory. Now a server without a source asks a random peer that it does not suspect, until it has a planner's table.
+`cluster_resumes_after_a_second_restart_at_new_addresses` timed out before. `recover` still shares addresses only when it forces a partition.

@@ -10,7 +10,6 @@ Model testers found these, and read the causes from the code. Time ran out befor
 | `tls_gateway_cannot_use_proxy` | The gateway authenticates by its certificate, which a proxied connection ignores |
 | `http_behind_partial_cut` | A client uses only a partition's own servers as proxies |
 | `proxy_through_cut_backup` | A client tries no second proxy while the first is connecting |
-| `second_restart_loses_new_addresses` | A seed offers its addresses once, and the offer is only in the receiver's memory |
 | `label_diagnosis_stalls_gateway` | The diagnosis evaluates conditions on the event loop, without the limit on examined bytes |
 | `clock_ahead_starves_correct_client` | A regression of [the conversion of clocks](client-clock-behind.md): when the median moves back, queued requests keep ranks in the future. The earlier starvation had no end, so the conversion stays |
 | `pin_return_breaks_zone_rule` | A regression of the return to a pin, which may remove another zone's only copy |

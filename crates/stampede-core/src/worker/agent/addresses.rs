@@ -19,7 +19,7 @@ use crate::worker::LocalEvent;
 pub(super) struct AddressExchange {
     /// The routing table's servers at the last round.
     previous_servers: BTreeMap<ServerId, ServerInfo>,
-    /// The servers that have sent [`AgentMessage::Addresses`].
+    /// The servers that have sent an offer, which is an empty [`AgentMessage::Addresses`].
     sources: BTreeSet<ServerId>,
 }
 
@@ -29,7 +29,15 @@ impl AddressExchange {
     }
 
     /// Makes the offers, and asks one source about the servers that any of `workers` suspects.
-    pub fn run_round(&mut self, workers: &[WorkerReport], environment: &mut Environment) {
+    ///
+    /// A restart loses the offers, so a server without a source asks any peer. It stops once it
+    /// `has_table` from a planner, whose addresses an outdated answer must not overwrite.
+    pub fn run_round(
+        &mut self,
+        workers: &[WorkerReport],
+        has_table: bool,
+        environment: &mut Environment,
+    ) {
         let servers = environment.view.routing.servers.clone();
         for (&id, info) in &servers {
             if self.previous_servers.get(&id).is_some_and(|known| known.address != info.address) {
@@ -39,13 +47,20 @@ impl AddressExchange {
         self.previous_servers = servers;
         let Environment { turn, peers, .. } = environment;
         let sources = self.sources.iter().filter(|&&source| !peers.is_suspected(source));
-        if let Some(&source) = sources.choose(&mut turn.rng) {
+        let mut source = sources.choose(&mut turn.rng);
+        if source.is_none() && !has_table {
+            let others = self.previous_servers.keys().filter(|&&id| id != turn.member.server);
+            source = others.filter(|&&id| !peers.is_suspected(id)).choose(&mut turn.rng);
+        }
+        if let Some(&source) = source {
             let is_suspected = |id: &ServerId| {
                 peers.is_suspected(*id)
                     || workers.iter().any(|worker| worker.suspected_servers.contains(id))
             };
-            let ids = self.previous_servers.keys().copied().filter(is_suspected).collect();
-            send_to_agent(environment, source, AgentMessage::QueryAddresses(ids));
+            let ids: Vec<_> = self.previous_servers.keys().copied().filter(is_suspected).collect();
+            if !ids.is_empty() {
+                send_to_agent(environment, source, AgentMessage::QueryAddresses(ids));
+            }
         }
     }
 
@@ -55,7 +70,9 @@ impl AddressExchange {
         servers: Vec<ServerInfo>,
         environment: &mut Environment,
     ) {
-        self.sources.insert(sender);
+        if servers.is_empty() {
+            self.sources.insert(sender);
+        }
         adopt_addresses(servers, environment);
     }
 }

@@ -352,7 +352,8 @@ impl Reporter {
                 .is_none()
         {
             environment.turn.record_mark(Mark::TableQueriedFromPeer);
-            self.addresses.run_round(workers, environment);
+            let has_table = self.table_version != TableVersion::default();
+            self.addresses.run_round(workers, has_table, environment);
             let Environment {
                 turn: stampede_base::Turn { member, rng, .. },
                 view: stampede_transport::ClusterView { routing, .. },

@@ -1,5 +1,7 @@
 //! Servers that return from a power cut, and do not know each other's addresses.
 
+use std::time::Duration;
+
 use stampede_client::{Client, ClientOptions, PartitionId};
 
 use crate::harness::{
@@ -75,5 +77,40 @@ async fn recovery_uses_a_server_that_the_first_address_does_not_know() {
     let output = run_command(&["recover", "--accept-data-loss", "--yes", &flag]).await;
     assert!(output.status.success(), "{output:?}");
     let client = Client::new(ClientOptions::new(addresses)).unwrap();
+    assert_eq!(read_counter(&client, "key").await, Ok(1));
+}
+
+#[tokio::test]
+async fn cluster_resumes_after_a_second_restart_at_new_addresses() {
+    let mut cluster = TestCluster::start_with(|options| options.server_count = 5).await;
+    let client = cluster.connect().await;
+    client.execute(&create_increment("key")).await.unwrap();
+    let routing = client.get_routing().await.unwrap();
+    let members = &routing.get_route(PartitionId::SYSTEM).unwrap().replicas;
+    let mut indexes: [usize; 5] = [0, 1, 2, 3, 4];
+    indexes.sort_by_key(|&index| members.contains(&cluster.get_servers()[index].id));
+    let [first_seed, second_seed, member_indexes @ ..] = indexes;
+    let seeds = [first_seed, second_seed].map(|index| get_new_address(&cluster, index));
+    cluster.shut_down().await;
+
+    let seed_servers =
+        [first_seed, second_seed].map(|index| start_at_new_address(&cluster, index, &seeds));
+    for server in &seed_servers {
+        server.wait_for_log("server started").await;
+    }
+    // Each member announces its address, and is killed before it can use the seed's offer.
+    for index in member_indexes {
+        let server = start_at_new_address(&cluster, index, &seeds);
+        server.wait_for_log("server started").await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+
+    let _servers = member_indexes.map(|index| start_at_new_address(&cluster, index, &seeds));
+    for index in indexes {
+        let is_ready = async || matches!(cluster.fetch_path(index, "/readyz").await, Ok((200, _)));
+        wait_until("the server is ready at its new address", is_ready).await;
+    }
+    let client = Client::new(ClientOptions::new(seeds)).unwrap();
     assert_eq!(read_counter(&client, "key").await, Ok(1));
 }
