@@ -9,3 +9,5 @@
 **Fix.** The zone rule ranks first. A pin stays with its server, which gets its copy back even while balancing is paused. It passes to a successor at the same address, and a drain or removal ends it with a warning.
 
 **Test.** `migration_beside_a_restarting_backup_keeps_three_zones`, `pinned_primary_returns_after_its_copy_was_repaired` and `drain_ends_the_pin_instead_of_moving_it`.
+
+**A regression.** A model tester of placement found that the return to a pin after a zone's outage replaced the primary, even if that was its zone's only copy. A member of a zone above the limit is now replaced first, also by `migrate` and the balancer. `return_to_a_pin_after_a_zone_outage_restores_three_zones` failed before.

@@ -12,7 +12,6 @@ Model testers found these, and read the causes from the code. Time ran out befor
 | `proxy_through_cut_backup` | A client tries no second proxy while the first is connecting |
 | `label_diagnosis_stalls_gateway` | The diagnosis evaluates conditions on the event loop, without the limit on examined bytes |
 | `clock_ahead_starves_correct_client` | A regression of [the conversion of clocks](client-clock-behind.md): when the median moves back, queued requests keep ranks in the future. The earlier starvation had no end, so the conversion stays |
-| `pin_return_breaks_zone_rule` | A regression of the return to a pin, which may remove another zone's only copy |
 | `unreadable_watermark_prevents_start` | As in c14ded4: the watermark has no second copy, and a read error may be transient |
 | `export_field_blocks_import`, `json_parser_defects` | `serde_json` reserves that key within a `RawValue`, and serde's derived forms accept arrays |
 | `export_exceeds_command_memory`, `slow_backup_pipe_exceeds_command_memory`, `status_misreports_contended_load`, `check_accepts_impossible_failure` | See the scripts |

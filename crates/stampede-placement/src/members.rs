@@ -72,13 +72,16 @@ impl<'a> Members<'a> {
     }
 
     /// Returns the member that `target` replaces to become the primary. Among those whose removal
-    /// keeps the zone rule, it is one that is not caught up, or else the primary.
+    /// keeps the zone rule, it is one in a zone above the limit, else one that is not caught up,
+    /// or else the primary.
     pub fn choose_removed_member(self, target: &Server) -> Option<ServerId> {
         let report = self.partition.get_report(self.cluster.now);
         self.partition.route.replicas.iter().copied().min_by_key(|&member| {
             let is_current = report.is_none_or(|report| report.current.contains(&member));
             let is_backup = self.partition.route.primary != Some(member);
-            (!self.is_zone_allowed(member, target), is_current, is_backup)
+            let server = self.cluster.servers.get(&member);
+            let is_within_limit = server.is_none_or(|server| self.is_zone_allowed(member, server));
+            (!self.is_zone_allowed(member, target), is_within_limit, is_current, is_backup)
         })
     }
 

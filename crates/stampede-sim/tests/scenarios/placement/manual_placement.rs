@@ -48,3 +48,29 @@ fn drain_ends_the_pin_instead_of_moving_it() {
     assert!(!simulation.get_members(HOME).contains(&pinned));
     assert!(!simulation.fetch_cluster_status().partitions[0].is_pinned);
 }
+
+#[test]
+fn return_to_a_pin_after_a_zone_outage_restores_three_zones() {
+    // The drained server selects the zone that gets two copies. In one case the primary is in the other.
+    for drained in [ServerId(4), ServerId(5)] {
+        let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 6) });
+        for server in [1, 2, 3] {
+            simulation.migrate(HOME, ServerId(server));
+        }
+        simulation.call_planner(PlannerRequest::SetDraining(drained, true)).unwrap();
+        simulation.call_planner(PlannerRequest::SetPinned(HOME, true)).unwrap();
+        simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+        let zone_servers = [ServerId(3), ServerId(6)];
+        for server in zone_servers {
+            simulation.kill_server(server);
+        }
+        simulation.run_for(Duration::from_secs(20));
+        assert_eq!(count_zones(&simulation, HOME), 2, "drained {drained}");
+        for server in zone_servers {
+            simulation.start_server(server);
+        }
+        simulation.run_for(Duration::from_secs(10));
+        assert_eq!(simulation.find_primary(HOME), Some(ServerId(3)), "drained {drained}");
+        assert_eq!(count_zones(&simulation, HOME), 3, "drained {drained}");
+    }
+}
