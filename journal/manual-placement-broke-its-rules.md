@@ -11,3 +11,6 @@
 **Test.** `migration_beside_a_restarting_backup_keeps_three_zones`, `pinned_primary_returns_after_its_copy_was_repaired` and `drain_ends_the_pin_instead_of_moving_it`.
 
 **A regression.** A model tester of placement found that the return to a pin after a zone's outage replaced the primary, even if that was its zone's only copy. A member of a zone above the limit is now replaced first, also by `migrate` and the balancer. `return_to_a_pin_after_a_zone_outage_restores_three_zones` failed before.
+
+That order removed a live copy beside a dead one, as a model tester of the fix showed. A copy that is not current now goes first again
+(`move_replaces_a_dead_copy_before_one_in_a_zone_above_the_limit`).

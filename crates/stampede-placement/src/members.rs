@@ -72,7 +72,7 @@ impl<'a> Members<'a> {
     }
 
     /// Returns the member that `target` replaces to become the primary. Among those whose removal
-    /// keeps the zone rule, it is one in a zone above the limit, else one that is not caught up,
+    /// keeps the zone rule, it is one that is not caught up, else one in a zone above the limit,
     /// or else the primary.
     pub fn choose_removed_member(self, target: &Server) -> Option<ServerId> {
         let report = self.partition.get_report(self.cluster.now);
@@ -81,7 +81,7 @@ impl<'a> Members<'a> {
             let is_backup = self.partition.route.primary != Some(member);
             let server = self.cluster.servers.get(&member);
             let is_within_limit = server.is_none_or(|server| self.is_zone_allowed(member, server));
-            (!self.is_zone_allowed(member, target), is_within_limit, is_current, is_backup)
+            (!self.is_zone_allowed(member, target), is_current, is_within_limit, is_backup)
         })
     }
 

@@ -74,3 +74,23 @@ fn return_to_a_pin_after_a_zone_outage_restores_three_zones() {
         assert_eq!(count_zones(&simulation, HOME), 3, "drained {drained}");
     }
 }
+
+#[test]
+fn move_replaces_a_dead_copy_before_one_in_a_zone_above_the_limit() {
+    let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 4) });
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    simulation.kill_server(ServerId(3));
+    simulation.run_for(Duration::from_secs(20));
+    simulation.start_server(ServerId(3));
+    simulation.run_for(Duration::from_secs(3));
+    assert_eq!(count_zones(&simulation, HOME), 2);
+    simulation.kill_server(ServerId(2));
+    simulation.run_for(Duration::from_secs(3));
+    simulation
+        .call_planner(PlannerRequest::Migrate { partition: HOME, target: ServerId(3) })
+        .unwrap();
+    simulation.run_for(Duration::from_secs(3));
+    let mut members = simulation.get_members(HOME);
+    members.sort();
+    assert_eq!(members, [1, 3, 4].map(ServerId));
+}
