@@ -14,3 +14,4 @@
 
 That order removed a live copy beside a dead one, as a model tester of the fix showed. A copy that is not current now goes first again
 (`move_replaces_a_dead_copy_before_one_in_a_zone_above_the_limit`).
+With that order, `pin_return_breaks_zone_rule.py` failed again in one run of a debug build, although its scenario passes. That is not traced, so it stays open.
