@@ -9,3 +9,15 @@ among requests could not serve as the reference: a client that starves the other
 
 Test: `clients_share_a_row_whatever_their_clocks`. The cost is a hash lookup for each request that waits or has participants. A connection
 whose only recent request to a worker is a retry counts its age there from that request.
+
+## A median that moved back starved queued requests
+
+A model tester of placement let a client at +10 s read two rows and exit. Of two clocks the later is the median, so a correct client's
+priorities moved 10 s ahead. A third client moved the median back, but the queued requests kept their ranks, and failed with `conflict` after 4.8 s.
+
+Each tick now gives a task or a scheduler's waiter whose priority is over 100 ms in the future the priority of a new request. A multi-partition attempt
+restarts for that, once, because wound-wait needs one rank in all queues. Keeping the converted time monotonic was not built: each worker would
+keep its own shift, and participants compare the ranks of all homes.
+
+Tests: `queued_writes_do_not_starve_when_the_median_clock_moves_back`, and the same for reservations. Homes that serve different sets of clients can still
+have different medians.

@@ -60,6 +60,13 @@ impl ClientClock {
         Priority(priority.0.saturating_add_signed(skew_us))
     }
 
+    /// Returns the priority of a new request if the converted `priority` lies in the future, because the
+    /// median has since moved back. Every new request would otherwise precede that one.
+    pub fn correct_future_priority(&self, priority: Priority, now: Timestamp) -> Option<Priority> {
+        let present_us = now.0.wrapping_add_signed(self.median_offset_us);
+        (priority.0.saturating_sub(present_us) > MAX_CLOCK_SKEW_US).then_some(Priority(present_us))
+    }
+
     #[cold]
     fn start_period(&mut self, now: Timestamp) {
         self.offsets_us.retain(|_, [current_us, previous_us]| {

@@ -143,11 +143,16 @@ impl Task {
         // The tasks that start together share one period, in which writers precede readers. With the
         // periods of their arrival, a backlog would end no faster than it arrived.
         let wait_us = context.now.count_us_since(self.start_time);
-        let priority = Priority(self.priority.0.saturating_add(wait_us));
-        self.votes.order =
-            context.policies.period.compute_order(priority, self.identity.id.is_some());
+        self.set_priority(context, Priority(self.priority.0.saturating_add(wait_us)));
         self.phase = Phase::Testing;
         self.start_attempt(context, results)
+    }
+
+    /// An attempt has one rank in all queues, so a running one must restart afterward.
+    fn set_priority(&mut self, context: &Context, priority: Priority) {
+        let can_write = self.identity.id.is_some() || self.phase.is_reserving();
+        self.priority = priority;
+        self.votes.order = context.policies.period.compute_order(priority, can_write);
     }
 
     /// Evaluates the home's operations, and takes the step of the task's phase if they are ready.
@@ -349,6 +354,17 @@ impl Task {
             context.record_mark(Mark::TaskTimedOut);
             return self
                 .abort_transaction(context, self.create_deadline_error(context, is_stalled));
+        }
+        let clock = &context.policies.client_clock;
+        if self.phase != Phase::Deferred
+            && let Some(priority) = clock.correct_future_priority(self.priority, context.now)
+        {
+            self.set_priority(context, priority);
+            if !self.votes.get_voters().is_empty() {
+                return self.restart_attempt(context, results);
+            }
+            context.locks.remove_waiter(&mut self.waiter);
+            return self.run_phase(context, results);
         }
         self.votes.locate_voters(&context.messenger);
         let attempt = self.votes.attempt;

@@ -64,7 +64,7 @@ pub(super) fn handle_schedule(
     Ok(())
 }
 
-/// Ends the overdue waits and grants.
+/// Ends the overdue waits and grants, and corrects priorities that lie in the future.
 pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
     let extension = context.policies.lease_extension.get_duration(context.now);
     for caller in scheduler.remove_overdue(extension, context.now) {
@@ -72,6 +72,8 @@ pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
         let error = Error::new(ErrorCode::Conflict, "other transactions hold the rows");
         context.send_response(caller, ImmediateResponse::Scheduled(Err(error)));
     }
+    let (clock, now) = (&context.policies.client_clock, context.now);
+    scheduler.correct_priorities(now, |priority| clock.correct_future_priority(priority, now));
     send_grants(scheduler, context);
 }
 

@@ -101,6 +101,26 @@ impl Scheduler {
         caller
     }
 
+    /// Replaces the highest priority of the waiters until `correct_priority` returns `None` for it.
+    pub fn correct_priorities(
+        &mut self,
+        now: Timestamp,
+        correct_priority: impl Fn(Priority) -> Option<Priority>,
+    ) {
+        while let Some(&position) = self.waiters.last()
+            && let Some(priority) = correct_priority(position.0)
+        {
+            self.waiters.remove(&position);
+            let request = self.requests.remove(&position.1).expect("a waiter has a request");
+            for row in &request.rows {
+                let queue = self.rows.get_mut(row).expect("a claimed row has a queue");
+                queue.waiters.remove(&position);
+            }
+            self.claim_count -= request.rows.len();
+            self.insert(position.1, Request { priority, ..request }, now);
+        }
+    }
+
     fn is_grantable(&self, position: Position) -> bool {
         let oldest = self.waiters.first();
         self.requests[&position.1].rows.iter().all(|row| {

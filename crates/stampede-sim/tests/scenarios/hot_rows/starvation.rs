@@ -177,6 +177,62 @@ fn clients_share_a_row_whatever_their_clocks() {
     }
 }
 
+/// Returns a cluster whose workers have seen one client, with a clock that is 10 s ahead.
+fn create_cluster_with_future_median() -> Simulation {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.restart_client(2, 10_000_000);
+    for partitions in [[HOME, PARTICIPANT], [PARTICIPANT, HOME]] {
+        let mut loops = create_loops(&simulation, 2, &partitions, 4);
+        run_loops(&mut simulation, &mut loops, to_millis(50));
+        loops.iter_mut().for_each(|transaction_loop| transaction_loop.is_stopping = true);
+        run_loops(&mut simulation, &mut loops, to_millis(100));
+    }
+    simulation
+}
+
+#[test]
+fn queued_reservations_do_not_starve_when_the_median_clock_moves_back() {
+    for partitions in [&[HOME][..], &[HOME, PARTICIPANT]] {
+        let mut simulation = create_cluster_with_future_median();
+        let mut loops = create_loops(&simulation, 0, partitions, 8);
+        run_loops(&mut simulation, &mut loops, to_millis(200));
+        loops.extend(create_loops(&simulation, 1, partitions, 8));
+        run_loops(&mut simulation, &mut loops, to_millis(200));
+        loops.iter_mut().for_each(|transaction_loop| transaction_loop.commit_count = 0);
+        run_loops(&mut simulation, &mut loops, to_millis(400));
+        let counts = Vec::from_iter(loops.chunks(1).map(count_commits));
+        assert!(!counts.contains(&0), "commits {counts:?} on partitions {partitions:?}");
+    }
+}
+
+#[test]
+fn queued_writes_do_not_starve_when_the_median_clock_moves_back() {
+    let mut simulation = create_cluster_with_future_median();
+    let mut write = Transaction::new();
+    for partition in [HOME, PARTICIPANT] {
+        write.put((TABLE, &simulation.find_key(partition)), &Row::new());
+    }
+    let mut requests = Vec::new();
+    for client_index in [0, 1] {
+        for _ in 0..8 {
+            let ticket = simulation.start_transaction(client_index, &write);
+            requests.push((client_index, ticket, simulation.get_time()));
+        }
+        for _ in 0..800 {
+            simulation.run_for(to_millis(1));
+            for (client_index, ticket, start_time) in &mut requests {
+                let latency = simulation.get_time() - *start_time;
+                assert!(latency < to_millis(500), "client {client_index} waited for {latency:?}");
+                if simulation.has_reply(*ticket) {
+                    simulation.wait_for_transaction(*ticket).unwrap();
+                    *ticket = simulation.start_transaction(*client_index, &write);
+                    *start_time = simulation.get_time();
+                }
+            }
+        }
+    }
+}
+
 #[test]
 fn read_among_additions_does_not_wait_for_a_guard() {
     let mut simulation = create_split_cluster();
