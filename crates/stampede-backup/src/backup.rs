@@ -135,13 +135,16 @@ impl Backup {
         let image = self.get_image(partition);
         let mut snapshot = Snapshot::new(partition, image.position.index, rand::random());
         let (mut buffer, mut hash) = (Vec::new(), 0);
-        for chunk in &image.chunks {
+        let tail_chunks = self.index.tails.get(&partition).into_iter().flatten();
+        for (chunk_index, chunk) in image.chunks.iter().chain(tail_chunks).enumerate() {
             read_range(&self.file, chunk.clone(), &mut buffer)?;
             hash = xxh3_64_with_seed(&buffer, hash);
             for record in VersionedMutation::iterate(&buffer) {
                 let record =
                     record.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
-                if spaces.contains(&record.mutation.space) {
+                if chunk_index >= image.chunks.len() {
+                    snapshot.apply_tail_record(record);
+                } else if spaces.contains(&record.mutation.space) {
                     (snapshot.apply_record(record))
                         .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
                 }

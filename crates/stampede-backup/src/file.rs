@@ -4,6 +4,7 @@
 //! little-endian. A chunk is a run of `VersionedMutation`s of one partition, and the chunks of
 //! different partitions are interleaved. The checksum is the XXH3-64 of all bytes before it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::ops::Range;
@@ -14,8 +15,8 @@ use std::thread::JoinHandle;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{ClientGeneration, LogPosition};
+use stampede_protocol::frame::{decode, encode, read_trailing_field};
+use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::routing::ClusterInfo;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -46,6 +47,10 @@ pub(crate) struct Index {
     pub info: BackupInfo,
     /// One for each data partition. Chunks that none lists belong to abandoned streams.
     pub images: Vec<PartitionImage>,
+    /// The chunks after the marker, for each partition that has a feed and an intent at the cut. See
+    /// [`TailTracker`](stampede_core::transaction::TailTracker). The index may end before this field.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "read_trailing_field")]
+    pub tails: BTreeMap<PartitionId, Vec<Range<u64>>>,
 }
 
 /// One partition's stream, up to and including the marker.
@@ -170,7 +175,8 @@ pub(crate) fn read_index(file: &File, report: ReportProgress) -> Result<Index, B
     let mut bytes = Vec::new();
     read_range(file, index_start..index_end, &mut bytes)?;
     let is_consistent = |index: &Index| {
-        let mut chunks = index.images.iter().flat_map(|image| &image.chunks);
+        let image_chunks = index.images.iter().map(|image| &image.chunks);
+        let mut chunks = image_chunks.chain(index.tails.values()).flatten();
         index.images.len() == usize::from(index.info.cluster.partition_count)
             && chunks.all(|chunk| chunk.start <= chunk.end && chunk.end <= index_start)
     };
@@ -215,6 +221,7 @@ mod tests {
         let index = Index {
             info,
             images: vec![PartitionImage { position: LogPosition::default(), chunks }],
+            tails: [(PartitionId(0), vec![chunk])].into(),
         };
         writer.finish(&index).unwrap();
         (file, index)

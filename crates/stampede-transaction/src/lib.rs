@@ -52,7 +52,9 @@ pub use job::Job;
 pub use messenger::Messenger;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 pub use service::{Departure, PartitionService};
-pub use snapshot::{CommittedIntent, Snapshot, SnapshotError, SnapshotRow, is_settled_record};
+pub use snapshot::{
+    CommittedIntent, Snapshot, SnapshotError, SnapshotRow, TailTracker, is_settled_record,
+};
 use stampede_protocol::time::Timestamp;
 pub use statistics::{Counters, Statistics};
 

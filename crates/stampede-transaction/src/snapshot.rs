@@ -3,12 +3,14 @@
 //! A cut holds the decision of every intent in it that had committed, so R9 settles each intent
 //! without asking anyone. Restore and export both use the settled state.
 
+mod tail;
+
 use std::collections::BTreeSet;
 
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{FrameError, decode};
-use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
@@ -22,9 +24,11 @@ use stampede_state::{
 };
 use stampede_store::Key;
 
+use self::tail::Tail;
+pub use self::tail::TailTracker;
 use crate::bulk_requests::AWAITED_RESTORE_GROUP;
 use crate::execution::{Execution, Source};
-use crate::feed::{ChangeRecord, Feeds, is_valid_feed_record};
+use crate::feed::{ChangeRecord, Feeds, SettledChange, is_valid_feed_record};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
@@ -103,11 +107,12 @@ pub fn is_settled_record(Mutation { space, group, sort_key, value }: Mutation) -
 /// The replicated state of one partition.
 pub struct Snapshot {
     partition: PartitionId,
-    /// The version of the rows that [`Self::settle_intents`] writes.
+    /// The version of the rows that [`Self::settle_intents`] writes, unless `tail` has their changes.
     settled_version: LogIndex,
     state: PartitionState,
-    /// What the settled intents add to the change feeds.
-    settled_changes: Vec<ChangeRecord>,
+    tail: Option<Tail>,
+    /// What the settled intents add to the change feeds, each with its index if the source has the same.
+    settled_changes: Vec<(Option<LogIndex>, ChangeRecord)>,
     /// The group and sort key of each row that an intent without a decision writes.
     prepared_keys: BTreeSet<[Vec<u8>; 2]>,
 }
@@ -120,6 +125,7 @@ impl Snapshot {
             partition,
             settled_version: cut_index,
             state: PartitionState::new(hash_seed),
+            tail: None,
             settled_changes: Vec::new(),
             prepared_keys: BTreeSet::new(),
         }
@@ -131,6 +137,12 @@ impl Snapshot {
             return Err(SnapshotError::Invalid(record.mutation.space));
         }
         Ok(self.state.apply_records([Ok(record)])?)
+    }
+
+    /// Takes the next record of the stream after the cut. See [`TailTracker`].
+    pub fn apply_tail_record(&mut self, record: VersionedMutation) {
+        let create_tail = || Tail::new(&self.state, self.settled_version);
+        self.tail.get_or_insert_with(create_tail).apply_record(record);
     }
 
     /// Returns the intents that the partition has committed as a home.
@@ -154,9 +166,14 @@ impl Snapshot {
         tables: &[String],
     ) -> Result<(), SnapshotError> {
         let clock_ms = self.read_clock_ms()?;
-        let mut feeds = Feeds::load(&self.state);
-        // Intents that share a row commute (R13), so their order does not matter.
-        for (index, payload) in self.state.take_intents().iterate() {
+        let feeds = Feeds::load(&self.state);
+        let mut tail =
+            self.tail.take().unwrap_or_else(|| Tail::new(&self.state, self.settled_version));
+        let (intents, mut changes) = (self.state.take_intents(), Vec::new());
+        // Intents that share a row commute (R13), so their order matters only to their changes.
+        let mut intents = Vec::from_iter(intents.iterate());
+        intents.sort_by_key(|&(index, _)| tail.get_resolution_index(index));
+        for (index, payload) in intents {
             let Intent { header: IntentHeader { home, attempt, .. }, body } =
                 Intent::decode(payload).ok_or(SnapshotError::Invalid(Space::Intents))?;
             if committed.contains(&CommittedIntent {
@@ -176,14 +193,22 @@ impl Snapshot {
                         )?
                     }
                 };
-                self.apply_accesses(
-                    accesses,
-                    feeds.as_deref_mut(),
-                    Intent::decode_transaction_id(payload),
-                );
+                let id = Intent::decode_transaction_id(payload);
+                for access in
+                    AccessRecord::iterate(accesses).filter(|access| access.kind.is_write())
+                {
+                    let (version, position) = tail.settle_write(index, access.key);
+                    self.apply_access(access, version, feeds.as_deref());
+                    if feeds.as_ref().is_some_and(|feeds| feeds.has_group(access.key.group)) {
+                        changes.push(SettledChange::new(&self.state, access.key, id, position));
+                    }
+                }
             } else {
                 self.prepared_keys.extend(Intent::iterate_written_keys(payload).map(copy_key));
             }
+        }
+        if let Some(mut feeds) = feeds {
+            self.settled_changes = feeds.create_settled_records(changes);
         }
         Ok(())
     }
@@ -194,14 +219,14 @@ impl Snapshot {
     }
 
     /// Iterates over the records of all key spaces but the expiry index, for a restore at
-    /// `restore_index`. The changes of settled intents get that index, so that their positions follow
-    /// every position that the source cluster has issued.
+    /// `restore_index`. The settled changes that have no position in the source get that index, so that
+    /// they follow every position that the source has issued.
     pub fn iterate_records(
         &self,
         restore_index: LogIndex,
     ) -> impl Iterator<Item = VersionedMutation<'_>> {
-        let changes = self.settled_changes.iter().map(move |change| VersionedMutation {
-            version: restore_index,
+        let changes = self.settled_changes.iter().map(move |(index, change)| VersionedMutation {
+            version: index.unwrap_or(restore_index),
             mutation: change.to_mutation(),
         });
         let records = self.state.iterate_records();
@@ -222,27 +247,15 @@ impl Snapshot {
         rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
     }
 
-    /// Applies the encoded `accesses` of the transaction `id`, and adds its changes to `feeds`.
-    fn apply_accesses(
-        &mut self,
-        accesses: &[u8],
-        feeds: Option<&mut Feeds>,
-        id: Option<TransactionId>,
-    ) {
-        let (state, version) = (&mut self.state, self.settled_version);
-        let Some(feeds) = feeds else { return state.settle_accesses(accesses, version) };
-        let iterate_keys = || {
-            AccessRecord::iterate(accesses)
-                .filter_map(|access| access.kind.is_write().then_some(access.key))
-        };
-        for key in iterate_keys() {
-            let replaced = state.get_store(Space::Rows).get(key);
-            if let Some(change) = replaced.and_then(|replaced| feeds.move_row(state, replaced)) {
-                state.apply_record(VersionedMutation { version, mutation: change.to_mutation() });
-            }
+    /// Applies the write `access`. A change in `feeds` that refers to the replaced row gets a copy of it.
+    fn apply_access(&mut self, access: AccessRecord, version: LogIndex, feeds: Option<&Feeds>) {
+        let (state, mut bytes) = (&mut self.state, Vec::new());
+        let replaced = state.get_store(Space::Rows).get(access.key);
+        if let Some(change) = replaced.and_then(|replaced| feeds?.move_row(state, replaced)) {
+            state.apply_record(VersionedMutation { version, mutation: change.to_mutation() });
         }
-        state.settle_accesses(accesses, version);
-        self.settled_changes.extend(feeds.create_settled_records(state, iterate_keys(), id));
+        access.write(&mut bytes);
+        state.settle_accesses(&bytes, version);
     }
 
     fn read_clock_ms(&self) -> Result<u64, FrameError> {

@@ -24,10 +24,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::source::{Command, Report, Source};
-use self::stream::Event;
+use self::stream::{Event, StreamCut};
 use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, fetch_client_generation, query_primary};
 use crate::error::create_unavailable_error;
-use crate::file::{BackupWriter, Index, PartitionImage, get_unix_time};
+use crate::file::{BackupWriter, Index, get_unix_time};
 use crate::{BackupError, BackupInfo, ReportProgress};
 
 const MAX_ATTEMPT_COUNT: usize = 12;
@@ -63,10 +63,10 @@ pub async fn capture_backup(
         following_count: 0,
         highest_marker: 0,
     };
-    let images = loop {
+    let cuts = loop {
         capture.wait_until_following(report).await?;
-        if let Some(images) = capture.cut_streams(report).await? {
-            break images;
+        if let Some(cuts) = capture.cut_streams(report).await? {
+            break cuts;
         }
     };
     // Closing its channel makes a source cancel its streams.
@@ -76,9 +76,17 @@ pub async fn capture_backup(
     let client_generation = fetch_client_generation(&capture.client, Target::AnyServer).await?;
     let created_unix_ms = get_unix_time().as_millis() as u64;
     let info = BackupInfo { cluster, created_unix_ms, client_generation };
+    let mut index = Index { info, images: Vec::new(), tails: BTreeMap::new() };
+    for (partition, cut) in cuts {
+        let (image, tail) = cut.split_chunks();
+        index.images.push(image);
+        if !tail.is_empty() {
+            index.tails.insert(partition, tail);
+        }
+    }
     let finish_output = move || {
         let mut writer = capture.writer.lock().expect("a panic aborts the process");
-        writer.finish(&Index { info, images })?;
+        writer.finish(&index)?;
         Ok((info, writer.get_byte_count()))
     };
     tokio::task::spawn_blocking(finish_output).await.expect("a panic aborts the process")
@@ -148,7 +156,7 @@ impl Capture {
     async fn cut_streams(
         &mut self,
         report: ReportProgress<'_>,
-    ) -> Result<Option<Vec<PartitionImage>>, BackupError> {
+    ) -> Result<Option<BTreeMap<PartitionId, StreamCut>>, BackupError> {
         let marker = self.choose_marker().await?;
         report("cutting", 0, self.partitions.len() as u64);
         call_primaries(
@@ -179,7 +187,7 @@ impl Capture {
                 }
             }
         }
-        Ok(Some(images.into_values().collect()))
+        Ok(Some(images))
     }
 
     /// Returns a marker that no primary had logged when the call began, so a cut at it holds every

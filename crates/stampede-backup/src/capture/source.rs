@@ -211,7 +211,7 @@ impl Source {
         while self.pass_count < self.max_pass_count
             && let Some((partition, stream_id)) = self.queued_streams.pop_front()
         {
-            self.streams.insert(partition, Stream::new(stream_id));
+            self.streams.insert(partition, Stream::new(stream_id, self.tables.is_empty()));
             self.pass_count += 1;
             self.unsent_requests.push(if self.tables.is_empty() {
                 create_request(partition, stream_id, ImageAction::Start { is_following: true })

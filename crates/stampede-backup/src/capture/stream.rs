@@ -1,9 +1,11 @@
 //! The receiving end of one partition's image stream.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
+use stampede_core::transaction::TailTracker;
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, LogPosition};
@@ -24,10 +26,41 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 128 << 10;
 pub(super) enum Event {
     /// The pass is complete. The number is the highest marker in it, or 0.
     Following(u64),
-    /// The marker with this number has arrived after the pass, and this image ends at it.
-    Cut(u64, PartitionImage),
+    /// The marker with this number has arrived after the pass, and so has its tail.
+    Cut(u64, StreamCut),
     /// The stream has ended.
     Failed(Error),
+}
+
+/// The chunks of one stream. Its cuts share them, because other commands may log any number of markers.
+type ChunkList = Arc<Mutex<Vec<Range<u64>>>>;
+
+/// A stream up to one marker, and the tail of that marker.
+#[derive(Debug)]
+pub(super) struct StreamCut {
+    position: LogPosition,
+    chunks: ChunkList,
+    /// The indexes of the tail in `chunks`. The image precedes it.
+    tail_range: Range<usize>,
+}
+
+impl StreamCut {
+    /// Returns the image and the chunks of its tail.
+    pub fn split_chunks(self) -> (PartitionImage, Vec<Range<u64>>) {
+        let Self { position, chunks, tail_range } = self;
+        let chunks = chunks.lock().expect("a panic aborts the process");
+        let image = PartitionImage { position, chunks: chunks[..tail_range.start].to_vec() };
+        (image, chunks[tail_range].to_vec())
+    }
+}
+
+/// A marker that waits for its tail and for an `End`.
+struct PendingMarker {
+    number: u64,
+    index: LogIndex,
+    /// The number of chunks up to the marker.
+    chunk_count: usize,
+    has_tail: bool,
 }
 
 pub(super) enum StreamError {
@@ -50,14 +83,16 @@ pub(super) struct Stream {
     highest_marker: u64,
     /// Records that are not in the file yet.
     buffer: Vec<u8>,
-    chunks: Vec<Range<u64>>,
-    /// The markers since the last `End`, each with its log index and the number of its chunks.
-    new_markers: Vec<(u64, LogIndex, usize)>,
+    chunks: ChunkList,
+    new_markers: VecDeque<PendingMarker>,
+    /// Gets no records unless `needs_tails`.
+    tail_tracker: TailTracker,
+    needs_tails: bool,
 }
 
 impl Stream {
-    pub fn new(id: u64) -> Self {
-        Self { id, ..Self::default() }
+    pub fn new(id: u64, needs_tails: bool) -> Self {
+        Self { id, needs_tails, ..Self::default() }
     }
 
     pub fn handle_message(
@@ -74,7 +109,7 @@ impl Stream {
         self.received_offset += message.part.get_size();
         match message.part {
             ImagePart::Records { mutations, .. } => self.append_records(mutations, writer)?,
-            ImagePart::End(end) => self.handle_end(&end, report),
+            ImagePart::End(end) => self.handle_end(&end, writer, report)?,
             ImagePart::Begin { .. } | ImagePart::Aborted => {}
         }
         Ok(())
@@ -101,7 +136,11 @@ impl Stream {
     ) -> Result<(), StreamError> {
         let mut remainder = records;
         while !remainder.is_empty() {
-            let VersionedMutation { version, mutation } = VersionedMutation::read(&mut remainder)?;
+            let record @ VersionedMutation { version, mutation } =
+                VersionedMutation::read(&mut remainder)?;
+            if self.needs_tails {
+                self.tail_tracker.apply_record(record);
+            }
             if mutation.space != Space::Metadata || mutation.group != MARKER_GROUP {
                 continue;
             }
@@ -110,30 +149,49 @@ impl Stream {
             if self.is_following {
                 self.buffer.extend_from_slice(&records[..records.len() - remainder.len()]);
                 records = remainder;
-                self.write_chunk(writer)?;
-                self.new_markers.push((marker, version, self.chunks.len()));
+                let chunk_count = self.write_chunk(writer)?;
+                let has_tail = !self.tail_tracker.is_tail_complete(version);
+                let marker =
+                    PendingMarker { number: marker, index: version, chunk_count, has_tail };
+                self.new_markers.push_back(marker);
             }
         }
         self.buffer.extend_from_slice(records);
-        if self.buffer.len() >= CHUNK_BYTES { self.write_chunk(writer) } else { Ok(()) }
-    }
-
-    fn write_chunk(&mut self, writer: &Mutex<BackupWriter>) -> Result<(), StreamError> {
-        // The buffer is not reused, so that thousands of following streams hold little memory.
-        let chunk = std::mem::take(&mut self.buffer);
-        let mut writer = writer.lock().expect("a panic aborts the process");
-        self.chunks.push(writer.write_chunk(chunk).map_err(StreamError::Io)?);
+        if self.buffer.len() >= CHUNK_BYTES {
+            self.write_chunk(writer)?;
+        }
         Ok(())
     }
 
-    fn handle_end(&mut self, end: &ImageEnd, mut report: impl FnMut(Event)) {
+    /// Writes `buffer` unless it is empty, and returns the number of chunks.
+    fn write_chunk(&mut self, writer: &Mutex<BackupWriter>) -> Result<usize, StreamError> {
+        // The buffer is not reused, so that thousands of following streams hold little memory.
+        let chunk = std::mem::take(&mut self.buffer);
+        let mut chunks = self.chunks.lock().expect("a panic aborts the process");
+        if !chunk.is_empty() {
+            let mut writer = writer.lock().expect("a panic aborts the process");
+            chunks.push(writer.write_chunk(chunk).map_err(StreamError::Io)?);
+        }
+        Ok(chunks.len())
+    }
+
+    fn handle_end(
+        &mut self,
+        end: &ImageEnd,
+        writer: &Mutex<BackupWriter>,
+        mut report: impl FnMut(Event),
+    ) -> Result<(), StreamError> {
         if !std::mem::replace(&mut self.is_following, true) {
             report(Event::Following(self.highest_marker));
         }
-        for (marker, index, chunk_count) in self.new_markers.drain(..) {
+        while let Some(PendingMarker { number, index, chunk_count, has_tail }) =
+            self.new_markers.pop_front_if(|marker| self.tail_tracker.is_tail_complete(marker.index))
+        {
             let position = LogPosition { epoch: end.position.epoch, index };
-            let chunks = self.chunks[..chunk_count].to_vec();
-            report(Event::Cut(marker, PartitionImage { position, chunks }));
+            let tail_end = if has_tail { self.write_chunk(writer)? } else { chunk_count };
+            let (chunks, tail_range) = (Arc::clone(&self.chunks), chunk_count..tail_end);
+            report(Event::Cut(number, StreamCut { position, chunks, tail_range }));
         }
+        Ok(())
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use stampede_client::Target;
-use stampede_core::transaction::Snapshot;
+use stampede_core::transaction::{Snapshot, TailTracker};
 use stampede_protocol::client::{RequestBody, Response, ResponseBody};
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::image::{ImageAction, ImageMessage, ImagePart, ImageRequest};
@@ -33,11 +33,13 @@ pub struct Backup {
     pub intent_count: usize,
 }
 
-/// One partition's image stream, up to the marker.
+/// One partition's image stream, up to the end of the marker's tail.
 #[derive(Default)]
 struct Stream {
     source: ServerId,
     records: Vec<u8>,
+    tail_records: Vec<u8>,
+    tail_tracker: TailTracker,
     received_bytes: u64,
     is_following: bool,
     is_broken: bool,
@@ -45,8 +47,12 @@ struct Stream {
 }
 
 impl Stream {
+    fn has_ended(&self) -> bool {
+        self.cut_index.is_some_and(|index| self.tail_tracker.is_tail_complete(index))
+    }
+
     fn apply_message(&mut self, ImageMessage { offset, part, .. }: ImageMessage, marker: u64) {
-        if self.cut_index.is_some() {
+        if self.has_ended() {
             return;
         }
         self.is_broken |= offset != self.received_bytes || matches!(part, ImagePart::Aborted);
@@ -54,11 +60,14 @@ impl Stream {
         self.is_following |= matches!(part, ImagePart::End(_));
         let ImagePart::Records { mutations, .. } = part else { return };
         for record in VersionedMutation::iterate(mutations) {
-            let VersionedMutation { version, mutation } = record.expect("the image is valid");
+            let record @ VersionedMutation { version, mutation } =
+                record.expect("the image is valid");
+            self.tail_tracker.apply_record(record);
             if self.cut_index.is_some_and(|cut_index| cut_index != version) {
-                return;
+                record.write(&mut self.tail_records);
+                continue;
             }
-            VersionedMutation { version, mutation }.write(&mut self.records);
+            record.write(&mut self.records);
             let is_marker = (mutation.space, mutation.group) == (Space::Metadata, MARKER_GROUP);
             let decode_marker = |value| stampede_protocol::frame::decode(value).ok();
             if is_marker && mutation.value.and_then(decode_marker) == Some(marker) {
@@ -118,7 +127,7 @@ impl Capture {
 
     /// Returns whether every stream has reached the marker without a gap.
     pub fn is_complete(&self) -> bool {
-        self.streams.borrow().values().all(|stream| stream.cut_index.is_some() && !stream.is_broken)
+        self.streams.borrow().values().all(|stream| stream.has_ended() && !stream.is_broken)
     }
 
     /// Settles the transactions that were in flight at the cut, which must be complete.
@@ -129,6 +138,8 @@ impl Capture {
             for record in VersionedMutation::iterate(&stream.records).flatten() {
                 snapshot.apply_record(record).expect("the record is valid");
             }
+            (VersionedMutation::iterate(&stream.tail_records).flatten())
+                .for_each(|record| snapshot.apply_tail_record(record));
             PartitionImage { partition, snapshot, cut_index }
         };
         let mut images: Vec<_> = self.streams.borrow().iter().map(load_image).collect();

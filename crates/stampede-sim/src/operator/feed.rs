@@ -22,6 +22,8 @@ pub struct FeedContent {
     pub positions: Vec<ChangePosition>,
     /// The row of each change.
     pub rows: Vec<Option<Row>>,
+    /// The version of each change.
+    pub versions: Vec<u64>,
     /// The number of changes that were dropped.
     pub lost_count: u64,
 }
@@ -65,6 +67,7 @@ pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &st
             let (position, change): (_, QueuedChange) =
                 decode_next(&mut page.changes).expect("the change is valid");
             content.positions.push(position);
+            content.versions.push(change.version);
             content.rows.push(change.row.map(|row| RowRef::from_trusted_bytes(row).to_row()));
         }
     }

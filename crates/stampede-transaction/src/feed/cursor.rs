@@ -138,9 +138,14 @@ impl FeedCursor {
 
     /// A receipt may date from before a restore, so it moves the cursor only to a change that exists.
     pub fn apply_receipt(&mut self, state: &PartitionState, receipt: Receipt) {
-        if let Some(last) = QueueItem::find(state, receipt.position.sequence)
-            && last.get_position() == receipt.position
-        {
+        let is_last = |item: &QueueItem| item.get_position() == receipt.position;
+        // The position of a restored change does not give its number in the queue.
+        let search_backlog = || {
+            (self.iterate_backlog(state).take(MAX_STEP_COUNT))
+                .find(|item| item.get_position() >= receipt.position)
+        };
+        let last = QueueItem::find(state, receipt.position.sequence).filter(is_last);
+        if let Some(last) = last.or_else(search_backlog).filter(is_last) {
             self.advance_to(last.point);
             (self.iterate_backlog(state).take(MAX_STEP_COUNT))
                 .take_while(|item| item.get_position() < receipt.position)

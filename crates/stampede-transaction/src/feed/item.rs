@@ -12,7 +12,7 @@ use stampede_protocol::encoding::read_slice;
 use stampede_protocol::feed::{CHANGE_GROUP_PREFIX, ChangePosition, QueuedChange};
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::validate_row;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::PartitionState;
@@ -61,6 +61,9 @@ pub(super) enum RowLocation {
     Table,
     /// In the change, to which a later entry has moved it. The change is that of the entry with this index.
     Moved(LogIndex),
+    /// In the change, which a restore has queued. Its position has this sequence number from the source
+    /// cluster, whose queue also held changes that the backup lacks.
+    Restored(u64),
 }
 
 /// Its encoding is part of the disk format.
@@ -98,7 +101,11 @@ impl<'a> QueueItem<'a> {
     }
 
     pub fn get_position(&self) -> ChangePosition {
-        ChangePosition { index: self.index, sequence: self.point.sequence }
+        let sequence = match self.location {
+            RowLocation::Restored(sequence) => sequence,
+            _ => self.point.sequence,
+        };
+        ChangePosition { index: self.index, sequence }
     }
 
     /// Returns the bounds of what [`Self::write_change`] appends, without loading the row.
@@ -191,6 +198,20 @@ impl ChangeRecord {
         self.value.clear();
         self.value.shrink_to(1 << 10);
     }
+}
+
+/// Returns the position and the row key of the change that the log record `record` appends, if it does.
+pub(crate) fn decode_new_change(
+    record: VersionedMutation<'_>,
+) -> Option<(ChangePosition, Key<'_>)> {
+    let Mutation { space: Space::Metadata, group, value, .. } = record.mutation else {
+        return None;
+    };
+    let sequence = u64::from_le_bytes(group.strip_prefix(CHANGE_GROUP_PREFIX)?.try_into().ok()?);
+    let (ItemHeader { location, .. }, QueuedChange { group, sort_key, .. }) =
+        decode(value?).ok()?;
+    let position = ChangePosition { index: record.version, sequence };
+    (!matches!(location, RowLocation::Moved(_))).then_some((position, Key { group, sort_key }))
 }
 
 /// Returns whether `value`, from an untrusted source, is that of a queued change.

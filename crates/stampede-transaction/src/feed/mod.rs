@@ -10,6 +10,7 @@ mod item;
 mod lifecycle;
 mod queue;
 mod retention;
+mod settlement;
 mod slot;
 
 use std::ops::Bound;
@@ -31,11 +32,12 @@ use stampede_store::{Key, Record};
 
 use self::change::ChangeReader;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
-pub(crate) use self::item::ChangeRecord;
-use self::item::{QueuePoint, RowLocation};
+use self::item::QueuePoint;
+pub(crate) use self::item::{ChangeRecord, decode_new_change};
 use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
 use self::queue::{Queue, StepLimit};
 pub(crate) use self::retention::enforce_retention;
+pub(crate) use self::settlement::SettledChange;
 pub(crate) use self::slot::FeedSlot;
 use crate::records::decode_record;
 
@@ -116,25 +118,6 @@ impl Feeds {
     /// stored with the write that replaces the row.
     pub fn move_row(&self, state: &PartitionState, replaced: Record) -> Option<ChangeRecord> {
         self.queues[self.find_group_queue(replaced.key.group)?].move_row(state, replaced)
-    }
-
-    /// Returns the records that queue the changes of a transaction which a backup has applied to the
-    /// rows `keys` of `state`, outside the log.
-    pub fn create_settled_records<'a>(
-        &mut self,
-        state: &PartitionState,
-        keys: impl Iterator<Item = Key<'a>>,
-        transaction_id: Option<TransactionId>,
-    ) -> Vec<ChangeRecord> {
-        let reader = ChangeReader::new(ChangeKind::Delete, transaction_id);
-        let create_record = |key: Key| {
-            let (index, mut record) = (self.find_group_queue(key.group)?, ChangeRecord::default());
-            let (queue, change) = (&mut self.queues[index], reader.read_change(state, key));
-            queue.append_change(&change);
-            record.set_change(queue.end, RowLocation::Change, &change);
-            Some(record)
-        };
-        keys.filter_map(create_record).collect()
     }
 
     /// Applies [`Self::move_row`] to what the last `change_count` changes of the open entry have replaced.
@@ -282,6 +265,11 @@ impl Feeds {
     fn find_cursor(&self, name: &str) -> Option<usize> {
         self.cursors.iter().position(|cursor| cursor.definition.name == name)
     }
+}
+
+/// Returns whether `mutation` writes or deletes the cursor of a feed.
+pub(crate) fn is_cursor_record(mutation: Mutation) -> bool {
+    (mutation.space, mutation.group) == (Space::Metadata, CURSOR_GROUP)
 }
 
 /// Returns whether a metadata record of a restored image has the form that this module reads, if it does.

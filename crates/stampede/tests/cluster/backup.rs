@@ -1,5 +1,6 @@
 //! `backup`, `restore` and `export`.
 
+mod feed_positions;
 mod markers;
 mod repeated_restores;
 

@@ -1,9 +1,13 @@
 //! The change feeds of a restored cluster.
 
+use std::collections::BTreeMap;
+
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::feed::ChangePosition;
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{Capture, FeedContent, RestoreStream, create_feed, drain_feed};
-use stampede_sim::{Options, Verdict};
+use stampede_sim::{Options, Simulation, Verdict};
 
 use super::{capture_backup_of, count_whole_deposits, create_source_cluster, send_image};
 use crate::support::*;
@@ -36,9 +40,7 @@ fn restored_feed_has_a_change_for_each_deposit_of_the_backup() {
     }
 }
 
-/// An expected failure: see `journal/restored-feed-repeats-a-change.md`.
 #[test]
-#[should_panic(expected = "the restored change has a new position")]
 fn transaction_in_flight_at_the_cut_keeps_its_position() {
     let mut source = create_cluster(Options::new(1, 5));
     create_feed(&mut source, "deposits", &[TABLE], u64::MAX);
@@ -66,4 +68,87 @@ fn transaction_in_flight_at_the_cut_keeps_its_position() {
     let positions = drain_feed(&mut target, PARTICIPANT, "deposits").positions;
     assert_eq!((positions.len(), expected_positions.len()), (1, 1));
     assert_eq!(positions, expected_positions, "the restored change has a new position");
+}
+
+/// Starts 12 deposits on two partitions, each of which also stores two receipts in both.
+fn start_deposits_with_receipts(simulation: &mut Simulation, first_number: u16) {
+    for number in first_number..first_number + 12 {
+        let partitions = [number, number + 1].map(|index| PartitionId(index % 4));
+        let mut deposit = create_deposit(simulation, &partitions);
+        for key in partitions.map(|partition| simulation.find_key(partition)) {
+            for sort_key in [format!("{number}-first"), format!("{number}-second")] {
+                let row =
+                    Row::new().with("note", &*sort_key.repeat(usize::from(number % 2) * 20 + 1));
+                deposit.put(("receipts", &key, &sort_key), &row);
+            }
+        }
+        simulation.start_transaction(1, &deposit);
+        simulation.run_for(to_millis(1));
+    }
+}
+
+/// Returns the row and the version of each change in `partition`.
+fn read_changes(
+    simulation: &mut Simulation,
+    partition: PartitionId,
+) -> BTreeMap<ChangePosition, (Row, u64)> {
+    let FeedContent { positions, rows, versions, .. } =
+        drain_feed(simulation, partition, "deposits");
+    assert!(positions.is_sorted_by(|first, second| first < second));
+    positions.into_iter().zip(rows.into_iter().map(Option::unwrap).zip(versions)).collect()
+}
+
+#[test]
+fn position_names_the_same_change_in_the_source_and_after_a_restore() {
+    let (mut gap_count, mut diverged_count) = (0, 0);
+    for seed in 0..8 {
+        let mut source = create_source_cluster(seed);
+        let partitions = source.list_partitions();
+        source.execute(1, &create_deposit(&source, &partitions)).unwrap();
+        create_feed(&mut source, "deposits", &[TABLE, "receipts"], u64::MAX);
+        let choose_source = |&partition: &_| (partition, source.get_members(partition)[1]);
+        let sources = partitions.iter().map(choose_source).collect();
+        // These deposits stay in flight until their `Commit`s are resent, so later ones overtake them.
+        intercept(&mut source, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        start_deposits_with_receipts(&mut source, 0);
+        let capture = Capture::start(&mut source, 1, &sources);
+        start_deposits_with_receipts(&mut source, 12);
+        source.wait_until("the streams follow the logs", |_| capture.is_following());
+        for &partition in &partitions {
+            capture.request_marker(&mut source, partition);
+            start_deposits_with_receipts(&mut source, 24 + 12 * partition.0);
+        }
+        source.wait_until("the streams have their tails", |_| capture.is_complete());
+        let (backup, mut target) = (capture.finish(), create_cluster(Options::new(seed, 3)));
+        for image in &backup.images {
+            assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+            let source_changes = read_changes(&mut source, image.partition);
+            let changes = read_changes(&mut target, image.partition);
+            let first_lost =
+                source_changes.keys().find(|&position| !changes.contains_key(position));
+            for (position, change) in &changes {
+                if let Some(source_change) = source_changes.get(position) {
+                    assert_eq!(change, source_change, "seed {seed}");
+                    gap_count += usize::from(first_lost.is_some_and(|lost| lost < position));
+                } else {
+                    // Only a balance can differ, because it lacks an addition from after the cut.
+                    assert!(
+                        change.0.get_integer(FIELD).is_some(),
+                        "seed {seed} repeats {change:?}"
+                    );
+                    assert!(Some(position) > source_changes.keys().last(), "seed {seed}");
+                    diverged_count += 1;
+                }
+            }
+            target.execute(1, &create_deposit(&target, &[image.partition])).unwrap();
+            let later_changes = read_changes(&mut target, image.partition);
+            let balances = changes.values().chain(later_changes.values());
+            let versions =
+                balances.filter_map(|(row, version)| row.get_integer(FIELD).and(Some(version)));
+            assert!(versions.is_sorted_by(|first, second| first < second), "seed {seed}");
+        }
+    }
+    assert!(gap_count > 0 && diverged_count > 0, "{gap_count} gaps, {diverged_count} diverged");
 }
