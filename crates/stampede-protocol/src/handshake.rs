@@ -58,6 +58,8 @@ pub enum Caller {
     },
     /// Another server that only needs the reply. The receiver then closes the connection.
     Probe(Probe),
+    /// A proxy whose client is the HTTP gateway of a server. The proxy's certificate stands in for a token.
+    Gateway,
 }
 
 /// Why a server asks who runs at an address.
@@ -86,7 +88,7 @@ impl Caller {
     pub fn get_protocol_version(&self) -> u32 {
         match self {
             Self::Client { .. } | Self::ProxyClient { .. } => PROTOCOL_VERSION,
-            Self::Peer { .. } | Self::Probe(_) => PEER_PROTOCOL_VERSION,
+            Self::Peer { .. } | Self::Probe(_) | Self::Gateway => PEER_PROTOCOL_VERSION,
         }
     }
 }

@@ -47,8 +47,8 @@ const TLS_RECORD_PREFIX: [u8; 2] = [0x16, 0x03];
 enum Admission {
     /// A worker owns it: the one with `worker_index`, or else any.
     Worker { worker_index: Option<u16>, remote: Remote, grant: Option<TokenGrant> },
-    /// It is forwarded to the peer `target`.
-    Proxy { target: ServerId, token: String },
+    /// It is forwarded to the peer `target`, to which the proxy introduces it as `caller`.
+    Proxy { target: ServerId, caller: Caller },
     /// It ends with the reply.
     Probe(Probe),
 }
@@ -149,8 +149,8 @@ pub(super) async fn admit_transport(
 ) -> Result<(), HandshakeError> {
     let (worker_index, remote, grant) = match admit_caller(state, &mut transport).await {
         Ok(Admission::Worker { worker_index, remote, grant }) => (worker_index, remote, grant),
-        Ok(Admission::Proxy { target, token }) => {
-            return match proxy::connect_target(state, target, token).await {
+        Ok(Admission::Proxy { target, caller }) => {
+            return match proxy::connect_target(state, target, caller).await {
                 Ok((target, identity)) => {
                     write_message(&mut transport, &HelloReply::Ok(identity)).await?;
                     tokio::spawn(proxy::forward_bytes(Arc::clone(state), transport, target));
@@ -267,10 +267,18 @@ fn authenticate_caller(
             let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
             Ok(Admission::Worker { worker_index: None, remote: Remote::Client(access), grant })
         }
+        Caller::ProxyClient { target, .. } if has_server_certificate => {
+            Ok(Admission::Proxy { target, caller: Caller::Gateway })
+        }
         Caller::ProxyClient { token, target } => {
             admit_client(&token)?;
-            Ok(Admission::Proxy { target, token })
+            Ok(Admission::Proxy { target, caller: Caller::Client { token } })
         }
+        Caller::Gateway if certificate.is_some_and(is_server_certificate) => {
+            let remote = Remote::Client(AccessLevel::Admin);
+            Ok(Admission::Worker { worker_index: None, remote, grant: None })
+        }
+        Caller::Gateway => Err(create_error("a gateway's proxy must present a server certificate")),
         Caller::Peer { .. } | Caller::Probe(_) if tls.is_some() && !has_server_certificate => {
             Err(create_error("a peer must present a server certificate"))
         }

@@ -1,6 +1,6 @@
 //! Forwards the connection of a client that cannot reach one of this server's peers.
 //!
-//! The peer sees an ordinary client with the same token. The copy runs on the control thread, so it
+//! The peer sees an ordinary client with the same access. The copy runs on the control thread, so it
 //! delays no worker, and a slow reader at either end slows only its own connection.
 
 use std::io;
@@ -23,12 +23,12 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// A dial that takes longer than this is accompanied by a request for a callback.
 const CALLBACK_DELAY: Duration = Duration::from_millis(30);
 
-/// Connects to the peer `target` as a client with `token`. The address is only what a peer once
+/// Connects to the peer `target` as `caller`. The address is only what a peer once
 /// announced, so no byte of the client may reach it before it has answered as `target`.
 pub(super) async fn connect_target(
     state: &ServerState,
     target: ServerId,
-    token: String,
+    caller: Caller,
 ) -> Result<(Transport, ServerIdentity), Error> {
     let create_error = |cause: &str| {
         let message =
@@ -37,8 +37,10 @@ pub(super) async fn connect_target(
     };
     let address = state.lock_peer_addresses().get(&target).cloned();
     let address = address.ok_or_else(|| create_error("that server is not one of its peers"))?;
-    let tls = state.credentials.as_deref().map(Credentials::get_client_tls_config);
-    let caller = Caller::Client { token };
+    let tls = state.credentials.as_deref().map(match caller {
+        Caller::Gateway => Credentials::get_peer_tls_config,
+        _ => Credentials::get_client_tls_config,
+    });
     let mut dial = std::pin::pin!(connect_as(caller.clone(), &address, tls));
     let mut callback = std::pin::pin!(async {
         tokio::time::sleep(CALLBACK_DELAY).await;

@@ -61,3 +61,30 @@ async fn callback_has_the_access_of_the_token_and_not_of_the_proxy() {
     };
     assert_eq!(error.code, ErrorCode::PermissionDenied);
 }
+
+#[tokio::test]
+async fn gateway_keeps_the_access_of_its_certificate_through_a_proxy_and_a_callback() {
+    let mut cluster = start_secure_cluster().await;
+    let _server = restart_with_wrong_host(&mut cluster).await;
+    for target in [ServerId(2), TARGET] {
+        let tls = cluster.get_credentials().unwrap().get_peer_tls_config();
+        let mut stream = connect_tls(&cluster.get_addresses()[0], tls).await;
+        let hello = Hello::new(Caller::ProxyClient { token: String::new(), target });
+        stream.write_all(&encode_frame(PartitionId::NONE, &hello)).await.unwrap();
+        let reply: HelloReply = decode(&read_body(&mut stream).await).unwrap();
+        assert_eq!(reply.unwrap().info.id, target);
+    }
+}
+
+#[tokio::test]
+async fn caller_without_a_server_certificate_is_no_gateway() {
+    let cluster = start_secure_cluster().await;
+    let proxy_client = Caller::ProxyClient { token: "stampede-gateway".to_owned(), target: TARGET };
+    for caller in [Caller::Gateway, proxy_client] {
+        let tls = cluster.get_credentials().unwrap().get_client_tls_config();
+        let mut stream = connect_tls(&cluster.get_addresses()[0], tls).await;
+        stream.write_all(&encode_frame(PartitionId::NONE, &Hello::new(caller))).await.unwrap();
+        let reply: HelloReply = decode(&read_body(&mut stream).await).unwrap();
+        assert_eq!(reply.unwrap_err().code, ErrorCode::Unauthenticated);
+    }
+}
