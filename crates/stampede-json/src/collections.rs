@@ -11,6 +11,7 @@ use stampede_protocol::limits::MAX_ROW_BYTES;
 use stampede_protocol::quote_bytes;
 
 use crate::describe_excess;
+use crate::strict::Strict;
 
 /// No row has room for this many fields with distinct names.
 pub(crate) const MAX_FIELD_COUNT: usize = MAX_ROW_BYTES / 4;
@@ -101,7 +102,7 @@ impl<'de, T: Deserialize<'de>, F: FnMut(T) -> Result<(), String>> Visitor<'de>
     }
 
     fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<(), A::Error> {
-        while let Some(item) = items.next_element()? {
+        while let Some(Strict(item)) = items.next_element()? {
             self.0(item).map_err(de::Error::custom)?;
         }
         Ok(())

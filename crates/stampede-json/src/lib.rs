@@ -8,14 +8,17 @@ mod collections;
 mod feed;
 mod line;
 mod operation;
+mod raw;
 mod request;
 mod response;
+mod strict;
 mod table_scan;
 mod value;
 
 use serde::Deserialize;
 use serde_path_to_error::Segment;
 use stampede_protocol::error::{Error, ErrorCode};
+use strict::Strict;
 
 pub use bytes::{JsonBytes, decode_cursor, encode_cursor};
 pub use feed::{FeedReadRequest, FeedReadResponse, JsonChange};
@@ -39,9 +42,9 @@ pub fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Error> {
     let text = str::from_utf8(text)
         .map_err(|cause| create_invalid_error(format!("invalid JSON: {cause}")))?;
     // Tracking the path costs an allocation per field, so only a second pass over bad input does it.
-    serde_json::from_str(text).map_err(|cause| {
+    serde_json::from_str(text).map(|Strict(value)| value).map_err(|cause| {
         let mut deserializer = serde_json::Deserializer::from_str(text);
-        let tracked = serde_path_to_error::deserialize::<_, T>(&mut deserializer).err();
+        let tracked = serde_path_to_error::deserialize::<_, Strict<T>>(&mut deserializer).err();
         let path = tracked.as_ref().map(|error| error.path());
         let (message, operation_index) = match path {
             _ if !cause.is_data() => (format!("invalid JSON: {cause}"), None),

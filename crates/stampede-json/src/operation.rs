@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use serde::de::IntoDeserializer;
 use serde::{Deserialize, Deserializer};
 use smallvec::SmallVec;
 use stampede_protocol::error::Error;
@@ -46,10 +47,16 @@ impl OperationName {
     }
 }
 
+/// Accepts only a string. The derived form also accepts an object with one member.
+fn deserialize_name<'de, D: Deserializer<'de>>(input: D) -> Result<OperationName, D::Error> {
+    OperationName::deserialize(Text::deserialize(input)?.0.into_deserializer())
+}
+
 /// One operation. An argument that its `op` does not take is an error.
 #[derive(Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an operation object")]
 pub struct JsonOperation<'a> {
+    #[serde(deserialize_with = "deserialize_name")]
     op: OperationName,
     /// The table, which needs no declaration.
     #[serde(borrow)]

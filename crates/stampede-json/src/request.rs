@@ -77,17 +77,21 @@ pub struct StatusRequest {
 impl StatusRequest {
     /// Validates the request and settles its transaction.
     pub async fn query_status(self, client: &Client) -> Result<Status, Error> {
-        let query = match (self.idempotency_key, self.transaction_id, self.age_ms) {
-            (Some(key), None, age_ms) => {
+        let has_key_options =
+            self.age_ms.or(self.key_retention_ms).is_some() || self.key_scope.is_some();
+        let query = match (self.idempotency_key, self.transaction_id) {
+            (Some(key), None) => {
                 let key = create_key(&key, self.key_scope.as_deref(), self.key_retention_ms);
-                StatusQuery::Key { key, age: age_ms.map(Duration::from_millis) }
+                StatusQuery::Key { key, age: self.age_ms.map(Duration::from_millis) }
             }
-            (None, Some(id), None) => StatusQuery::Id(
+            (None, Some(id)) if !has_key_options => StatusQuery::Id(
                 TransactionId::from_str(&id)
                     .map_err(|error| create_invalid_error(shorten_message(error.to_string())))?,
             ),
-            (None, Some(_), Some(_)) => {
-                return Err(create_invalid_error("`age_ms` applies to an `idempotency_key` only"));
+            (None, Some(_)) => {
+                return Err(create_invalid_error(
+                    "`age_ms`, `key_scope` and `key_retention_ms` apply to an `idempotency_key` only",
+                ));
             }
             _ => {
                 let message = "exactly one of `idempotency_key` and `transaction_id` is required";

@@ -7,7 +7,6 @@ use std::borrow::Cow;
 
 use serde::de;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_json::value::RawValue;
 use stampede_protocol::limits::{MAX_NESTING_DEPTH, MAX_TRANSACTION_BYTES};
 use stampede_protocol::value::write_list;
 use stampede_protocol::{EncodeValue, Row, RowRef, Value, ValueRef, quote_bytes};
@@ -17,6 +16,7 @@ use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 use crate::bytes::{BASE64_TAG, decode_base64, serialize_base64};
 use crate::collections::{MAX_FIELD_COUNT, Members, Text, visit_items};
 use crate::describe_excess;
+use crate::raw::RawText;
 
 const FLOAT_TAG: &str = "$float";
 const MAP_TAG: &str = "$map";
@@ -48,7 +48,7 @@ pub(crate) enum CompactValue<'a> {
 impl<'de: 'a, 'a> Deserialize<'de> for CompactValue<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         // A visitor would receive an integer beyond 64 bits as a rounded float, so read the text.
-        let raw = <&RawValue>::deserialize(deserializer)?;
+        let raw = RawText::deserialize(deserializer)?;
         parse_value(raw, Enclosure::default()).map_err(de::Error::custom)
     }
 }
@@ -72,7 +72,7 @@ pub(crate) struct EncodedItems(Vec<u8>);
 impl EncodedItems {
     fn parse<'de, D: Deserializer<'de>>(input: D, enclosure: Enclosure) -> Result<Self, D::Error> {
         let mut bytes = Vec::new();
-        visit_items(input, |item: &RawValue| {
+        visit_items(input, |item: RawText<'_>| {
             parse_value(item, enclosure)?.encode_value(&mut bytes);
             if bytes.len() > MAX_TRANSACTION_BYTES {
                 return Err(describe_excess(MAX_TRANSACTION_BYTES, "encoded bytes"));
@@ -104,8 +104,8 @@ struct Enclosure {
 }
 
 /// Parses well-formed JSON.
-fn parse_value(raw: &RawValue, enclosure: Enclosure) -> Result<CompactValue<'_>, String> {
-    let (text, inner) = (raw.get(), Enclosure { depth: enclosure.depth + 1, ..enclosure });
+fn parse_value(raw: RawText<'_>, enclosure: Enclosure) -> Result<CompactValue<'_>, String> {
+    let (text, inner) = (raw.0, Enclosure { depth: enclosure.depth + 1, ..enclosure });
     Ok(match text.as_bytes().first() {
         Some(b'n') => CompactValue::Scalar(ValueRef::Null),
         Some(b't' | b'f') => CompactValue::Scalar(ValueRef::Boolean(text == "true")),
@@ -123,7 +123,7 @@ fn parse_value(raw: &RawValue, enclosure: Enclosure) -> Result<CompactValue<'_>,
 }
 
 fn parse_object<'a>(
-    mut members: Members<'a, &'a RawValue>,
+    mut members: Members<'a, RawText<'a>>,
     mut enclosure: Enclosure,
 ) -> Result<CompactValue<'static>, String> {
     match members.0[..] {
@@ -161,8 +161,8 @@ fn parse_number(text: &str) -> Result<ValueRef<'static>, String> {
 }
 
 /// Parses a part of a document.
-fn parse_fragment<'a, T: Deserialize<'a>>(raw: &'a RawValue) -> Result<T, String> {
-    serde_json::from_str(raw.get()).map_err(describe_fragment_error)
+fn parse_fragment<'a, T: Deserialize<'a>>(raw: RawText<'a>) -> Result<T, String> {
+    serde_json::from_str(raw.0).map_err(describe_fragment_error)
 }
 
 /// The position of an error in a part of a document would mislead, so it is cut.

@@ -40,6 +40,8 @@ fn every_argument_is_encoded() {
 fn errors_name_the_operation_and_the_cause() {
     for (arguments, expected_text) in [
         (r#""op": "upsert""#, "operations[1].op: unknown variant `upsert`"),
+        (r#""op": {"get": null}"#, "operations[1].op: invalid type: map, expected a string"),
+        (r#""op": "check", "if": [[true]]"#, "invalid type: sequence, expected a condition object"),
         (r#""op": "get", "sortkey": "s""#, "unknown field `sortkey`"),
         (r#""op": "get", "sort_key": 5"#, "operations[1].sort_key: invalid type: integer `5`"),
         (r#""op": "get", "row": {}"#, "`get` takes no `row`"),
@@ -65,6 +67,25 @@ fn errors_name_the_operation_and_the_cause() {
         assert_eq!((error.code, error.operation_index), (ErrorCode::InvalidRequest, Some(1)));
         assert!(error.message.contains(expected_text), "{arguments}: {error}");
     }
+}
+
+#[test]
+fn array_is_no_request_and_no_line() {
+    let request = br#"[null, null, null, null, [{"op": "get", "table": "t", "key": "k"}]]"#;
+    for error in [
+        parse_json::<TransactionRequest>(request).unwrap_err(),
+        parse_json::<RowLine<JsonRow>>(br#"["t", "k", "", {}]"#).unwrap_err(),
+    ] {
+        assert!(error.message.contains("invalid type: sequence, expected an object"), "{error}");
+    }
+}
+
+#[test]
+fn field_name_that_the_json_library_reserves_is_an_ordinary_one() {
+    let name = "$serde_json::private::RawValue";
+    let text = format!(r#"{{"{name}":{{"{name}":"1","a":[{{"{name}":2}}]}}}}"#);
+    let JsonRow(row) = parse_json(text.as_bytes()).unwrap();
+    assert_eq!(serde_json::to_string(&RowView(row.to_ref())).unwrap(), text);
 }
 
 #[test]
