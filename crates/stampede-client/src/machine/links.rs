@@ -6,7 +6,7 @@
 //!
 //! If a link stays suspected while another server still follows that server as a primary, only the
 //! path has failed. A second, *proxied* link then connects through the other server, and takes the
-//! requests until the direct one answers again.
+//! requests until the direct one answers again. Several proxies may be tried at once, and one is kept.
 
 use std::time::Duration;
 
@@ -103,8 +103,10 @@ struct Link {
     server: Option<ServerId>,
     /// The address of the server, or of its proxy.
     address: String,
-    /// On a direct link, the proxied link to the same server.
-    proxied: Option<LinkIndex>,
+    /// On a direct link, the proxied links to the same server, at most one for each proxy.
+    proxied: Vec<LinkIndex>,
+    /// On a proxied link, the direct link to its proxy.
+    proxy: Option<LinkIndex>,
     /// On a proxied link, the direct link to the same server.
     direct: Option<LinkIndex>,
     state: State,
@@ -337,31 +339,46 @@ impl Links {
 
     /// Returns the responsive proxied link that replaces the direct link `index`, if there is one.
     pub fn find_proxied(&self, index: LinkIndex) -> Option<LinkIndex> {
-        self.links[index as usize].proxied.filter(|&proxied| self.is_responsive(proxied))
+        self.links[index as usize].proxied.iter().copied().find(|&link| self.is_responsive(link))
     }
 
-    /// Connects to the server of the direct link `index` through that of `proxy`, which reaches it,
-    /// if every existing path has been suspected for a while.
-    pub fn connect_proxy(&mut self, index: LinkIndex, proxy: LinkIndex, now: Timestamp) {
-        let is_failed =
-            |link: &Link| link.is_suspected && now - link.suspected_since >= PROXY_DELAY;
+    /// Returns whether the link has been suspected for long enough to be replaced by a proxied one.
+    pub fn has_failed(&self, index: LinkIndex, now: Timestamp) -> bool {
         let link = &self.links[index as usize];
-        if !is_failed(link) || self.links[proxy as usize].direct.is_some() {
+        link.is_suspected && now - link.suspected_since >= PROXY_DELAY
+    }
+
+    /// Connects to the server of the direct link `index` through the first server on the path of `proxy`,
+    /// if every connected path has been suspected for a while.
+    pub fn connect_proxy(&mut self, index: LinkIndex, proxy: LinkIndex, now: Timestamp) {
+        if !self.has_failed(index, now) {
             return;
         }
-        let (server, address) = (link.server, self.get_address(proxy).to_owned());
-        let proxied = link.proxied.unwrap_or_else(|| self.add_link(server, String::new()));
-        self.links[index as usize].proxied = Some(proxied);
-        let link = &self.links[proxied as usize];
-        // A slow handshake goes on, so that it can finish.
-        if link.state == State::Connected && is_failed(link) {
-            let error = Error::new(ErrorCode::Unavailable, "the proxy stopped responding");
-            self.record_failure(proxied, error, now);
-        } else if link.state == State::Closed {
-            let link = &mut self.links[proxied as usize];
-            (link.address, link.direct) = (address, Some(index));
-            self.acquire_link(proxied, now);
+        let proxy = self.links[proxy as usize].proxy.unwrap_or(proxy);
+        let (mut existing, mut has_path) = (None, false);
+        for proxied in self.links[index as usize].proxied.clone() {
+            let link = &self.links[proxied as usize];
+            existing = existing.or((link.proxy == Some(proxy)).then_some(proxied));
+            // A slow handshake goes on beside the new one, so that it can finish.
+            if link.state == State::Connected && self.has_failed(proxied, now) {
+                let error = Error::new(ErrorCode::Unavailable, "the proxy stopped responding");
+                self.record_failure(proxied, error, now);
+            } else {
+                has_path |= link.state == State::Connected;
+            }
         }
+        if has_path || proxy == index {
+            return;
+        }
+        let proxied = existing.unwrap_or_else(|| {
+            let proxied = self.add_link(self.get_server(index), String::new());
+            self.links[index as usize].proxied.push(proxied);
+            proxied
+        });
+        let address = self.get_address(proxy).to_owned();
+        let link = &mut self.links[proxied as usize];
+        (link.address, link.direct, link.proxy) = (address, Some(index), Some(proxy));
+        self.acquire_link(proxied, now);
     }
 
     /// Queues a request that stays outstanding until [`Self::release_request`].
@@ -560,7 +577,10 @@ impl Links {
         self.stalled_count = 0;
         for index in 0..self.get_link_count() {
             let link = &self.links[index as usize];
-            let is_replaced = link.direct.is_some_and(|direct| !self.is_suspected(direct));
+            let is_replaced = link.direct.is_some_and(|direct| {
+                !self.is_suspected(direct)
+                    || self.find_proxied(direct).is_some_and(|used| used != index)
+            });
             let is_idle = !link.is_expecting_input() && now >= link.silent_since + IDLE_TIMEOUT;
             if is_idle || (is_replaced && link.outstanding_count == 0) {
                 self.close_link(index);

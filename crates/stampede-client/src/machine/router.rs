@@ -44,6 +44,9 @@ const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const ADDRESS_REFRESH_COUNT: u8 = 2;
 const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
+/// How many other servers are asked at once to be proxies for replicas of which none is reachable.
+const PROXY_CANDIDATE_COUNT: usize = 2;
+
 /// Paces the attempts to learn one thing.
 #[derive(Clone, Copy, Default)]
 struct Search {
@@ -76,6 +79,8 @@ pub(super) struct Router {
     /// Indexed by [`PartitionId::to_index`]. `None` while the primary is unknown or in doubt.
     primaries: Vec<Option<LinkIndex>>,
     probes: Vec<Search>,
+    /// By the direct link to a replica.
+    proxy_searches: BTreeMap<LinkIndex, Search>,
     generation: Option<ClientGeneration>,
     generation_expires_at: Timestamp,
     generation_refresh_at: Timestamp,
@@ -128,6 +133,7 @@ impl Router {
             server_links: BTreeMap::new(),
             primaries: Vec::new(),
             probes: Vec::new(),
+            proxy_searches: BTreeMap::new(),
             generation: None,
             generation_expires_at: Timestamp::default(),
             generation_refresh_at: Timestamp::default(),
@@ -270,6 +276,10 @@ impl Router {
                 Availability::Suspected => {}
             }
         }
+        let is_cut_off = target.is_none() && !is_connecting;
+        if is_cut_off {
+            target = self.find_proxied_replica(partition, attempt_count, now);
+        }
         if let Some(link) = target {
             self.links.send_control(link, partition, RequestBody::GetRoute, now);
             let interval = match attempt_count {
@@ -282,8 +292,50 @@ impl Router {
             let interval = interval.max(self.links.get_response_time(link));
             self.probes[index].record_attempt(now + interval);
         }
-        if needs_table || (target.is_none() && !is_connecting) {
+        if needs_table || is_cut_off {
             self.request_table(now);
+        }
+    }
+
+    /// Returns a proxied link to a replica of `partition`, by rotation, and searches for the missing ones.
+    fn find_proxied_replica(
+        &mut self,
+        partition: PartitionId,
+        attempt_count: u16,
+        now: Timestamp,
+    ) -> Option<LinkIndex> {
+        let mut proxied_links = Vec::new();
+        for link in self.list_links(Some(partition)) {
+            match self.links.find_proxied(link) {
+                Some(proxied) => proxied_links.push(proxied),
+                None if self.links.has_failed(link, now) => self.search_proxy(link, now),
+                None => {}
+            }
+        }
+        Some(proxied_links[usize::from(attempt_count).checked_rem(proxied_links.len())?])
+    }
+
+    /// Asks the next responsive servers to be proxies for the server of `link`.
+    fn search_proxy(&mut self, link: LinkIndex, now: Timestamp) {
+        let search = self.proxy_searches.entry(link).or_default();
+        let Some(attempt_count) = search.check_due(now) else { return };
+        search.record_attempt(now + SLOW_PROBE_INTERVAL);
+        let links = self.server_links.values().copied();
+        let (mut responsive_links, other_links): (Vec<_>, Vec<_>) =
+            links.partition(|&link| self.links.is_responsive(link));
+        // Too few servers may be known to be reachable. The number of connecting links is bounded.
+        if responsive_links.len() < PROXY_CANDIDATE_COUNT {
+            other_links.into_iter().for_each(|link| _ = self.links.acquire_link(link, now));
+        }
+        let offset = usize::from(attempt_count) * PROXY_CANDIDATE_COUNT + link as usize;
+        let Some(offset) = offset.checked_rem(responsive_links.len()) else { return };
+        responsive_links.rotate_left(offset);
+        for &proxy in responsive_links.iter().take(PROXY_CANDIDATE_COUNT) {
+            self.links.connect_proxy(link, proxy, now);
+        }
+        // An idle link counts as responsive until it leaves a ping unanswered.
+        for &proxy in responsive_links.iter().filter(|_| attempt_count == 0) {
+            self.links.send_control(proxy, PartitionId::NONE, RequestBody::Ping, now);
         }
     }
 

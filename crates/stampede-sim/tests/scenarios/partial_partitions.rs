@@ -232,3 +232,43 @@ fn relay_that_is_cut_off_from_the_primary_turns_to_a_backup() {
     }
     assert!(delivered_count.get() > 0);
 }
+
+/// The backup still names the primary, so the client may choose it as its first proxy.
+#[test]
+fn proxy_that_is_cut_off_from_the_primary_does_not_delay_another() {
+    for delay_ms in (0..400).step_by(40) {
+        for backup_index in [1, 2] {
+            let mut simulation = create_cluster(Options::new(1, 3));
+            let members = simulation.get_members(HOME);
+            let deposit = create_deposit(&simulation, &[HOME]);
+            simulation.execute(0, &deposit).unwrap();
+            simulation.block_links(Node::Client(0), members[0], Direction::Outbound);
+            let ticket = simulation.start_transaction(0, &deposit);
+            simulation.run_for(to_millis(delay_ms));
+            simulation.block_links(members[backup_index], members[0], Direction::Outbound);
+            simulation.run_for(to_millis(600));
+            assert!(simulation.has_reply(ticket), "backup {backup_index} after {delay_ms} ms");
+            simulation.audit();
+        }
+    }
+}
+
+/// An HTTP gateway is such a client when its server loses links.
+#[test]
+fn client_that_is_cut_off_from_all_copies_uses_any_server_that_it_reaches() {
+    for direction in Direction::ALL {
+        for spare_index in 0..5 {
+            let mut simulation = create_cluster(Options::new(1, 8));
+            assert_commits_continue(&mut simulation, 0);
+            let (members, servers) = (simulation.get_members(HOME), simulation.list_servers());
+            let spare = servers.iter().filter(|server| !members.contains(server)).nth(spare_index);
+            for &server in servers.iter().filter(|&server| Some(server) != spare) {
+                simulation.block_links(Node::Client(0), server, direction);
+            }
+            assert_commits_continue(&mut simulation, 0);
+            simulation.kill_server(members[0]);
+            assert_commits_continue(&mut simulation, 0);
+            simulation.audit();
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# Clients tried one proxy at a time, and only among a partition's copies
+
+**Found by** a model tester who checked histories under partial cuts. Commits paused for 2 s when a primary lost its links from the clients
+and from one backup. A gateway that had lost its links to all three copies never resumed.
+
+**Cause.** A client had one proxied link for each server, and waited for its handshake. It learned of proxies only from the answers of replicas.
+
+**Fix.** There is one proxied link for each pair of server and proxy. They connect at once, and the client keeps one. If it reaches no replica,
+it asks two responsive servers every 100 ms, in rotation, and probes for the route through them.
+
+**Tests.** `proxy_that_is_cut_off_from_the_primary_does_not_delay_another` and `client_that_is_cut_off_from_all_copies_uses_any_server_that_it_reaches`. Both failed before.
+
+**Cost.** While all copies of a partition are down, each client that needs it opens up to 60 short connections a second to other servers.
