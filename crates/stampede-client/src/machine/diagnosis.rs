@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::limits::{MAX_ROW_BYTES, MAX_TRANSACTION_BYTES};
+use stampede_protocol::limits::{MAX_EXAMINED_BYTES, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES};
 use stampede_protocol::operation::Effect;
 use stampede_protocol::result::{MalformedResults, read_get_result};
 use stampede_protocol::{Operation, OperationKind, Row, RowKey, Transaction, VersionedRow};
@@ -126,11 +126,20 @@ impl Diagnosis {
         result: Result<Commit, Failure>,
     ) -> Option<DiagnosisResult> {
         let reads = self.create_transaction();
-        match result.and_then(|rows| Ok(find_first_error(operations, &reads, &rows.results)?)) {
+        let result = result.and_then(|rows| {
+            Ok(find_first_error(operations, &reads, &rows.results, MAX_EXAMINED_BYTES)?)
+        });
+        match result {
+            // The rows may be in several partitions, so only a single one is known to exceed the limit.
+            Ok(Some(error))
+                if find_failed_operation(operations, &error).is_none() && self.batch.len() > 1 =>
+            {
+                self.batch.end = self.batch.start + SAFE_BATCH_SIZE.min(self.batch.len() / 2);
+            }
             Ok(error) => {
                 let errors = self.first_error.take().into_iter().chain(error);
                 self.first_error = errors.min_by_key(|error| error.operation_index);
-                self.batch = self.batch.end..self.batch.end + SAFE_BATCH_SIZE;
+                self.batch = self.batch.end..self.batch.end + self.batch.len();
             }
             Err(failure)
                 if failure.error.code == ErrorCode::LimitExceeded
@@ -172,6 +181,7 @@ pub(super) fn find_first_error(
     operations: &Transaction,
     reads: &Transaction,
     mut results: &[u8],
+    max_examined_bytes: usize,
 ) -> Result<Option<Error>, MalformedResults> {
     let mut rows = BTreeMap::new();
     for read in reads.iterate().filter(|read| read.kind.has_result()) {
@@ -180,18 +190,31 @@ pub(super) fn find_first_error(
         let version = current.map_or(0, |current| current.version);
         rows.insert((read.group, read.sort_key), StagedRow { row, version });
     }
-    Ok(apply_operations(operations, rows).err())
+    Ok(apply_operations(operations, rows, max_examined_bytes).err())
 }
 
-/// Applies those of `operations` whose rows are in `rows`, which is keyed by group and sort key.
+/// Applies those of `operations` whose rows are in `rows`, which is keyed by group and sort key. Fails
+/// before their conditions and updates traverse more than `max_examined_bytes`.
 pub(super) fn apply_operations<'a>(
     operations: &'a Transaction,
     mut rows: BTreeMap<(&'a [u8], &'a [u8]), StagedRow>,
+    max_examined_bytes: usize,
 ) -> Result<(), Error> {
+    let mut examined_bytes = 0;
     for (index, operation) in
         (0..).zip(operations.iterate()).filter(|(_, item)| !item.kind.is_range())
     {
         if let Some(row) = rows.get_mut(&(operation.group, operation.sort_key)) {
+            let row_bytes = row.row.as_ref().map_or(0, |row| row.to_ref().as_bytes().len());
+            examined_bytes += row_bytes * operation.count_row_traversals();
+            if examined_bytes > max_examined_bytes {
+                let message = format!(
+                    "examined rows of {examined_bytes} bytes exceed the limit of {max_examined_bytes} bytes"
+                );
+                return Err(
+                    Error::new(ErrorCode::LimitExceeded, message).with_operation_index(index)
+                );
+            }
             row.apply_operation(&operation).map_err(|error| error.with_operation_index(index))?;
         }
     }

@@ -290,7 +290,12 @@ impl InteractiveState {
                 }
             }
             (Phase::Confirming { reads, failure, .. }, Ok(commit)) => {
-                match find_first_error(self.workspace.get_writes(), &reads, &commit.results) {
+                match find_first_error(
+                    self.workspace.get_writes(),
+                    &reads,
+                    &commit.results,
+                    usize::MAX,
+                ) {
                     Ok(Some(error)) => self.finish_with_failure(Failure { error, ..failure }, None),
                     Ok(None) => Step::Reserve(None),
                     Err(error) => self.finish_with_failure(error.into(), None),

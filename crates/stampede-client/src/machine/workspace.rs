@@ -111,7 +111,7 @@ impl Workspace {
                 rows.insert((read.group, read.sort_key), StagedRow { row, version });
             }
         }
-        apply_operations(&self.writes, rows)
+        apply_operations(&self.writes, rows, usize::MAX)
             .err()
             .filter(|error| error.operation_index < Some(index))
     }

@@ -1,8 +1,9 @@
 //! The search for the first failing operation, when its read fails.
 
-use stampede_client::{ErrorCode, Transaction};
+use stampede_client::{ErrorCode, Failure, Transaction};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::write_get_result;
+use stampede_protocol::{Comparison, Row, VersionedRow};
 
 use crate::harness::{Harness, Received, create_error};
 
@@ -41,4 +42,40 @@ fn earlier_rows_that_exceed_one_response_are_read_in_batches() {
         harness.machine.finish_turn();
     }
     assert_eq!(harness.take_outcome().unwrap_err().label.as_deref(), Some("10"));
+}
+
+/// Tests `condition_count` true conditions on each of `row_count` rows of 512 KiB, and then a false one.
+/// Returns the failure, and the number of rows in the last read.
+fn diagnose_large_rows(row_count: u32, condition_count: usize) -> (Failure, usize) {
+    let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
+    let row = Row::new().with("count", 1).with("padding", "x".repeat(512 << 10).as_str());
+    for key in (0..row_count).map(|index| index.to_string()) {
+        let mut deletion = transaction.delete(("rows", &key));
+        (0..condition_count).for_each(|_| _ = deletion.if_field("count", Comparison::Eq, 1));
+    }
+    transaction.delete(("rows", "last")).if_exists(false).set_label("last");
+    let request = harness.execute(&transaction);
+    harness.fail_condition(&request, row_count);
+    let mut read_count = 0;
+    while !harness.machine.has_completions() {
+        let (read, mut results) = (harness.take_request(), Vec::new());
+        read_count = iterate_operations(read.get_execute().operations).count();
+        let result = Some(VersionedRow { row: row.to_ref(), version: 1 });
+        (0..read_count).for_each(|_| write_get_result(&mut results, result));
+        harness.commit(&read, &results);
+        harness.machine.finish_turn();
+    }
+    (harness.take_outcome().unwrap_err(), read_count)
+}
+
+#[test]
+fn diagnosis_stops_at_the_limit_on_examined_rows() {
+    let (Failure { error, .. }, _) = diagnose_large_rows(1, 100);
+    assert_eq!((error.code, error.operation_index), (ErrorCode::LimitExceeded, Some(0)));
+}
+
+#[test]
+fn rows_that_exceed_the_limit_only_together_are_examined_in_separate_turns() {
+    let (failure, read_count) = diagnose_large_rows(5, 50);
+    assert_eq!((failure.label.as_deref(), read_count), (Some("last"), 1));
 }
