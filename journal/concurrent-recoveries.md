@@ -1,27 +1,44 @@
 # An earlier recovery discarded the commits of a later one
 
-**Found by** a model's reading of the manual, which only warned of it. The simulator reproduced it.
+**Found by** a model's reading of the manual, which only warned of it. The simulator reproduced it, and a model tester of recovery broke the first fix.
 
 **How it showed.** `recover --accept-data-loss` ran twice, with no disk in common. When a server of the first run returned, the commits since the second
-were lost in half of the cases.
+were lost.
 
-**Cause.** Both runs started a lineage of the same generation, and its random bits decided. The returning copy deposed the primary and won the
-restart election.
+**Cause.** Any higher lineage replaced any lower one. But a lineage's number does not say what its recovery knew: within a generation it is random.
 
-**Fix.** No replica votes for a log of a concurrent lineage. The later recovery has skipped to higher log indexes. If it has a primary, that one moves
-to the next generation by an ordinary election, and the returning server copies it. Otherwise the partition waits for `recover`, whose plan prefers the
-higher indexes. Indexes come from the commands' clocks, which only replace a random choice here: nothing else orders two recoveries that share no server.
+**A fix that failed.** Of two lineages of one generation, the one with the higher log indexes moved to the next generation. That missed an earlier side that
+had been recovered more often or had a quorum, and a later command that found two copies, trusted them and so started no lineage: 10 of 16 partitions lost a
+commit. It also let two clocks decide, without an operator, whose commits were lost.
 
-A model tester also saw two lineages serve side by side although their servers were connected, because each had its own planner. A server whose planner
-was recovered now sends that planner's route on every new connection.
+**Fix (R22).** The record that each recovery barrier writes now names that recovery, and all that it supersedes: its ancestors, and those that the inspected
+replicas knew of. A copy with a recovery in its log, even an uncommitted one, asks a higher lineage before it accepts entries, an image or its removal, or votes.
+If its recovery is not listed, both sides are fenced and keep their copies. `recover` then shows both, and proposes the later one.
 
-**Tests.** `forced_elections::returning_servers`, with and without a power cut. Both lost the commit before, and a third case ended with two planners.
+**Tests.** `forced_elections::conflicting_recoveries`, of which three discarded a copy before. The simulator asserts after every turn that no process gives up a recovered
+copy unless an operator's request has named it.
 
-**What remains.** A lineage of a higher generation always wins, since it cannot be told from a recovery that was meant to replace this one. Servers that
-were left out and still have a quorum serve until they hear of the recovery, since nothing distinguishes it from the failure of their third member.
+Two tests expected one side to replace the other without an operator, and now run `recover` at that point:
+`server_of_an_earlier_recovery_rejoins_the_later_one` and `complete_configurations_of_two_lineages_converge_without_a_common_server`.
 
-**A false alarm.** One of 40,000 random runs reported two committed entries at one index. One was the old lineage's. The other was the survivor's last
-entry, which the new lineage had committed, and which a follower held before the barrier. The invariant now skips a replica in that state.
+**Cost.** One returning server of an unknown recovery stops a partition until `recover --accept-data-loss` runs, even if its side committed nothing. Recoveries by
+earlier releases have no list, so a copy from between two such lossy recoveries also conflicts, and their `--trust-disks` is not protected.
 
-**Still open.** A model tester of the fix showed that the later command may find two copies of a partition. It then trusts them and starts no lineage, so the
-earlier recovery has the higher generation and wins: 10 of 16 partitions lost a later commit (`reproductions/recovery/earlier_recovery_discards_later_commits.py`).
+**Rejected.** Letting the later side serve while the other's copies are set aside. Only the clocks say which is later, and the rows that it serves may lack
+acknowledged commits although no operator has accepted that.
+
+## Servers that a recovery left out
+
+They served old rows while a reachable server knew better. A server sent only the route of a recovered planner on a new connection, and a restart lost the lineage
+of its routes. It now sends every recovered route, keeps the lineage across a restart, and the receiver fences its copies at once.
+In `excluded_quorum_is_fenced_by_any_server_that_knows_of_the_recovery` that takes 11 to 96 ms; with only a server without a copy, it had not happened after 20 s.
+
+**No fix is possible until they hear from such a server.** Let A and B be members, and C the third. In one run, C has failed and no operator has acted. A and B
+must serve, since one failure may not stop a partition. In another, C was recovered while A and B were paused or cut off, and no message from a server that knows of it has
+arrived yet. A and B have the same disks, clocks and messages in both runs, so they serve in both. Hence the operator must stop them first.
+
+## The invariant of one committed log
+
+One of 40,000 random runs reported two committed entries at one index. One was the old lineage's. The other was the survivor's last entry, which the new lineage had
+committed, and which a follower held before the barrier. The first exception skipped every replica whose epoch was of a higher lineage than its commit position,
+fenced ones included. It now skips only the entries that the first primary of a lineage held uncommitted, on replicas that have entered that lineage.

@@ -1,8 +1,15 @@
 //! The requests with which an operator inspects replicas, forces a recovery and restores a backup.
 
+mod history;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::history::{RecoveryHistory, RecoveryId};
+use crate::frame::read_trailing_field;
 use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::membership::{Configuration, Member};
@@ -25,6 +32,8 @@ pub struct ForcedElection {
     pub first_index: LogIndex,
     /// Whose votes win the election.
     pub quorum: ForcedQuorum,
+    /// The clock of the command. Of two conflicting recoveries, a later plan proposes the later one.
+    pub unix_time: Duration,
 }
 
 /// The voters of a [`ForcedElection`].
@@ -39,6 +48,8 @@ pub enum ForcedQuorum {
         lineage: Lineage,
         /// The new members. The addressed replica is one of them.
         voters: [Member; REPLICA_COUNT],
+        /// The recoveries that the inspected replicas know of. Only their copies may be replaced (R22).
+        superseded_recoveries: BTreeSet<RecoveryId>,
     },
 }
 
@@ -111,4 +122,7 @@ pub struct ReplicaStatus {
     pub byte_count: u64,
     /// The [`RestoreRequest::stream_id`] of the last restore that the log includes.
     pub restore_stream_id: Option<u64>,
+    /// The forced recoveries behind the log.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub recovery_history: RecoveryHistory,
 }

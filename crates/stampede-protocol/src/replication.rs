@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::comparison::ComparisonMessage;
-use crate::id::{Epoch, LogIndex, LogPosition, ServerId};
+use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::membership::Member;
+use crate::recovery::RecoveryId;
 
 /// A message between two replicas of the addressed partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,6 +54,20 @@ pub enum ReplicationMessage {
     Comparison(ComparisonMessage),
     /// The primary's clock, against which rows expire.
     Clock(ClockReading),
+    /// Asks whether the receiver's log may replace the sender's copy (R22).
+    QueryRecovery {
+        /// The last recovery in the sender's log.
+        recovery: RecoveryId,
+        /// The lineage of the receiver's log.
+        lineage: Lineage,
+    },
+    /// Answers a [`Self::QueryRecovery`] with yes.
+    RecoverySuperseded {
+        /// The recovery of the query.
+        recovery: RecoveryId,
+        /// The lineage of the query.
+        lineage: Lineage,
+    },
 }
 
 /// A value of the clock that the primary of one epoch runs.

@@ -1,13 +1,10 @@
 //! The role of a replica, and the epochs and votes that change it (R3, R6, R19).
 
-use rand::Rng;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition};
 use stampede_protocol::image::ImageEnd;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::replication::{
-    ElectionKind, Rejection, ReplicationMessage, Vote, VoteRequest,
-};
+use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 use stampede_protocol::time::Timestamp;
 
 use crate::election::{Candidate, CandidateOrder, ElectionTimer, Purpose};
@@ -148,35 +145,6 @@ impl Consensus {
         }
     }
 
-    /// Like [`Self::observe_epoch`], for the replica that has sent `rejection`.
-    ///
-    /// If that replica is left from an earlier, concurrent recovery, a primary supersedes its lineage by
-    /// an ordinary election, which loses no commit. A later recovery has skipped to higher indexes (R19).
-    pub fn observe_rejection(
-        &mut self,
-        rejection: &Rejection,
-        copy: &mut LocalCopy,
-        context: &mut Context<'_>,
-    ) {
-        let epoch = rejection.epoch;
-        if self.get_primary().is_some()
-            && epoch > copy.get_epoch()
-            && epoch.get_lineage().is_concurrent_with(copy.get_epoch().get_lineage())
-            && let Some((last, _)) = rejection.log
-            && last.epoch.get_lineage() == epoch.get_lineage()
-            && last.index < copy.log.get_commit_index()
-            && let Some(lineage) = epoch.get_lineage().to_next(context.turn.rng.random())
-        {
-            self.step_down(copy, context);
-            let candidate = Candidate {
-                epoch: lineage.get_first_epoch(),
-                ..Candidate::new(ElectionKind::Ordinary, copy)
-            };
-            return self.start_election(candidate, copy, context);
-        }
-        self.observe_epoch(epoch, copy, context);
-    }
-
     /// Becomes a follower without a primary.
     pub fn step_down(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let role = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
@@ -234,8 +202,8 @@ impl Consensus {
         if let Role::Candidate(running) = &mut self.role
             && let Some(overdue) = running.overdue_election.take()
             && matches!(candidate.purpose, Purpose::Recovery(_))
-            && (overdue.purpose, &overdue.kind, overdue.configuration, overdue.last)
-                == (candidate.purpose, &candidate.kind, candidate.configuration, candidate.last)
+            && (&overdue.purpose, &overdue.kind, overdue.configuration, overdue.last)
+                == (&candidate.purpose, &candidate.kind, candidate.configuration, candidate.last)
         {
             self.timer.defer_campaign(&copy.log, context);
             return self.request_votes(*overdue, copy, context);
@@ -252,6 +220,12 @@ impl Consensus {
         context: &mut Context<'_>,
     ) {
         let is_pre_vote = request.kind == ElectionKind::PreVote;
+        // The first candidate of a lineage has index 0, and no history to confirm until it has won.
+        if request.last.index > 0
+            && !copy.confirm_lineage(candidate.server, request.last.epoch.get_lineage(), context)
+        {
+            return;
+        }
         // The order of concurrent lineages is random, so it must not decide whose commits are lost (R19).
         let own_lineage = copy.log.get_last_position().epoch.get_lineage();
         if request.last.epoch.get_lineage().is_concurrent_with(own_lineage) {
@@ -335,7 +309,7 @@ impl Consensus {
             if matches!(candidate.kind, ElectionKind::Restart(_)) {
                 context.record_mark(Mark::RestartElectionWon);
             }
-            let purpose = candidate.purpose;
+            let purpose = candidate.purpose.clone();
             self.become_primary(purpose, configuration, copy, context);
         } else if candidate.predecessor.take_if(|predecessor| *predecessor == voter).is_some() {
             candidate.send_vote_requests(copy.get_partition(), context);
@@ -409,8 +383,8 @@ impl Consensus {
             context.record_mark(Mark::Failover);
         }
         let mut primary = Box::new(Primary::new(copy, context));
-        if let Purpose::Recovery(first_index) = purpose {
-            primary.append_recovery_barrier(first_index, configuration, copy, context);
+        if let Purpose::Recovery(election) = purpose {
+            primary.append_recovery_barrier(&election, configuration, copy, context);
         } else {
             primary.append_barrier(configuration, copy, context);
         }

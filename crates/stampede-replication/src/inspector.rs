@@ -85,6 +85,7 @@ impl<'a> ReplicaInspector<'a> {
             },
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
+            recovery_history: copy.read_recovery_history(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! One ordered log per partition: Raft with incarnations, without I/O (R1 to R7, R15, R17 to R19).
+//! One ordered log per partition: Raft with incarnations, without I/O (R1 to R7, R15, R17 to R19, R22).
 //!
 //! Each type owns one part of a replica's state:
 //!
@@ -44,6 +44,7 @@ mod log;
 mod marks;
 mod primary;
 mod record_writer;
+mod recovery_history;
 mod replay;
 mod replica;
 mod restore;

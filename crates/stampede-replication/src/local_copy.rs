@@ -1,7 +1,7 @@
 //! What a replica holds in any role, and the changes that concern several of its parts.
 
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
+use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{
     ImageAction, ImageEnd, ImagePart, ImageRequest, MAX_IMAGE_TABLE_COUNT,
 };
@@ -28,7 +28,7 @@ use crate::{Context, SentPart, View};
 
 /// The group of the metadata record that holds the id of the stream that restored the partition.
 pub const RESTORE_GROUP: &[u8] = b"restore";
-/// The group of the empty metadata record that each recovery barrier writes.
+/// The group of the metadata record that each recovery barrier writes. It holds the recovery history.
 pub const RECOVERY_GROUP: &[u8] = b"recovery";
 
 /// The log, the state and the image streams of a replica.
@@ -41,6 +41,8 @@ pub struct LocalCopy {
     pub(crate) sender: ImageSender,
     checkpointer: Checkpointer,
     pub(crate) hard_state: HardState,
+    /// The lineage that is confirmed to supersede the last recovery in the log (R22).
+    pub(crate) superseding_lineage: Lineage,
     pub(crate) receiver: ImageReceiver,
     pub(crate) clock: PartitionClock,
     pub(crate) comparator: Comparator,
@@ -58,6 +60,7 @@ impl LocalCopy {
             sender: ImageSender::new(partition),
             checkpointer: Checkpointer::default(),
             hard_state: HardState::default(),
+            superseding_lineage: Lineage::default(),
             receiver: ImageReceiver::default(),
             clock: PartitionClock::default(),
             comparator: Comparator::new(partition),

@@ -20,6 +20,7 @@ stampede_base::define_marks! {
     PrimaryElected = "primary elected",
     PrimaryLostItsQuorum = "primary lost its quorum",
     ReceiptOverdue = "receipt overdue",
+    RecoveriesConflicted = "recoveries conflicted",
     ReplicaOfLowerLineageFenced = "replica of a lower lineage fenced",
     ReplicaRemoved = "replica removed",
     RestartElectionWon = "restart election won",

@@ -116,8 +116,10 @@ impl ReplicaReplay {
         *consensus = Consensus::new(copy, context.get_view());
         if copy.log.has_copy() {
             // The primary of the replayed epoch is unknown, and any real route must replace this one.
+            // Its lineage fences the servers that a recovery has left out (R19).
+            let epoch = copy.get_epoch().get_lineage().get_first_epoch();
             let route = Route {
-                version: LogPosition::default(),
+                version: LogPosition { epoch, index: 0 },
                 ..copy.create_route(None, context.get_view())
             };
             context.cluster.publish_route(partition, &route);

@@ -173,7 +173,7 @@ impl Replica {
                 self.handle_acknowledgement(sender, acknowledgement, false, context);
             }
             Message::Reject(ref rejection) => {
-                consensus.observe_rejection(rejection, copy, context);
+                consensus.observe_epoch(rejection.epoch, copy, context);
                 if let Some(primary) = consensus.get_primary_mut()
                     && rejection.epoch == copy.get_epoch()
                 {
@@ -181,7 +181,9 @@ impl Replica {
                 }
             }
             Message::FetchImage { epoch, round, source, minimum } => {
-                if consensus.follow_primary(sender, epoch, copy, context).is_some() {
+                let is_admitted = self.admit_epoch(sender.server, epoch, context);
+                let Self { consensus, copy } = self;
+                if is_admitted && consensus.follow_primary(sender, epoch, copy, context).is_some() {
                     // The primary knows only its own links. The probe keeps a suspicion from expiring.
                     context.peers.probe_peer(source, context.turn.now);
                     let is_unreachable = context.peers.is_unreachable(source);
@@ -213,7 +215,19 @@ impl Replica {
                 send_rejection(sender.server, 0, copy, context);
             }
             Message::Removed { member, position } if member == context.turn.member => {
-                self.handle_removal(position, context);
+                if self.admit_epoch(sender.server, position.epoch, context) {
+                    self.handle_removal(position, context);
+                }
+            }
+            Message::QueryRecovery { recovery, lineage } => {
+                self.handle_recovery_query(sender.server, recovery, lineage, context);
+            }
+            Message::RecoverySuperseded { recovery, lineage } => {
+                if recovery == copy.read_recovery_history().last_recovery {
+                    copy.superseding_lineage = lineage;
+                    // The fence keeps the log from gaining a recovery that the answer does not cover.
+                    consensus.observe_epoch(lineage.get_first_epoch(), copy, context);
+                }
             }
             Message::TakeOver { .. } | Message::Removed { .. } => {}
         }
@@ -227,10 +241,12 @@ impl Replica {
         append: &Append<'_>,
         context: &mut Context<'_>,
     ) -> AppendOutcome {
-        let Self { consensus, copy } = self;
         let was_following =
-            consensus.get_followed_primary().is_some() && copy.get_epoch() == append.epoch;
-        if let Some(follower) = consensus.follow_primary(sender, append.epoch, copy, context)
+            self.consensus.get_followed_primary().is_some() && self.get_epoch() == append.epoch;
+        let is_admitted = was_following || self.admit_epoch(sender.server, append.epoch, context);
+        let Self { consensus, copy } = self;
+        if is_admitted
+            && let Some(follower) = consensus.follow_primary(sender, append.epoch, copy, context)
             && follower.accept_append(sender.server, append, copy, context)
         {
             let is_apply_due = follower.is_apply_due(copy, context.turn);
@@ -292,6 +308,10 @@ impl Replica {
         let Some(image) = copy.receiver.handle_part(message, &mut copy.records, context) else {
             return;
         };
+        // No primary has asked for an image of a lineage that the source has entered since (R22).
+        if image.end.position.epoch.get_lineage() > copy.get_epoch().get_lineage() {
+            return consensus.observe_epoch(image.end.position.epoch, copy, context);
+        }
         if copy.is_image_stale(image.end.position, image.start_epoch) {
             return copy.cancel_fetch(context);
         }

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use self::discovery::ReachableServers;
 pub use self::discovery::share_addresses;
-pub use self::plan::{Continuation, PartitionPlan, Remedy, plan_partition};
+pub use self::plan::{ConflictingCopy, Continuation, PartitionPlan, Remedy, plan_partition};
 use crate::cluster::{
     REQUEST_CONCURRENCY, advance_server_generations, call_replica, end_uncertain_generations,
     inspect_replica, wait_until,

@@ -1,6 +1,6 @@
 //! Decides, from the replicas that answer, how a partition without a primary can continue (R7).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::Rng;
@@ -8,7 +8,7 @@ use serde::Serialize;
 use stampede_protocol::id::{Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
-use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, ReplicaStatus};
+use stampede_protocol::recovery::{ForcedElection, ForcedQuorum, RecoveryId, ReplicaStatus};
 use stampede_protocol::routing::ServerInfo;
 
 use crate::versions::choose_recovery_index;
@@ -30,6 +30,17 @@ pub enum Remedy {
     RestoreBackup,
 }
 
+/// A copy from another recovery, whose commits the continuation would discard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ConflictingCopy {
+    /// The server of the copy.
+    pub server: ServerId,
+    /// The last log entry of the copy.
+    pub last: LogPosition,
+    /// The number of rows in the copy.
+    pub row_count: u64,
+}
+
 /// The copy from which a partition would continue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Continuation {
@@ -48,6 +59,10 @@ pub struct Continuation {
     pub max_lineage: Lineage,
     /// The highest log index that a replica reports.
     pub max_index: LogIndex,
+    /// The recoveries that a replica knows of.
+    pub known_recoveries: BTreeSet<RecoveryId>,
+    /// The copies from recoveries that the newest copy does not know of.
+    pub conflicting_copies: Vec<ConflictingCopy>,
 }
 
 /// The diagnosis of one partition without a primary.
@@ -73,17 +88,22 @@ impl PartitionPlan {
         unix_time: Duration,
         rng: &mut impl Rng,
     ) -> Option<ForcedElection> {
-        let Continuation { voters, max_lineage, max_index, .. } = self.continuation.as_ref()?;
+        let Continuation { voters, max_lineage, max_index, known_recoveries, .. } =
+            self.continuation.as_ref()?;
         let quorum = match self.remedy {
             Remedy::AcceptDataLoss => ForcedQuorum::NewLineage {
                 lineage: max_lineage.to_next(rng.random())?,
                 voters: *voters.first_chunk()?,
+                superseded_recoveries: (known_recoveries.iter().copied())
+                    .chain([RecoveryId::from_lineage(*max_lineage)])
+                    .collect(),
             },
             _ => ForcedQuorum::TrustedDisks(voters[..].into()),
         };
         Some(ForcedElection {
             first_index: choose_recovery_index(*max_index, &quorum, unix_time, rng),
             quorum,
+            unix_time,
         })
     }
 }
@@ -126,7 +146,8 @@ pub fn plan_partition(
     let can_elect =
         configuration.has_quorum(is_current) || configuration.iterate_members().all(has_state);
     let max_lineage = replicas.values().map(|replica| replica.epoch.get_lineage()).max()?;
-    let is_fenced = lineage < max_lineage;
+    let conflicting_copies = list_conflicting_copies(newest, replicas);
+    let is_fenced = lineage < max_lineage || !conflicting_copies.is_empty();
     if can_elect && !is_fenced {
         return Some(PartitionPlan { remedy: Remedy::Wait, ..plan });
     }
@@ -141,6 +162,10 @@ pub fn plan_partition(
             None => return Some(PartitionPlan { remedy: Remedy::StartServer, ..plan }),
         }
     };
+    let known_recoveries = replicas.values().flat_map(|replica| {
+        let observed = RecoveryId::from_lineage(replica.epoch.get_lineage());
+        replica.recovery_history.iterate_recoveries().chain([observed])
+    });
     let continuation = Continuation {
         server: newest.member.server,
         last: newest.last,
@@ -149,22 +174,49 @@ pub fn plan_partition(
         voters,
         max_lineage,
         max_index: replicas.values().map(|replica| replica.last.index).max()?,
+        known_recoveries: known_recoveries.collect(),
+        conflicting_copies,
     };
     Some(PartitionPlan { remedy, continuation: Some(continuation), ..plan })
 }
 
-/// Returns the newest copy with its configuration. Of concurrent lineages, that of the later recovery
-/// has the higher log indexes.
+/// Returns the newest copy with its configuration. Of lineages that no other supersedes, it takes the
+/// one whose last recovery has the latest time.
 fn find_newest_copy(
     replicas: &BTreeMap<ServerId, ReplicaStatus>,
 ) -> Option<(&ReplicaStatus, Configuration)> {
     let copies = replicas.values().filter_map(|replica| Some((replica, replica.configuration?)));
     let get_lineage = |copy: &ReplicaStatus| copy.last.epoch.get_lineage();
-    let (latest, _) = (copies.clone())
-        .max_by_key(|(copy, _)| (get_lineage(copy).get_generation(), copy.last.index))?;
+    let is_superseded = |copy: &ReplicaStatus| {
+        let recovery = copy.recovery_history.last_recovery;
+        copies.clone().any(|(other, _)| other.recovery_history.can_replace(recovery))
+    };
+    // A recovery by an earlier release has no time, but a later one has skipped to higher indexes.
+    let (latest, _) =
+        copies.clone().filter(|(copy, _)| !is_superseded(copy)).max_by_key(|(copy, _)| {
+            (copy.recovery_history.unix_time, get_lineage(copy).get_generation(), copy.last.index)
+        })?;
     copies
-        .filter(|(copy, _)| !get_lineage(copy).is_concurrent_with(get_lineage(latest)))
+        .filter(|(copy, _)| get_lineage(copy) == get_lineage(latest))
         .max_by_key(|(copy, _)| (copy.last, !copy.is_no_state))
+}
+
+/// Returns the copies that may hold commits from after a recovery of which `newest` does not know (R22).
+fn list_conflicting_copies(
+    newest: &ReplicaStatus,
+    replicas: &BTreeMap<ServerId, ReplicaStatus>,
+) -> Vec<ConflictingCopy> {
+    let conflicting = replicas.values().filter(|copy| {
+        copy.configuration.is_some()
+            && copy.last.epoch.get_lineage() != newest.last.epoch.get_lineage()
+            && !newest.recovery_history.can_replace(copy.recovery_history.last_recovery)
+    });
+    let describe_copy = |copy: &ReplicaStatus| ConflictingCopy {
+        server: copy.member.server,
+        last: copy.last,
+        row_count: copy.row_count,
+    };
+    conflicting.map(describe_copy).collect()
 }
 
 /// Iterates over the processes that answer for the servers of `configuration`, except `primary`.
@@ -246,6 +298,7 @@ mod tests {
                 intent_count: 0,
                 byte_count: 0,
                 restore_stream_id: None,
+                recovery_history: Default::default(),
             };
             Some((ServerId(server), status))
         });

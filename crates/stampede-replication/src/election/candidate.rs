@@ -3,20 +3,20 @@
 use smallvec::SmallVec;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
+use stampede_protocol::recovery::ForcedElection;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 
 use crate::{Context, LocalCopy};
 
-/// Why an election is held, which decides who wins it and how the winner's epoch begins. Each index
-/// is the lowest for the first position of that epoch.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Why an election is held, which decides who wins it and how the winner's epoch begins.
+#[derive(Clone, PartialEq, Eq)]
 pub enum Purpose {
     /// A failover, a restart or a handover.
     Succession,
-    /// The winner installs the image that it has staged.
+    /// The winner installs the image that it has staged, at this index.
     Restore(LogIndex),
     /// An operator has forced the election.
-    Recovery(LogIndex),
+    Recovery(Box<ForcedElection>),
 }
 
 /// The state that a replica has only while it is a candidate.
@@ -112,7 +112,7 @@ impl Candidate {
 
     /// Returns the configuration of the barrier, if `candidate` has won.
     pub fn find_result(&self, candidate: Member) -> Option<Configuration> {
-        let is_won = match (&self.kind, self.purpose) {
+        let is_won = match (&self.kind, &self.purpose) {
             (ElectionKind::PreVote, _) => false,
             (ElectionKind::Ordinary, _) => {
                 return self.has_member_quorum().then_some(self.configuration);

@@ -11,13 +11,16 @@ use crate::LocalCopy;
 
 /// Leaves room for the log after a restore or a recovery.
 pub const MAX_FIRST_INDEX: LogIndex = 1 << 62;
+/// Keeps the record of the recovery history below the size limit of a row.
+const MAX_SUPERSEDED_COUNT: usize = 1 << 15;
 
 /// Returns the candidacy of the process `candidate` for `request`, or what is wrong with it.
 pub fn create_forced_candidate(
-    ForcedElection { first_index, quorum }: ForcedElection,
+    request: ForcedElection,
     candidate: Member,
     copy: &LocalCopy,
 ) -> Result<Candidate, String> {
+    let ForcedElection { first_index, ref quorum, .. } = request;
     if !copy.log.has_copy() {
         return Err("the server holds no copy".to_owned());
     }
@@ -31,12 +34,17 @@ pub fn create_forced_candidate(
         ForcedQuorum::TrustedDisks(_) if !copy.has_current_lineage() => {
             return Err(format!("lineage {} supersedes this copy", copy.get_epoch().get_lineage()));
         }
-        ForcedQuorum::TrustedDisks(voters) => Candidate::new(ElectionKind::Restart(voters), copy),
-        ForcedQuorum::NewLineage { lineage, voters } => {
-            create_lineage_candidate(lineage, voters, copy)?
+        ForcedQuorum::TrustedDisks(voters) => {
+            Candidate::new(ElectionKind::Restart(voters.clone()), copy)
+        }
+        ForcedQuorum::NewLineage { lineage, voters, superseded_recoveries } => {
+            if superseded_recoveries.len() > MAX_SUPERSEDED_COUNT {
+                return Err(format!("superseded_recoveries has over {MAX_SUPERSEDED_COUNT} ids"));
+            }
+            create_lineage_candidate(*lineage, *voters, copy)?
         }
     };
-    Ok(Candidate { purpose: Purpose::Recovery(first_index), ..election })
+    Ok(Candidate { purpose: Purpose::Recovery(Box::new(request)), ..election })
 }
 
 /// Returns the first candidate of `lineage`. Its voters store the lineage before any log has an

@@ -85,7 +85,7 @@ impl<'a> Entry<'a> {
     }
 
     #[inline]
-    fn get_recovery_barrier(self) -> Option<RecoveryBarrier<'a>> {
+    pub fn get_recovery_barrier(self) -> Option<RecoveryBarrier<'a>> {
         self.get_payload(EntryKind::Recovery).map(decode_payload)
     }
 

@@ -157,6 +157,19 @@ impl ReplicatedLog {
         self.configurations.push((index, barrier.configuration));
     }
 
+    /// Returns the last recovery barrier that the state does not reflect. Each is the first entry of its
+    /// epoch, and so of a run.
+    pub fn find_unapplied_recovery_barrier(&self) -> Option<RecoveryBarrier<'_>> {
+        let (mut index, mut barrier) = (self.applied_index, None);
+        while self.get_position(index).epoch < self.get_last_position().epoch {
+            let run = self.entries.get_run(index, self.get_last_index());
+            let first_entry = Entry::iterate(run.bytes).next();
+            barrier = first_entry.and_then(Entry::get_recovery_barrier).or(barrier);
+            index = run.last_index;
+        }
+        barrier
+    }
+
     /// Adds the entries that follow `previous_index`, in place of any that conflict with them.
     /// Returns the index of the last one.
     #[inline]

@@ -20,6 +20,7 @@ use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::recovery::ForcedElection;
 use stampede_protocol::replication::{Acknowledgement, Rejection, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 use stampede_state::EntryWriter;
@@ -180,10 +181,10 @@ impl Primary {
         self.barrier_index = copy.log.get_last_index();
     }
 
-    /// Appends the barrier after a forced election, at `first_index` or above.
+    /// Appends the barrier after the forced `election`, at its `first_index` or above.
     pub fn append_recovery_barrier(
         &mut self,
-        first_index: LogIndex,
+        election: &ForcedElection,
         configuration: Configuration,
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
@@ -192,12 +193,13 @@ impl Primary {
         tracing::warn!(partition = %copy.get_partition(), %epoch, "forced recovery");
         context.record_mark(Mark::ForcedElectionWon);
         let previous_index = copy.log.finish_entry();
-        let index = first_index.max(previous_index + 1);
+        let index = election.first_index.max(previous_index + 1);
+        let record = copy.encode_recovery_record(election, index);
         let mutation = Mutation {
             space: Space::Metadata,
             group: RECOVERY_GROUP,
             sort_key: &[],
-            value: Some(&[]),
+            value: Some(&record),
         };
         let mut data = Vec::new();
         EntryWriter::new(&mut copy.state, &mut data, index, copy.log.get_commit_index())

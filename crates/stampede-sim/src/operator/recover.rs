@@ -51,6 +51,7 @@ impl Recovery {
     /// Sends the request once.
     pub fn start_request(&self, simulation: &mut Simulation) -> Ticket {
         tracing::info!(time_us = simulation.get_time().0, "{self:?}");
+        simulation.record_forced_quorum(self.partition, &self.election.quorum);
         let body = RequestBody::Replica(ReplicaRequest::ForceElection(self.election.clone()));
         start_call(simulation, Target::Replica(self.candidate, self.partition), &body)
     }

@@ -1,13 +1,15 @@
 //! The invariants that are asserted after each turn, so that a violation fails next to its cause.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, RangeInclusive};
 
 use rustc_hash::FxHashMap;
 use stampede_core::Worker;
-use stampede_protocol::id::{Epoch, Incarnation, LogIndex, LogPosition, PartitionId};
+use stampede_protocol::id::{Epoch, Incarnation, Lineage, LogIndex, LogPosition, PartitionId};
 use stampede_protocol::membership::Member;
-use stampede_protocol::recovery::ReplicaStatus;
+use stampede_protocol::recovery::{ForcedQuorum, RecoveryId, ReplicaStatus};
+
+use super::Simulation;
 
 /// A turn is followed by the checks of this many partitions, in rotation. Most clusters have fewer.
 const PARTITIONS_PER_TURN: usize = 8;
@@ -46,10 +48,30 @@ impl InvariantChecker {
     }
 }
 
+impl Simulation {
+    /// Records which copies of `partition` the operator gives up by requesting `quorum`.
+    pub(crate) fn record_forced_quorum(&mut self, partition: PartitionId, quorum: &ForcedQuorum) {
+        if let ForcedQuorum::NewLineage { superseded_recoveries, .. } = quorum {
+            let history = self.invariants.partitions.entry(partition).or_default();
+            history.superseded_recoveries.extend(superseded_recoveries);
+        }
+    }
+}
+
+/// The uncommitted entries that the first primary of `lineage` took over from a lower lineage.
+struct InheritedEntries {
+    lineage: Lineage,
+    committed: LogPosition,
+    last: LogPosition,
+}
+
 #[derive(Default)]
 struct PartitionHistory {
-    /// The highest epoch of each process.
-    epochs: FxHashMap<Incarnation, Epoch>,
+    /// The last status of each process.
+    statuses: FxHashMap<Incarnation, ReplicaStatus>,
+    /// The recoveries that a later `--accept-data-loss` knew of.
+    superseded_recoveries: BTreeSet<RecoveryId>,
+    inherited_entries: Vec<InheritedEntries>,
     primaries: BTreeMap<Epoch, Member>,
     /// The indexes at which entries of each epoch are known to be committed.
     committed_indexes: BTreeMap<Epoch, RangeInclusive<LogIndex>>,
@@ -62,10 +84,10 @@ struct PartitionHistory {
 impl PartitionHistory {
     fn record_status(&mut self, status: &ReplicaStatus, is_primary: bool) -> Result<(), String> {
         let &ReplicaStatus { member, epoch, last, committed, .. } = status;
-        let previous_epoch = self.epochs.insert(member.incarnation, epoch).unwrap_or(epoch);
-        if epoch < previous_epoch {
-            return Err(format!("the epoch fell from {previous_epoch} to {epoch}"));
-        } else if status.configuration.is_none() {
+        if let Some(previous) = self.statuses.insert(member.incarnation, status.clone()) {
+            self.record_transition(&previous, status, is_primary)?;
+        }
+        if status.configuration.is_none() {
             return Ok(());
         } else if committed.index > last.index {
             return Err(format!("commit index {} is beyond the log", committed.index));
@@ -74,12 +96,43 @@ impl PartitionHistory {
         }
         self.is_restored |= status.restore_stream_id.is_some();
         // A new lineage commits the survivor's last entries, which the old one may have replaced.
-        if self.is_restored || !is_same_lineage(committed.epoch, epoch) {
+        let is_inherited = self.inherited_entries.iter().any(|entries| {
+            entries.lineage <= epoch.get_lineage()
+                && entries.committed < committed
+                && committed <= entries.last
+        });
+        if self.is_restored || is_inherited {
             return Ok(());
         }
         let known_commit = self.known_commits.entry(epoch).or_insert(committed);
         *known_commit = committed.max(*known_commit);
         self.record_commit(committed)
+    }
+
+    /// The epoch of a process never falls, and it gives up a recovered copy only if an operator has (R22).
+    fn record_transition(
+        &mut self,
+        previous: &ReplicaStatus,
+        status: &ReplicaStatus,
+        is_primary: bool,
+    ) -> Result<(), String> {
+        if status.epoch < previous.epoch {
+            return Err(format!("the epoch fell from {} to {}", previous.epoch, status.epoch));
+        }
+        let &ReplicaStatus { configuration, committed, last, .. } = previous;
+        if configuration.is_none() || is_same_lineage(last.epoch, status.last.epoch) {
+            return Ok(());
+        }
+        let recovery = previous.recovery_history.last_recovery;
+        if is_primary {
+            let lineage = status.epoch.get_lineage();
+            self.inherited_entries.push(InheritedEntries { lineage, committed, last });
+            // Its followers pass through this log, even if the plan was older than the log's recovery.
+            self.superseded_recoveries.extend(previous.recovery_history.iterate_recoveries());
+        } else if !recovery.is_initial() && !self.superseded_recoveries.contains(&recovery) {
+            return Err(format!("no operator has given up the discarded copy {previous:?}"));
+        }
+        Ok(())
     }
 
     /// An epoch has one primary, whose log holds every entry that was committed before it.

@@ -5,7 +5,7 @@ use stampede_sim::{run_seed, run_seeds};
 const SEED_COUNT: u64 = 2000;
 
 /// The rare branches that the seeds must reach, so that a weaker simulator cannot pass unnoticed.
-const REQUIRED_MARKS: [&str; 26] = [
+const REQUIRED_MARKS: [&str; 27] = [
     "abandoned image superseded",
     "attempt wounded",
     "closed attempts forgotten",
@@ -24,6 +24,7 @@ const REQUIRED_MARKS: [&str; 26] = [
     "message preceded its execute",
     "partition moved between workers",
     "receipt overdue",
+    "recoveries conflicted",
     "replica of a lower lineage fenced",
     "replica removed",
     "resend joined an attempt",

@@ -122,7 +122,10 @@ impl Agent {
         match event {
             AgentEvent::Initialize(plan) => initialization::apply_plan(context, &plan),
             AgentEvent::UpdateTable(update, is_newer) => {
-                table::apply_update(environment, &update, is_newer)
+                table::apply_update(environment, &update, is_newer);
+                if table::has_recovered_route(&update) {
+                    table::fence_superseded_primaries(context);
+                }
             }
             AgentEvent::Collect(collection) => {
                 table::fence_superseded_primaries(context);
@@ -218,7 +221,13 @@ impl Agent {
                 environment.outbox.respond(client, PartitionId::NONE, request_id, body);
             }
             ReporterEvent::Message(sender, message) => {
-                reporter.handle_message(sender, message, environment)
+                let has_recovered_route = matches!(&message,
+                    AgentMessage::UpdateTable(update) | AgentMessage::PeerTable(update)
+                        if table::has_recovered_route(update));
+                reporter.handle_message(sender, message, environment);
+                if has_recovered_route {
+                    table::fence_superseded_primaries(context);
+                }
             }
             ReporterEvent::Load(collection, sample, generation) => {
                 // A primary raises its worker's generation to the lowest one that it accepts.

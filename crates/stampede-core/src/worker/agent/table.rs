@@ -1,7 +1,10 @@
 //! The server's cached routing table and client generation.
 
+use std::collections::BTreeSet;
+
 use stampede_protocol::control::{AgentMessage, TableUpdate, TableVersion};
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::routing::Route;
 
 use super::AgentContext;
 use super::reporter::send_to_agent;
@@ -25,37 +28,46 @@ pub(super) fn apply_update(environment: &mut Environment, update: &TableUpdate, 
     }
 }
 
-/// Deposes each primary whose cached route has a higher lineage (R19). If the two configurations share
-/// no server, no replication message does that.
+/// Fences each copy whose cached route has a higher lineage, and so deposes its primary (R19).
 pub(super) fn fence_superseded_primaries(context: &mut AgentContext<'_>) {
     let AgentContext { environment, partitions, .. } = context;
     let replicas = partitions.iterate().map(|partition| &partition.replica);
-    let superseded: Vec<_> = (replicas.filter(|replica| replica.is_primary()))
+    let superseded: Vec<_> = (replicas.filter(|replica| replica.has_copy()))
         .filter_map(|replica| {
             let id = replica.get_partition();
-            let epoch = environment.view.routing.get_route(id)?.version.epoch;
-            (epoch.get_lineage() > replica.get_epoch().get_lineage()).then_some((id, epoch))
+            let route = environment.view.routing.get_route(id)?;
+            let is_higher = route.version.epoch.get_lineage() > replica.get_epoch().get_lineage();
+            is_higher.then(|| (id, route.clone()))
         })
         .collect();
-    for (id, epoch) in superseded {
+    for (id, route) in superseded {
         if let Some(partition) = partitions.get_and_mark_dirty(id) {
-            partition.replica.observe_epoch(epoch, &mut environment.borrow_context());
+            partition.replica.observe_route(&route, &mut environment.borrow_context());
         }
     }
 }
 
-/// Tells the newly connected `peer` where the planner is, if its partition has accepted a loss of data.
+/// Returns whether the partition of `route` has accepted a loss of data.
+fn is_recovered(route: &Route) -> bool {
+    route.version.epoch.get_lineage().get_generation() > 0
+}
+
+/// Returns whether `update` can fence a copy.
+pub(super) fn has_recovered_route(update: &TableUpdate) -> bool {
+    update.routes.iter().any(|(_, route)| is_recovered(route))
+}
+
+/// Tells the newly connected `peer` the routes of the planner and of the recovered partitions, if any.
 /// A peer that was left out may still have a planner of its own, and would then never ask (R19).
 pub(crate) fn announce_recovered_planner(peer: ServerId, environment: &mut Environment) {
-    let route = environment.view.routing.get_route(PartitionId::SYSTEM);
-    if route.is_some_and(|route| route.version.epoch.get_lineage().get_generation() > 0) {
+    if environment.view.routing.routes.iter().any(is_recovered) {
         let update = describe_table(environment, TableVersion::INITIAL, TableVersion::INITIAL);
         send_to_agent(environment, peer, AgentMessage::PeerTable(Box::new(update)));
     }
 }
 
 /// Answers a peer that cannot reach the planner: with the whole table if the peer has none, else
-/// with the location of the planner.
+/// with the locations of the planner and of the recovered partitions.
 pub(super) fn describe_table(
     environment: &Environment,
     own_version: TableVersion,
@@ -70,9 +82,12 @@ pub(super) fn describe_table(
         let servers = routing.servers.values().cloned().collect();
         TableUpdate { version: own_version, servers, routes: routes.collect(), ..update }
     } else {
-        let routes: Vec<_> = routes.take(1).collect();
-        let replicas = routes.iter().flat_map(|(_, route)| &route.replicas);
-        let servers = replicas.filter_map(|id| routing.servers.get(id).cloned()).collect();
+        let routes: Vec<_> = routes
+            .filter(|(id, route)| *id == PartitionId::SYSTEM || is_recovered(route))
+            .collect();
+        let replicas = BTreeSet::from_iter(routes.iter().flat_map(|(_, route)| &route.replicas));
+        let servers =
+            replicas.into_iter().filter_map(|id| routing.servers.get(id).cloned()).collect();
         TableUpdate { servers, routes, ..update }
     }
 }

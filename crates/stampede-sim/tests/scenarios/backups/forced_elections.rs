@@ -3,7 +3,10 @@
 //! A request may rest on a stale plan, so the tests that bypass the plan show what the replicas
 //! enforce themselves.
 
+mod conflicting_recoveries;
 mod returning_servers;
+
+use std::time::Duration;
 
 use stampede_backup::recovery::Remedy;
 use stampede_protocol::admin::PlannerRequest;
@@ -59,7 +62,11 @@ fn interrupt_recovery(simulation: &mut Simulation, servers: &[ServerId]) -> Serv
 /// Tells `candidate` to trust the disks of `voters`, whatever a plan would say.
 fn force_election(simulation: &mut Simulation, candidate: ServerId, voters: &[ServerId]) {
     let voters = voters.iter().map(|&server| get_status(simulation, server).member).collect();
-    let election = ForcedElection { first_index: 0, quorum: ForcedQuorum::TrustedDisks(voters) };
+    let election = ForcedElection {
+        first_index: 0,
+        quorum: ForcedQuorum::TrustedDisks(voters),
+        unix_time: Duration::ZERO,
+    };
     Recovery { partition: HOME, remedy: Remedy::TrustDisks, candidate, election }
         .start_request(simulation);
 }
@@ -249,6 +256,13 @@ fn assert_two_lineages_converge(seed: u64) {
         status.is_some_and(|status| status.primary == Some(server))
     };
     assert_eq!(all_servers.into_iter().filter(is_planner).count(), 1);
+    // Neither recovery knew of the other, so only a third replaces the copies of one (R22).
+    simulation.clear_filter();
+    simulation.wait_until("the conflict stops the planner", |simulation| {
+        Recovery::plan(simulation, PartitionId::SYSTEM, &simulation.list_servers()).is_some()
+    });
+    let servers = simulation.list_servers();
+    recover_partition(&mut simulation, PartitionId::SYSTEM, &servers, Remedy::AcceptDataLoss);
     simulation.recover_from_lost_disk(members[1]);
     simulation.audit();
 }
@@ -336,8 +350,9 @@ fn copies_that_have_heard_of_a_higher_lineage_do_not_elect_each_other() {
     let quorum = ForcedQuorum::NewLineage {
         lineage: get_status(&simulation, winner).epoch.get_lineage().to_next(0).unwrap(),
         voters: [winner, voters[0], voters[1]].map(|server| get_status(&simulation, server).member),
+        superseded_recoveries: [].into(),
     };
-    let election = ForcedElection { first_index: 0, quorum };
+    let election = ForcedElection { first_index: 0, quorum, unix_time: Duration::ZERO };
     Recovery { partition: HOME, remedy: Remedy::AcceptDataLoss, candidate: winner, election }
         .start_request(&mut simulation);
     simulation.wait_until("the candidate wins", |simulation| is_primary(simulation, winner));

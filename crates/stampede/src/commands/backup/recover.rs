@@ -124,6 +124,15 @@ fn format_plan(plan: &RecoveryPlan) -> String {
             lines.push(format!("  and {} more; --json lists all", group.len() - MAX_LISTED_COUNT));
         }
     }
+    let mut continuations = partitions.iter().filter_map(|plan| plan.continuation.as_ref());
+    if continuations.any(|copy| !copy.conflicting_copies.is_empty()) {
+        lines.push(
+            "\nConflicting copies stem from two recoveries that did not know of each other, and each may\n\
+             hold acknowledged commits. This plan keeps the later recovery, by the clocks of the commands.\n\
+             To keep the other, stop the servers that hold the later one, and run the command again."
+                .to_owned(),
+        );
+    }
     if partitions.iter().any(|partition| !partition.unreachable_servers.is_empty()) {
         lines.push(
             "\nRestarting the unreachable servers with their disks is safer than any flag. Before \
@@ -165,9 +174,15 @@ fn format_partition(plan: &PartitionPlan) -> String {
     } else {
         String::new()
     };
+    let conflicts = String::from_iter(copy.conflicting_copies.iter().map(|other| {
+        format!(
+            "\n    DISCARDS the conflicting copy of server {} at log index {} with {} rows",
+            other.server, other.last.index, other.row_count
+        )
+    }));
     format!(
         "  {name}: continue from server {} at log index {} with {} rows; unreachable: {}; \
-         without state: {}{doubt}",
+         without state: {}{doubt}{conflicts}",
         copy.server,
         copy.last.index,
         copy.row_count,

@@ -38,6 +38,11 @@ fn server_of_an_earlier_recovery_rejoins_the_later_one() {
     for random_bits in [[1, 2], [2, 1]] {
         let (mut simulation, [returning, erased]) = create_rival_lineages(random_bits);
         simulation.start_server(returning);
+        let servers = simulation.list_servers();
+        simulation.wait_until("the conflict stops the partition", |simulation| {
+            Recovery::plan(simulation, HOME, &servers).is_some()
+        });
+        recover_partition(&mut simulation, HOME, &servers, Remedy::AcceptDataLoss);
         simulation
             .wait_until("it has rejoined", |simulation| simulation.is_partition_healthy(HOME));
         simulation.recover_from_lost_disk(erased);
@@ -118,4 +123,48 @@ fn restarted_members_learn_of_a_recovery_that_left_all_of_them_out() {
     assert!(recovery.is_complete(&simulation));
     let replicas = simulation.iterate_replicas(system);
     assert_eq!(replicas.filter(|(replica, _)| replica.is_primary()).count(), 1);
+}
+
+#[test]
+fn excluded_quorum_is_fenced_by_any_server_that_knows_of_the_recovery() {
+    for (seed, has_copy) in (0..8).zip([false, true].into_iter().cycle()) {
+        let mut simulation = create_cluster(Options::new(seed, 5));
+        let [excluded @ .., survivor] = simulation.get_members(HOME);
+        let spares = list_spare_servers(&simulation);
+        let recovered = [survivor, spares[0]];
+        // The restart closes the connections, whose buffers would deliver the new route.
+        for server in excluded {
+            simulation.pause_server(server);
+            simulation.isolate_server(server);
+        }
+        for server in [survivor, spares[0], spares[1]] {
+            simulation.kill_server(server);
+            simulation.start_server(server);
+        }
+        simulation.restart_client(0, 0);
+        simulation.run_for(2 * FAILOVER_LIMIT);
+        let running = [survivor, spares[0], spares[1]];
+        if let Some(recovery) = Recovery::plan(&simulation, PartitionId::SYSTEM, &running) {
+            recover_partition(&mut simulation, PartitionId::SYSTEM, &running, recovery.remedy);
+        }
+        recover_partition(&mut simulation, HOME, &recovered, Remedy::AcceptDataLoss);
+        commit_deposit(&mut simulation);
+        simulation.run_for(4 * FAILOVER_LIMIT);
+        running
+            .into_iter()
+            .take(2 + usize::from(has_copy))
+            .for_each(|server| simulation.cut_power(server));
+        if has_copy {
+            simulation.start_server(spares[0]);
+            simulation.run_for(4 * FAILOVER_LIMIT);
+        }
+        simulation.heal_network();
+        excluded.into_iter().for_each(|server| simulation.resume_server(server));
+        let is_fenced = |simulation: &Simulation| {
+            let get_lineage = |server| get_status(simulation, server).epoch.get_lineage();
+            excluded.into_iter().any(|server| get_lineage(server).get_generation() > 0)
+                && simulation.find_primary(HOME).is_none()
+        };
+        assert!(simulation.run_until(FAILOVER_LIMIT, is_fenced), "seed {seed}");
+    }
 }
