@@ -88,10 +88,12 @@ pub struct Resources {
     pub resident_bytes: u64,
     /// The largest size of the data whose log fits on the disk.
     pub max_disk_data_bytes: u64,
+    /// Whether the server is far above its memory limit, with memory that a compaction has yet to free.
+    pub is_compaction_behind: bool,
 }
 
 impl Default for Resources {
     fn default() -> Self {
-        Self { resident_bytes: 0, max_disk_data_bytes: u64::MAX }
+        Self { resident_bytes: 0, max_disk_data_bytes: u64::MAX, is_compaction_behind: false }
     }
 }

@@ -64,12 +64,19 @@ impl Turn {
     /// Returns the size of the data at which this server, which holds `data_bytes`, would refuse
     /// growth, and the limit that sets it.
     pub fn compute_capacity(&self, data_bytes: u64) -> (u64, GrowthLimit) {
-        let Resources { resident_bytes, max_disk_data_bytes } = self.resources;
+        let Resources { resident_bytes, max_disk_data_bytes, .. } = self.resources;
         let overhead_bytes = resident_bytes.saturating_sub(data_bytes);
         match self.settings.memory_limit_bytes.saturating_sub(overhead_bytes) {
             max_bytes if max_bytes <= max_disk_data_bytes => (max_bytes, GrowthLimit::Memory),
             _ => (max_disk_data_bytes, GrowthLimit::Disk),
         }
+    }
+
+    /// Returns the strictest limit that this server has reached, if any.
+    #[inline]
+    pub fn get_strictest_limit(&self) -> Option<GrowthLimit> {
+        let allowance = self.resources.is_compaction_behind.then_some(GrowthLimit::MemoryAllowance);
+        allowance.or(self.pressure.get_reached_limit())
     }
 
     /// Counts one pass through the rare branch `mark`.

@@ -92,12 +92,15 @@ pub enum GrowthLimit {
     Memory,
     /// The limit of its log, or the free space of its file system.
     Disk,
+    /// The allowance above its memory limit. A row whose length changes takes new memory, so the
+    /// server refuses shorter rows too, until a compaction has freed the old memory.
+    MemoryAllowance,
 }
 
 impl fmt::Display for GrowthLimit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Self::Memory => "memory limit",
+            Self::Memory | Self::MemoryAllowance => "memory limit",
             Self::Disk => "disk limit",
         })
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use crate::memory::{MemoryGuard, read_resident_bytes};
+use crate::compaction::is_compaction_due;
+use crate::memory::{MAX_EXCESS_BYTES, MemoryGuard, read_resident_bytes};
 use crate::state::ServerState;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -21,7 +22,10 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
             sleep(SAMPLE_INTERVAL).await;
             continue;
         };
+        let is_compaction_behind = resident_bytes.saturating_sub(limit_bytes) > MAX_EXCESS_BYTES
+            && is_compaction_due(resident_bytes, limit_bytes);
         state.lock_resources().resident_bytes = resident_bytes;
+        state.lock_resources().is_compaction_behind = is_compaction_behind;
         let is_full = guard.check_usage(resident_bytes, || read_data_bytes(&state));
         match (state.is_out_of_memory.swap(is_full, Ordering::Relaxed), is_full) {
             (false, true) => tracing::warn!(resident_bytes, limit_bytes, "refusing growth"),

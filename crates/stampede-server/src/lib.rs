@@ -10,6 +10,7 @@
 
 mod allocator;
 mod budgets;
+mod compaction;
 mod data_directory;
 mod disk;
 mod error;

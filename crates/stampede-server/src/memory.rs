@@ -7,6 +7,8 @@ use std::path::Path;
 const DEFAULT_LIMIT_PERCENT: u64 = 80;
 /// Above this share of the limit, growth is refused whatever the amount of stored data.
 const HARD_LIMIT_PERCENT: u64 = 110;
+/// The same holds this far above the limit, which is half of the documented allowance.
+pub(crate) const MAX_EXCESS_BYTES: u64 = 256 << 20;
 /// The share of the stored data that must remain for the server to count as full.
 const FULL_DATA_PERCENT: u64 = 98;
 
@@ -49,7 +51,7 @@ fn read_cgroup_limit() -> Option<u64> {
 
 /// Compares memory use with the limit.
 ///
-/// Deletions rarely lower resident memory, because they free parts of pages. The allocator reuses
+/// Deletions free parts of pages, which stay resident until a compaction. The allocator reuses
 /// those parts, so the data may grow back to the size that it had when the limit was reached.
 pub(crate) struct MemoryGuard {
     limit_bytes: u64,
@@ -77,6 +79,7 @@ impl MemoryGuard {
         let full_data_bytes = *self.full_data_bytes.get_or_insert(data_bytes);
         100 * data_bytes >= FULL_DATA_PERCENT * full_data_bytes
             || 100 * resident_bytes > HARD_LIMIT_PERCENT * self.limit_bytes
+            || resident_bytes - self.limit_bytes > MAX_EXCESS_BYTES
     }
 }
 
@@ -97,6 +100,14 @@ mod tests {
             "fragmentation is bounded by the hard limit"
         );
         assert!(!guard.check_usage(900, || Some(800)));
+    }
+
+    #[test]
+    fn growth_after_deletions_stays_within_the_allowance_of_a_large_limit() {
+        let mut guard = MemoryGuard::new(64 << 30);
+        assert!(guard.check_usage((64 << 30) + 1, || Some(60 << 30)));
+        assert!(!guard.check_usage((64 << 30) + (200 << 20), || Some(30 << 30)));
+        assert!(guard.check_usage((64 << 30) + (300 << 20), || Some(30 << 30)));
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::allocator::purge_free_memory;
+use crate::compaction::compact_stores;
 use crate::disk::{HEALTH_CHECK_INTERVAL, monitor_disk_space};
 use crate::error::ServerError;
 use crate::growth::monitor_memory;
@@ -47,6 +48,7 @@ impl Supervisor {
         tokio::spawn(reload_credentials(state.credentials.clone(), reload));
         spawn_permanent_task(&state, purge_free_memory);
         spawn_permanent_task(&state, monitor_memory);
+        spawn_permanent_task(&state, compact_stores);
         spawn_permanent_task(&state, monitor_reachability);
         spawn_permanent_task(&state, forward_status_requests);
         spawn_permanent_task(&state, report_lost_quorums);

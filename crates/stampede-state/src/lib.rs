@@ -6,6 +6,7 @@
 
 mod access;
 mod apply;
+mod compaction;
 mod cursor;
 mod digest;
 mod expiry_index;
@@ -32,6 +33,7 @@ use stampede_store::{Key, Record, Store};
 
 pub use self::access::{AccessKind, AccessRecord, Term};
 use self::apply::apply_batch;
+pub use self::compaction::CompactionCursor;
 use self::digest::DigestPass;
 pub use self::expiry_index::decode_expiry_key;
 pub use self::image::{

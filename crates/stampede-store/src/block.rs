@@ -104,8 +104,6 @@ impl Block {
     pub(crate) fn new(key: Key, version: u64, value_parts: &[&[u8]], child_count: usize) -> Self {
         let header = Header::new(key, version, value_parts, child_count);
         let start = heap::allocate(header.get_size());
-        let packed_address = start.addr().get() / ALIGNMENT;
-        assert!(packed_address <= ADDRESS_MASK, "an address exceeds 48 bits");
         // SAFETY: the allocation has the size of `header`, and all-zero bits are `None`.
         unsafe {
             write_part(start.as_ptr().add(header.get_group_offset()), key.group);
@@ -116,6 +114,14 @@ impl Block {
                 .cast::<Option<Self>>()
                 .write_bytes(0, child_count);
         }
+        Self::from_start(start)
+    }
+
+    /// Takes ownership of the initialized allocation `start`.
+    #[inline(always)]
+    fn from_start(start: NonNull<u8>) -> Self {
+        let packed_address = start.addr().get() / ALIGNMENT;
+        assert!(packed_address <= ADDRESS_MASK, "an address exceeds 48 bits");
         Self(start.with_addr(NonZero::new(packed_address).expect("the allocation is not null")))
     }
 
@@ -175,6 +181,24 @@ impl Block {
         replacement.set_tag(self.get_tag());
         replacement.set_class(self.get_class());
         std::mem::replace(self, replacement)
+    }
+
+    /// Moves the allocation, with its pointers to the children, within the heap `heap_index` that
+    /// contains it. Returns its size.
+    pub(crate) fn relocate_allocation(&mut self, heap_index: usize) -> usize {
+        let size = self.get_header().get_size();
+        // SAFETY: the block owns its allocation, which has `size` bytes, and forgets it below.
+        let start = unsafe {
+            heap::relocate_allocation(NonNull::new_unchecked(self.get_start()), size, heap_index)
+        };
+        std::mem::forget(self.replace(Self::from_start(start)));
+        size
+    }
+
+    /// Returns the address of the allocation, without accessing it.
+    #[inline]
+    pub(crate) fn get_address(&self) -> usize {
+        self.get_start().addr()
     }
 
     /// Returns the tag, without accessing the allocation.

@@ -6,6 +6,7 @@ use std::ops::{Bound, RangeBounds};
 
 use crate::block::Block;
 use crate::bytes::is_equal;
+use crate::compaction::Compaction;
 use crate::node::{
     MAX_CHILD_COUNT, Node, create_node, get_child_mut, splice_children, split_if_full,
 };
@@ -159,6 +160,32 @@ fn delete_from_subtree(
         Some(index) => splice_children(block, index..index + 1, None),
     }
     false
+}
+
+/// Passes the blocks under `block` to `compaction`, from the first record after `last_sort_key`. If
+/// `byte_budget` ends, returns the sort key of the last visited record.
+pub(crate) fn compact_subtree(
+    block: &mut Block,
+    mut last_sort_key: Option<&[u8]>,
+    compaction: &Compaction,
+    byte_budget: &mut usize,
+) -> Option<Vec<u8>> {
+    compaction.visit_block(block, byte_budget);
+    if block.is_record() {
+        let sort_key = block.get_record().key.sort_key;
+        return (*byte_budget == 0 && last_sort_key.is_none()).then(|| sort_key.to_vec());
+    }
+    let node = Node::decode(block);
+    let first_index = last_sort_key.map_or(0, |last| node.count_keys(|key| key <= last));
+    let is_leaf = node.height == 0;
+    (first_index..node.get_child_count()).find_map(|index| {
+        let child = get_child_mut(block, index);
+        if !is_leaf {
+            return compact_subtree(child, last_sort_key.take(), compaction, byte_budget);
+        }
+        compaction.visit_block(child, byte_budget);
+        (*byte_budget == 0).then(|| Node::decode(block).get_key(index).to_vec())
+    })
 }
 
 /// An iterator over the records of one group whose sort keys are in a range.

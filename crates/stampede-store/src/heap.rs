@@ -2,8 +2,11 @@
 //!
 //! General-purpose allocators space their classes up to 25% apart, which alone would use up the
 //! memory budget of a small row (see `journal/row-store.md`). Each thread allocates from its own
-//! heap, so a heap's lock is contended only after a store has moved to another thread.
+//! heap, so a heap's lock is contended only by a compaction, or after a store has moved to another
+//! thread.
 #![allow(unsafe_code)]
+
+mod evacuation;
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::cell::Cell;
@@ -15,12 +18,15 @@ use std::sync::{Mutex, MutexGuard};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
+pub(crate) use self::evacuation::finish_evacuation;
 use crate::chunk::{CHUNK_BYTES, acquire_chunk, release_chunk};
+use crate::compaction::is_compacting;
+use crate::extent::{Extents, MAX_EXTENT_BYTES};
 use crate::prefetch::prefetch;
 
 /// The alignment of every allocation, and the distance between size classes.
 pub(crate) const ALIGNMENT: usize = 8;
-/// Larger allocations go to the global allocator.
+/// Larger allocations are [`Extents`], or go to the global allocator.
 const MAX_CLASS_BYTES: usize = 1024;
 const CLASS_COUNT: usize = MAX_CLASS_BYTES / ALIGNMENT + 1;
 /// The unit of memory that serves one size class.
@@ -28,7 +34,9 @@ const PAGE_BYTES: usize = 32 << 10;
 const PAGES_PER_CHUNK: usize = CHUNK_BYTES / PAGE_BYTES;
 /// The freed blocks that a thread keeps of each size class.
 const MAX_CACHED_BYTES: usize = 32 << 10;
-const HEAP_COUNT: usize = 64;
+pub(crate) const HEAP_COUNT: usize = 64;
+/// The size class of an empty page.
+const NO_CLASS: u8 = 0;
 /// Terminates the free list of a page.
 const NO_OFFSET: u16 = u16::MAX;
 
@@ -67,14 +75,16 @@ impl Cache {
         Some(block)
     }
 
-    /// Returns false if the cache has no room for the block.
+    /// Returns false if the cache has no room for the block. It has none during a compaction, because
+    /// the block could be in an evacuating chunk.
     ///
     /// # Safety
     ///
     /// As for [`free`].
     #[inline(always)]
     unsafe fn push_block(&self, block: NonNull<u8>, size: usize) -> bool {
-        let has_capacity = |list: &&Cell<FreeList>| list.get().byte_count < MAX_CACHED_BYTES;
+        let has_capacity =
+            |list: &&Cell<FreeList>| list.get().byte_count < MAX_CACHED_BYTES && !is_compacting();
         let Some(list) = self.0.get(size / ALIGNMENT).filter(has_capacity) else { return false };
         // SAFETY: the caller gives up the block, which is aligned and at least 8 bytes long.
         unsafe { block.cast().write(list.get().first) };
@@ -114,7 +124,7 @@ pub(crate) fn allocate(size: usize) -> NonNull<u8> {
 #[inline(never)]
 fn allocate_uncached(size: usize) -> NonNull<u8> {
     let layout = get_layout(size);
-    let pointer = if size <= MAX_CLASS_BYTES {
+    let pointer = if size <= MAX_EXTENT_BYTES {
         lock_heap(0).allocate(size)
     } else {
         // SAFETY: `layout` has a positive size.
@@ -143,19 +153,38 @@ pub(crate) unsafe fn free(pointer: NonNull<u8>, size: usize) {
 /// As for [`free`].
 #[inline(never)]
 unsafe fn free_uncached(pointer: NonNull<u8>, size: usize) {
-    if size > MAX_CLASS_BYTES {
+    if size > MAX_EXTENT_BYTES {
         // SAFETY: `allocate` took this size from the global allocator, with the same layout.
         return unsafe { std::alloc::dealloc(pointer.as_ptr(), get_layout(size)) };
     }
     for distance in 0..HEAP_COUNT {
-        let mut heap = lock_heap(distance);
-        if let Some(page_id) = heap.find_page(pointer.addr().get()) {
-            // SAFETY: the caller's guarantee; `page_id` contains `pointer`.
-            unsafe { heap.free(page_id, pointer, size) };
+        // SAFETY: the caller's guarantee.
+        if unsafe { lock_heap(distance).free_if_owned(pointer, size) } {
             return;
         }
     }
     unreachable!("no heap contains {pointer:p}");
+}
+
+/// Moves an allocation within its heap `heap_index`, whose free blocks the evacuation has counted on.
+///
+/// # Safety
+///
+/// As for [`free`].
+pub(crate) unsafe fn relocate_allocation(
+    pointer: NonNull<u8>,
+    size: usize,
+    heap_index: usize,
+) -> NonNull<u8> {
+    let mut heap = lock_heap_by_index(heap_index);
+    let target = NonNull::new(heap.allocate(size)).expect("no chunk has address 0");
+    // SAFETY: both allocations have `size` bytes and are distinct, and the caller gives up `pointer`.
+    let is_freed = unsafe {
+        target.copy_from_nonoverlapping(pointer, size);
+        heap.free_if_owned(pointer, size)
+    };
+    assert!(is_freed, "heap {heap_index} does not contain {pointer:p}");
+    target
 }
 
 /// Starts to load the block that the next allocation of `size` bytes returns.
@@ -170,7 +199,10 @@ fn get_layout(size: usize) -> Layout {
 
 /// Locks the heap that is `distance` after the heap of the current thread.
 fn lock_heap(distance: usize) -> MutexGuard<'static, Heap> {
-    let heap_index = HEAP_INDEX.with(|index| (index + distance) % HEAP_COUNT);
+    lock_heap_by_index(HEAP_INDEX.with(|index| (index + distance) % HEAP_COUNT))
+}
+
+pub(crate) fn lock_heap_by_index(heap_index: usize) -> MutexGuard<'static, Heap> {
     HEAPS[heap_index].lock().expect("no thread panics while it holds a heap")
 }
 
@@ -184,13 +216,23 @@ struct Page {
     /// The offset from which the page has never been allocated.
     unused_offset: u16,
     live_count: u16,
+    class: u8,
     /// The page's index in [`Heap::available_pages`], while it has room.
     available_index: u32,
 }
 
 impl Page {
-    const EMPTY: Self =
-        Self { free_offset: NO_OFFSET, unused_offset: 0, live_count: 0, available_index: 0 };
+    const EMPTY: Self = Self {
+        free_offset: NO_OFFSET,
+        unused_offset: 0,
+        live_count: 0,
+        class: NO_CLASS,
+        available_index: 0,
+    };
+
+    fn count_free_blocks(&self) -> usize {
+        get_page_capacity(self.class.into()) - usize::from(self.live_count)
+    }
 
     fn is_full(&self, size: usize) -> bool {
         self.free_offset == NO_OFFSET && usize::from(self.unused_offset) + size > PAGE_BYTES
@@ -201,10 +243,13 @@ struct Chunk {
     /// Aligned to [`CHUNK_BYTES`]. It is stale while the chunk is vacant.
     address: usize,
     used_page_count: usize,
+    live_bytes: usize,
+    /// Whether a compaction is moving its blocks out. None of its pages is listed meanwhile.
+    is_evacuating: bool,
     pages: Box<[Page; PAGES_PER_CHUNK]>,
 }
 
-struct Heap {
+pub(crate) struct Heap {
     chunks: Vec<Chunk>,
     /// The elements of `chunks` whose memory has been released. None of their pages is listed.
     vacant_chunk_indexes: Vec<usize>,
@@ -212,10 +257,13 @@ struct Heap {
     chunk_indexes: FxHashMap<usize, usize>,
     /// For each size class, the pages that have room. The last one is used first.
     available_pages: [Vec<PageId>; CLASS_COUNT],
+    /// For each size class, the number of blocks that those pages have room for.
+    free_block_counts: [usize; CLASS_COUNT],
     /// The pages of no size class. The lowest is used first, so that later chunks become idle.
     empty_pages: BTreeSet<PageId>,
     /// The chunk that became idle last. It stays resident, to absorb oscillating demand.
     spare_chunk_index: Option<usize>,
+    extents: Extents,
 }
 
 impl Heap {
@@ -225,8 +273,10 @@ impl Heap {
             vacant_chunk_indexes: Vec::new(),
             chunk_indexes: FxHashMap::with_hasher(FxBuildHasher),
             available_pages: [const { Vec::new() }; CLASS_COUNT],
+            free_block_counts: [0; CLASS_COUNT],
             empty_pages: BTreeSet::new(),
             spare_chunk_index: None,
+            extents: Extents::new(),
         }
     }
 
@@ -240,14 +290,19 @@ impl Heap {
     }
 
     fn allocate(&mut self, size: usize) -> *mut u8 {
+        if size > MAX_CLASS_BYTES {
+            return ptr::with_exposed_provenance_mut(self.extents.allocate_block(size));
+        }
         let class = size / ALIGNMENT;
         let page_id = match self.available_pages[class].last() {
             Some(&page_id) => page_id,
             None => self.assign_page(class),
         };
-        let chunk_address = self.chunks[page_id / PAGES_PER_CHUNK].address;
+        self.free_block_counts[class] -= 1;
+        let chunk = &mut self.chunks[page_id / PAGES_PER_CHUNK];
+        chunk.live_bytes += size;
         let page_start: *mut u8 = ptr::with_exposed_provenance_mut(
-            chunk_address + page_id % PAGES_PER_CHUNK * PAGE_BYTES,
+            chunk.address + page_id % PAGES_PER_CHUNK * PAGE_BYTES,
         );
         let page = self.get_page(page_id);
         let block;
@@ -270,6 +325,25 @@ impl Heap {
         block
     }
 
+    /// Frees `block` if it is in this heap, and returns whether it is.
+    ///
+    /// # Safety
+    ///
+    /// As for [`free`].
+    unsafe fn free_if_owned(&mut self, block: NonNull<u8>, size: usize) -> bool {
+        let address = block.addr().get();
+        if let Some(page_id) = self.find_page(address) {
+            // SAFETY: the caller's guarantee; `page_id` contains `block`.
+            unsafe { self.free(page_id, block, size) };
+        } else if !self.extents.has_block(address) {
+            return false;
+        } else if let Some(chunk_address) = self.extents.free_block(address, size) {
+            // SAFETY: the chunk holds no live block, and `extents` has forgotten it.
+            unsafe { release_chunk(chunk_address) };
+        }
+        true
+    }
+
     /// # Safety
     ///
     /// As for [`free`], and `block` is in the page `page_id`.
@@ -282,6 +356,12 @@ impl Heap {
         page.free_offset = (block.addr().get() % PAGE_BYTES) as u16;
         page.live_count -= 1;
         let is_empty = page.live_count == 0;
+        let chunk = &mut self.chunks[page_id / PAGES_PER_CHUNK];
+        chunk.live_bytes -= size;
+        if chunk.is_evacuating {
+            return;
+        }
+        self.free_block_counts[class] += 1;
         if was_full {
             self.mark_available(class, page_id);
         } else if is_empty && self.available_pages[class].len() > 1 {
@@ -294,6 +374,14 @@ impl Heap {
         self.available_pages[class].push(page_id);
     }
 
+    fn mark_unavailable(&mut self, class: usize, page_id: PageId) {
+        let available_index = self.get_page(page_id).available_index;
+        self.available_pages[class].swap_remove(available_index as usize);
+        if let Some(&moved_id) = self.available_pages[class].get(available_index as usize) {
+            self.get_page(moved_id).available_index = available_index;
+        }
+    }
+
     #[cold]
     fn assign_page(&mut self, class: usize) -> PageId {
         if self.empty_pages.is_empty() {
@@ -301,6 +389,8 @@ impl Heap {
         }
         let page_id = self.empty_pages.pop_first().expect("a new chunk has empty pages");
         self.chunks[page_id / PAGES_PER_CHUNK].used_page_count += 1;
+        self.get_page(page_id).class = class as u8;
+        self.free_block_counts[class] += get_page_capacity(class);
         self.mark_available(class, page_id);
         page_id
     }
@@ -308,12 +398,9 @@ impl Heap {
     /// Makes an empty page usable for any class, and returns idle chunks to the operating system.
     #[cold]
     fn release_page(&mut self, class: usize, page_id: PageId) {
-        let available_index =
-            std::mem::replace(self.get_page(page_id), Page::EMPTY).available_index;
-        self.available_pages[class].swap_remove(available_index as usize);
-        if let Some(&moved_id) = self.available_pages[class].get(available_index as usize) {
-            self.get_page(moved_id).available_index = available_index;
-        }
+        self.mark_unavailable(class, page_id);
+        self.free_block_counts[class] -= get_page_capacity(class);
+        *self.get_page(page_id) = Page::EMPTY;
         self.empty_pages.insert(page_id);
 
         let chunk_index = page_id / PAGES_PER_CHUNK;
@@ -329,7 +416,8 @@ impl Heap {
 
     fn add_chunk(&mut self) {
         let (address, pages) = (acquire_chunk(), Box::new([Page::EMPTY; PAGES_PER_CHUNK]));
-        let chunk = Chunk { address, used_page_count: 0, pages };
+        let chunk =
+            Chunk { address, used_page_count: 0, live_bytes: 0, is_evacuating: false, pages };
         let chunk_index = self.vacant_chunk_indexes.pop().unwrap_or(self.chunks.len());
         match self.chunks.get_mut(chunk_index) {
             Some(vacant_chunk) => *vacant_chunk = chunk,
@@ -341,13 +429,21 @@ impl Heap {
 
     /// Releases a chunk that has no used page.
     fn remove_chunk(&mut self, chunk_index: usize) {
-        let address = self.chunks[chunk_index].address;
-        self.chunk_indexes.remove(&(address / CHUNK_BYTES));
+        self.vacate_chunk(chunk_index);
+        // SAFETY: the chunk holds no live block, and the heap lists none of its pages any more.
+        unsafe { release_chunk(self.chunks[chunk_index].address) };
+    }
+
+    fn vacate_chunk(&mut self, chunk_index: usize) {
+        self.chunk_indexes.remove(&(self.chunks[chunk_index].address / CHUNK_BYTES));
         self.empty_pages.extract_if(get_page_ids(chunk_index), |_| true).for_each(drop);
         self.vacant_chunk_indexes.push(chunk_index);
-        // SAFETY: the chunk holds no live block, and the heap lists none of its pages any more.
-        unsafe { release_chunk(address) };
     }
+}
+
+/// Returns the number of blocks in a full page of `class`.
+fn get_page_capacity(class: usize) -> usize {
+    PAGE_BYTES / (class * ALIGNMENT)
 }
 
 fn get_page_ids(chunk_index: usize) -> Range<PageId> {

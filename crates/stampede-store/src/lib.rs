@@ -17,6 +17,8 @@
 mod block;
 mod bytes;
 mod chunk;
+mod compaction;
+mod extent;
 mod group;
 mod heap;
 mod node;
@@ -25,6 +27,7 @@ mod store;
 mod table;
 
 pub use chunk::{avoid_page_fault_stalls, start_prefaulting};
+pub use compaction::{Compaction, HeapUsage, measure_heap_usage};
 pub use group::SortKeyRange;
 pub use record::{Key, Record};
 pub use stampede_prefetch as prefetch;

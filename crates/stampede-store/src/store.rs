@@ -5,6 +5,7 @@ use std::ops::{Bound, ControlFlow, Range};
 
 use crate::block::Block;
 use crate::bytes::Hasher;
+use crate::compaction::{Compaction, VISIT_WORK_BYTES};
 use crate::group::{self, Scan, SortKeyRange};
 use crate::heap::flush_cache;
 use crate::record::{Key, Record};
@@ -369,6 +370,34 @@ impl Store {
         block.prefetch_node();
         // The version of a node is its height.
         !block.get_children().is_empty() && block.get_record().version > 0
+    }
+
+    /// Continues the pass of `cursor`, which moves the records out of the chunks of `compaction` and
+    /// changes none. Subtracts its work from `byte_budget`, and stops at zero after at least one
+    /// record. Returns whether the pass is complete.
+    pub fn compact_records(
+        &mut self,
+        compaction: &Compaction,
+        cursor: &mut Cursor,
+        byte_budget: &mut usize,
+    ) -> bool {
+        let (hash, group, mut last_sort_key) = match &cursor.0 {
+            Progress::NotStarted => (0, &[][..], None),
+            Progress::After { group, sort_key } => {
+                (self.table.hash_group(group), &group[..], Some(&sort_key[..]))
+            }
+            Progress::Complete => return true,
+        };
+        flush_cache();
+        *byte_budget = byte_budget.saturating_sub(VISIT_WORK_BYTES);
+        let progress = self.table.visit_groups_mut(hash, group, |root| {
+            let last_sort_key = last_sort_key.take().filter(|_| root.get_group() == group);
+            let sort_key = group::compact_subtree(root, last_sort_key, compaction, byte_budget)?;
+            Some(Progress::After { group: root.get_group().to_vec(), sort_key })
+        });
+        let is_complete = progress.is_none();
+        cursor.0 = progress.unwrap_or(Progress::Complete);
+        is_complete
     }
 
     /// Deletes up to `record_budget` records, and returns whether the store is empty.

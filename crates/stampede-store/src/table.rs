@@ -253,6 +253,25 @@ impl Table {
         })
     }
 
+    /// Calls `visitor` on the groups of [`Self::iterate_from`] until it returns a value. It must not
+    /// change the group, the tag or the class of a block.
+    pub(crate) fn visit_groups_mut<T>(
+        &mut self,
+        hash: u64,
+        group: &[u8],
+        mut visitor: impl FnMut(&mut Block) -> Option<T>,
+    ) -> Option<T> {
+        let (Ok(mut start) | Err(mut start)) = self.find_group(hash, group);
+        self.directory[start.segment_index..].iter_mut().find_map(|Segment { slots, .. }| {
+            (std::mem::take(&mut start.slot_index)..slots.len()).find_map(|index| {
+                if let Some(Some(later_block)) = slots.get(index + PREFETCH_DISTANCE) {
+                    later_block.prefetch_header();
+                }
+                slots[index].as_mut().and_then(&mut visitor)
+            })
+        })
+    }
+
     /// Offers groups to `release` until it returns `false`, and drops those for which it returns
     /// `true`. The next call continues in the segment where this one ends.
     pub(crate) fn release_groups(&mut self, mut release: impl FnMut(&mut Block) -> bool) {

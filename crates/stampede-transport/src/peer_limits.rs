@@ -26,19 +26,22 @@ pub struct PeerLimits {
 }
 
 impl PeerLimits {
-    /// Returns this server or one of `configuration` that is at a limit, and that limit.
+    /// Returns this server or one of `configuration` that is at a limit, and that limit. It prefers
+    /// the strictest.
     #[inline]
     pub fn find_reached_limit(
         &self,
         configuration: Option<&Configuration>,
         turn: &Turn,
     ) -> Option<(ServerId, GrowthLimit)> {
-        if let Some(limit) = turn.pressure.get_reached_limit() {
-            return Some((turn.member.server, limit));
+        let own_limit = turn.get_strictest_limit().map(|limit| (turn.member.server, limit));
+        if self.notices.is_empty() {
+            return own_limit;
         }
         let is_member = |server| configuration.is_some_and(|members| members.has_server(server));
-        let notice = self.notices.iter().find(|notice| is_member(notice.server))?;
-        Some((notice.server, notice.limit))
+        let notices = self.notices.iter().filter(|notice| is_member(notice.server));
+        (own_limit.into_iter().chain(notices.map(|notice| (notice.server, notice.limit))))
+            .min_by_key(|&(_, limit)| limit != GrowthLimit::MemoryAllowance)
     }
 
     /// Records that `server` is at `limit`, or no longer at any.

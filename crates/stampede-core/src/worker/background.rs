@@ -1,4 +1,4 @@
-//! Bulk work, paced so that it adds little to any one turn: images, checkpoints and freeing.
+//! Bulk work, paced so that it adds little to any one turn: images, checkpoints, freeing and compaction.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
 use super::checkpoint_pace::CheckpointPace;
+use super::compaction::CompactionPass;
 use super::log_eviction::enforce_log_budget;
 use crate::replication::CheckpointStep;
 use crate::{Environment, Replica};
@@ -36,6 +37,7 @@ pub struct BackgroundWork {
     checkpoint_pace: CheckpointPace,
     /// The logged bytes that earlier turns have accounted for.
     paced_bytes: usize,
+    pub(super) compaction_pass: Option<CompactionPass>,
 }
 
 impl BackgroundWork {
@@ -46,6 +48,7 @@ impl BackgroundWork {
             first_replayed_segments: FxHashMap::default(),
             checkpoint_pace: CheckpointPace::new(now),
             paced_bytes: 0,
+            compaction_pass: None,
         }
     }
 
@@ -84,10 +87,11 @@ impl BackgroundWork {
         if environment.replication.comparisons.get_deadline() <= environment.turn.now {
             compare_copies(partitions, environment);
         }
+        self.compaction_pass.take_if(|pass| pass.run_step(partitions, environment));
         let stores = &mut environment.replication.discarded_stores;
         stores.pop_if(|store| store.release_records(FREED_RECORDS_PER_TURN));
         let uptime_deadline = environment.replication.disk.write_due_uptime(&environment.turn);
-        if has_images || has_checkpoints || !stores.is_empty() {
+        if has_images || has_checkpoints || !stores.is_empty() || self.compaction_pass.is_some() {
             environment.turn.now
         } else if self.checkpoints.is_empty() {
             environment.view.cluster.map_or(Timestamp::NEVER, |_| {

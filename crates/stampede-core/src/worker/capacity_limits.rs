@@ -31,7 +31,7 @@ impl LimitNotifier {
         turn: &Turn,
         outbox: &mut Outbox,
     ) -> Timestamp {
-        let limit = turn.pressure.get_reached_limit();
+        let limit = turn.get_strictest_limit();
         if limit != self.sent_limit || (limit.is_some() && turn.now >= self.next_notice_at) {
             self.sent_limit = limit;
             self.next_notice_at = turn.now + LIMIT_NOTICE_INTERVAL;
@@ -44,7 +44,7 @@ impl LimitNotifier {
 /// Notifies every other member, so that a new primary knows of the limit from its first request.
 #[cold]
 fn send_notices(partitions: &PartitionTable, turn: &Turn, outbox: &mut Outbox) {
-    let notice = PeerMessage::Limit(turn.pressure.get_reached_limit());
+    let notice = PeerMessage::Limit(turn.get_strictest_limit());
     let configurations =
         partitions.iterate().filter_map(|partition| partition.replica.get_configuration());
     let servers: BTreeSet<_> =

@@ -6,6 +6,7 @@ mod background;
 mod capacity_limits;
 mod checkpoint_pace;
 mod cluster_record;
+mod compaction;
 mod dispatch;
 mod environment;
 mod events;

@@ -5,6 +5,7 @@
 //! are no dirty rounds.
 
 mod checkpointer;
+mod compaction;
 mod incoming;
 mod outgoing;
 mod receiver;

@@ -80,6 +80,11 @@ impl ImageReceiver {
         self.fetch.is_some()
     }
 
+    /// Returns the records that have arrived.
+    pub fn get_state_mut(&mut self) -> Option<&mut PartitionState> {
+        self.fetch.as_mut().map(|fetch| &mut fetch.image.state)
+    }
+
     pub fn get_progress(&self) -> Option<ImageProgress> {
         self.fetch.as_ref().map(|fetch| fetch.image.progress)
     }

@@ -102,6 +102,7 @@ impl WorkerIo {
                     sender.send(info.map(|info| info.address.clone())).ok();
                 }
                 Message::PublishStatus => self.must_publish_status = true,
+                Message::Compact(compaction) => core.start_compaction(compaction),
                 Message::BeginShutdown => core.begin_shutdown(),
                 Message::Exit => self.must_exit = true,
             }

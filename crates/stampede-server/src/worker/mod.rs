@@ -56,6 +56,8 @@ pub(crate) enum Message {
     FindAddress(ServerId, oneshot::Sender<Option<String>>),
     /// Asks the worker to renew its [`WorkerStatus`].
     PublishStatus,
+    /// Asks the worker to move its records out of the chunks that are evacuating.
+    Compact(Arc<stampede_store::Compaction>),
     BeginShutdown,
     Exit,
 }

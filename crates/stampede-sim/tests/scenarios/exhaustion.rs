@@ -1,5 +1,6 @@
 //! Too many requests, too little memory, and disks that are full or stalled.
 
+mod compaction;
 mod feeds;
 
 use std::time::Duration;

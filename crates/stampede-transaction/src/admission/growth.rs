@@ -27,6 +27,12 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
         context.service.load.key_reserve_used_bytes = 0;
         return Ok(());
     };
+    if limit == GrowthLimit::MemoryAllowance
+        && (execution.get_accesses().iter())
+            .any(|access| access.compute_length_change() < 0 && !is_key_group(access.key.group))
+    {
+        return Err(create_growth_error(server, limit, "shorter rows until a compaction ends"));
+    }
     let mut stored_rows = (execution.get_accesses().iter())
         .filter(|access| access.is_write() && access.count_deleted_bytes() == 0);
     if stored_rows.any(|access| context.service.feeds.has_group(access.key.group)) {

@@ -126,9 +126,15 @@ impl<'a> Access<'a> {
 
     /// Returns whether the change needs more memory than the stored row. Additions do not count.
     pub fn is_growth(&self) -> bool {
-        let Staged::Written { ref row, expiry_ms } = self.staged else { return false };
+        self.compute_length_change() > 0
+    }
+
+    /// Returns the length of the after-image less that of the stored row. It is 0 for additions
+    /// and deletions.
+    pub fn compute_length_change(&self) -> isize {
+        let Staged::Written { ref row, expiry_ms } = self.staged else { return 0 };
         let length = StoredRow { expiry_ms, version: None, row }.get_encoded_length();
-        self.mode != Mode::Add && length > self.stored_length as usize
+        if self.mode == Mode::Add { 0 } else { length as isize - self.stored_length as isize }
     }
 
     /// Returns the size of the key and the after-image.

@@ -1,5 +1,7 @@
 //! Limits on memory, disk space and connections.
 
+mod compaction;
+
 use std::time::Duration;
 
 use rand::SeedableRng;
