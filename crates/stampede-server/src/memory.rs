@@ -33,18 +33,23 @@ fn read_kibibyte_field(path: &str, name: &str) -> Option<u64> {
 /// Returns the lowest limit on this process's control group and its ancestors, version 1 or 2.
 fn read_cgroup_limit() -> Option<u64> {
     let membership = fs::read_to_string("/proc/self/cgroup").ok()?;
+    find_cgroup_limit(Path::new("/sys/fs/cgroup"), &membership)
+}
+
+/// `membership` is the content of `/proc/self/cgroup`.
+fn find_cgroup_limit(mount_path: &Path, membership: &str) -> Option<u64> {
     let read_hierarchy_limit = |line: &str| {
         let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, file_name) = match controllers {
-            "" => ("/sys/fs/cgroup", "memory.max"),
-            "memory" => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+        let file_names: &[&str] = match controllers {
+            // Above `memory.high` the kernel throttles the process.
+            "" => &["memory.max", "memory.high"],
+            "memory" => &["memory.limit_in_bytes"],
             _ => return None,
         };
-        let read_limit = |group| {
-            let path = Path::new(root).join(group).join(file_name);
-            fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()
-        };
-        Path::new(group).ancestors().filter_map(read_limit).min()
+        let paths = Path::new(group).ancestors().flat_map(|group| {
+            file_names.iter().map(move |name| mount_path.join(controllers).join(group).join(name))
+        });
+        paths.filter_map(|path| fs::read_to_string(path).ok()?.trim().parse::<u64>().ok()).min()
     };
     membership.lines().filter_map(read_hierarchy_limit).min()
 }
@@ -108,6 +113,23 @@ mod tests {
         assert!(guard.check_usage((64 << 30) + 1, || Some(60 << 30)));
         assert!(!guard.check_usage((64 << 30) + (200 << 20), || Some(30 << 30)));
         assert!(guard.check_usage((64 << 30) + (300 << 20), || Some(30 << 30)));
+    }
+
+    #[test]
+    fn cgroup_limit_is_the_lowest_of_memory_max_and_memory_high() {
+        let mount = tempfile::tempdir().unwrap();
+        fs::create_dir_all(mount.path().join("slice/unit")).unwrap();
+        fs::create_dir_all(mount.path().join("memory/unit")).unwrap();
+        for (path, content, expected) in [
+            ("slice/unit/memory.high", "max\n", None),
+            ("slice/unit/memory.max", "3000\n", Some(3000)),
+            ("slice/memory.high", "2000\n", Some(2000)),
+            ("memory/unit/memory.limit_in_bytes", "1000\n", Some(1000)),
+        ] {
+            fs::write(mount.path().join(path), content).unwrap();
+            let membership = "4:memory:/unit\n0::/slice/unit\n";
+            assert_eq!(find_cgroup_limit(mount.path(), membership), expected, "{path}");
+        }
     }
 
     #[test]
