@@ -57,9 +57,13 @@ pub(super) struct FeedCursor {
     /// The size of the changes after `points`.
     #[serde(skip)]
     pub backlog_bytes: u64,
-    /// When the backlog exceeded its share, unless the consumer has since reduced it to that.
+    /// When the backlog exceeded its share, unless the consumer has since reduced it to that, or has
+    /// acknowledged as much as it held then.
     #[serde(skip)]
     excess_start: Option<Timestamp>,
+    /// The backlog at `excess_start`, less what the consumer has acknowledged since.
+    #[serde(skip)]
+    old_backlog_bytes: u64,
     /// When the consumer last acknowledged a page, unless the backlog has since grown beyond its share.
     #[serde(skip)]
     last_receipt_time: Option<Timestamp>,
@@ -86,6 +90,7 @@ impl FeedCursor {
             incarnation,
             backlog_bytes: 0,
             excess_start: None,
+            old_backlog_bytes: 0,
             last_receipt_time: None,
             has_excess_grown: false,
             has_reached_limit: false,
@@ -138,6 +143,7 @@ impl FeedCursor {
 
     /// A receipt may date from before a restore, so it moves the cursor only to a change that exists.
     pub fn apply_receipt(&mut self, state: &PartitionState, receipt: Receipt) {
+        let previous_bytes = self.backlog_bytes;
         let is_last = |item: &QueueItem| item.get_position() == receipt.position;
         // The position of a restored change does not give its number in the queue.
         let search_backlog = || {
@@ -151,6 +157,8 @@ impl FeedCursor {
                 .take_while(|item| item.get_position() < receipt.position)
                 .for_each(|item| self.advance_to(item.point));
         }
+        self.old_backlog_bytes =
+            self.old_backlog_bytes.saturating_sub(previous_bytes - self.backlog_bytes);
         let lost_count = receipt.total_lost_count.min(self.lost_count);
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
     }
@@ -158,7 +166,7 @@ impl FeedCursor {
     /// Notes that the consumer has acknowledged a page.
     pub fn record_receipt(&mut self, partition_count: u16, now: Timestamp) {
         self.last_receipt_time = Some(now);
-        if self.get_excess_bytes(partition_count) == 0 {
+        if self.get_excess_bytes(partition_count) == 0 || self.old_backlog_bytes == 0 {
             (self.excess_start, self.has_reached_limit) = (None, false);
         }
     }
@@ -237,7 +245,10 @@ impl FeedCursor {
         if self.get_excess_bytes(partition_count) == 0 {
             return Timestamp::NEVER;
         }
-        let start = *self.excess_start.get_or_insert(now);
+        let start = *self.excess_start.get_or_insert_with(|| {
+            self.old_backlog_bytes = self.backlog_bytes;
+            now
+        });
         let end = self.last_receipt_time.map_or(start, |time| time.max(start)) + EXCESS_DURATION;
         self.has_reached_limit |= is_server_full || self.backlog_bytes > self.definition.max_bytes;
         let is_due = now >= end && (self.has_excess_grown || self.has_reached_limit);

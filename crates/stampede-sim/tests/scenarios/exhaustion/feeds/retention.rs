@@ -1,10 +1,12 @@
 //! The memory and the log entries that feeds need.
 
 use stampede_protocol::error::ErrorCode;
+use stampede_protocol::feed::{ChangePage, FeedRequest, ReadOptions};
+use stampede_protocol::frame::decode;
 use stampede_protocol::limits::MAX_OPERATION_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{create_feed, drain_feed};
+use stampede_sim::operator::{call_feed, create_feed, drain_feed};
 use stampede_sim::{Options, Simulation, Verdict};
 
 use super::{commit_deposits, create_cluster_with_feed};
@@ -135,4 +137,20 @@ fn full_memory_bounds_the_unread_deletions_of_small_rows() {
     delete_rows(&mut simulation, 4001..4002).unwrap();
     assert_eq!(drain_feed(&mut simulation, HOME, "unread").positions.len(), 4001);
     delete_rows(&mut simulation, 4000..4001).unwrap();
+}
+
+/// Each receipt arrives when the new changes alone exceed the share.
+#[test]
+fn consumer_that_is_always_one_page_behind_loses_nothing() {
+    let (mut simulation, mut receipt) = (create_cluster_with_feed(), None);
+    for second in 0..90 {
+        put_rows(&mut simulation, 0..100, 0);
+        simulation.run_for(to_millis(1000));
+        let (name, options) = ("unread".to_owned(), ReadOptions::default());
+        let request = FeedRequest::Advance { name, receipt, needs_page: true, options };
+        let results = call_feed(&mut simulation, HOME, &request);
+        let page: ChangePage = decode(&results).unwrap();
+        assert_eq!((page.lost_count, page.has_more), (0, false), "after {second} s");
+        receipt = Some(page.receipt);
+    }
 }
