@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_client::{ErrorCode, Row, Transaction, TransactionId, TransactionOptions};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::TransactionRequest;
 
 use crate::harness::{Harness, Received, create_error, create_write};
@@ -108,4 +109,26 @@ fn abandoned_large_writes_are_bounded_and_do_not_block_small_ones() {
     let requests = std::mem::take(&mut harness.requests);
     assert_eq!(get_queried_id(&requests[2]), requests[0].get_id());
     assert_eq!(harness.execute(&create_put("carts", "ada")).list_operations(), "put");
+}
+
+#[test]
+fn limit_on_abandoned_writes_does_not_block_other_partitions() {
+    let mut harness = Harness::new();
+    harness.partition_count = 2;
+    let create_batch = |partition, batch_index| {
+        let mut keys = (0..).map(|number: u32| number.to_string());
+        let key = keys.find(|key| PartitionId::from_key(key.as_bytes(), 2) == partition).unwrap();
+        let mut batch = Transaction::new();
+        for index in 0..4000 {
+            batch.delete(("rows", &key, &format!("{batch_index}-{index}")));
+        }
+        batch
+    };
+    let options = TransactionOptions::default().with_timeout(Duration::from_millis(20));
+    let mut is_sent = |batch| {
+        harness.machine.execute(&batch, &options, ());
+        harness.take_error_code() == ErrorCode::OutcomeUnknown
+    };
+    assert_eq!((0..12).filter(|&index| is_sent(create_batch(PartitionId(0), index))).count(), 9);
+    assert!(is_sent(create_batch(PartitionId(1), 0)));
 }

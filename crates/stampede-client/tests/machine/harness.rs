@@ -58,6 +58,7 @@ impl Received {
 }
 
 pub struct Harness {
+    pub partition_count: usize,
     pub machine: ClientMachine<()>,
     pub now: Timestamp,
     /// What every server reports as the route.
@@ -103,6 +104,7 @@ impl Harness {
                 replicas: [1, 2, 3].map(ServerId).into_iter().collect(),
                 ..Route::default()
             },
+            partition_count: 1,
             silent_servers: BTreeSet::new(),
             dead_servers: BTreeSet::new(),
             new_addresses: BTreeMap::new(),
@@ -192,7 +194,7 @@ impl Harness {
                     for (id, address) in &self.new_addresses {
                         servers.get_mut(id).unwrap().address.clone_from(address);
                     }
-                    let routes = vec![self.route.clone(); 2];
+                    let routes = vec![self.route.clone(); self.partition_count + 1];
                     ResponseBody::Routing(RoutingTable { servers, routes }, generation)
                 }
                 _ => {

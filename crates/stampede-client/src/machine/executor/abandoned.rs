@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::TransactionId;
+use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::operation::{is_reserved_table, iterate_operations};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Operation, OperationKind};
@@ -21,7 +21,8 @@ const MAX_QUERY_COUNT: usize = 64;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Writes with more rows are large. They have their own budget, so that a few cannot block all others.
 const MAX_SMALL_ROW_COUNT: usize = 64;
-/// While the abandoned writes of one size class have this many rows, new ones of that class wait.
+/// While the abandoned writes of one size class have this many rows, new ones of that class wait for
+/// all whose home is among their partitions.
 const MAX_ROW_COUNT: usize = 1 << 15;
 /// After this time, any write also starts the status query of an abandoned write, to free its memory.
 const CLEANUP_DELAY: Duration = Duration::from_secs(60);
@@ -51,6 +52,14 @@ fn get_size_class(row_count: usize) -> usize {
     usize::from(row_count > MAX_SMALL_ROW_COUNT)
 }
 
+/// Iterates over the ids that `index` has under `key`.
+fn iterate_ids<K: Copy + Ord>(
+    index: &BTreeSet<(K, Option<TransactionId>)>,
+    key: K,
+) -> impl Iterator<Item = TransactionId> {
+    index.range((key, None)..).map_while(move |&(other, id)| id.filter(|_| other == key))
+}
+
 struct AbandonedWrite {
     rows: Vec<RowWrite>,
     /// The slot of the running status query that this module has started.
@@ -65,6 +74,7 @@ pub(super) struct AbandonedWrites {
     writes: BTreeMap<TransactionId, AbandonedWrite>,
     /// The id is `None` only in the lower bound of a range.
     ids_by_row: BTreeSet<(RowWrite, Option<TransactionId>)>,
+    ids_by_home: BTreeSet<(PartitionId, Option<TransactionId>)>,
     /// The rows of the small writes, and those of the large ones.
     row_counts: [usize; 2],
     cleanup_queue: VecDeque<(Timestamp, TransactionId)>,
@@ -89,6 +99,7 @@ impl AbandonedWrites {
             return;
         }
         self.ids_by_row.extend(rows.iter().map(|&row| (row, Some(id))));
+        self.ids_by_home.insert((id.home, Some(id)));
         self.row_counts[get_size_class(rows.len())] += rows.len();
         self.writes.insert(id, AbandonedWrite { rows, query: None, waiters: Vec::new() });
         self.cleanup_queue.push_back((now + CLEANUP_DELAY, id));
@@ -120,6 +131,7 @@ impl AbandonedWrites {
     fn remove_write(&mut self, id: TransactionId) {
         let Some(AbandonedWrite { rows, waiters, .. }) = self.writes.remove(&id) else { return };
         self.row_counts[get_size_class(rows.len())] -= rows.len();
+        self.ids_by_home.remove(&(id.home, Some(id)));
         for row in rows {
             self.ids_by_row.remove(&(row, Some(id)));
         }
@@ -130,21 +142,21 @@ impl AbandonedWrites {
     }
 
     /// Returns up to [`MAX_QUERY_COUNT`] ids that must have an outcome before `operations` are sent.
-    fn list_conflicts(&self, operations: &[u8]) -> Vec<TransactionId> {
+    fn list_conflicts(&self, operations: &[u8], partition_count: u16) -> Vec<TransactionId> {
+        let mut homes = BTreeSet::new();
         if self.row_counts[get_size_class(iterate_row_writes(operations).count())] >= MAX_ROW_COUNT
         {
-            return self.writes.keys().take(MAX_QUERY_COUNT).copied().collect();
+            let keys = iterate_operations(operations).map(|operation| operation.key);
+            homes.extend(keys.map(|key| PartitionId::from_key(key, partition_count)));
         }
         let conflicting_rows = iterate_row_writes(operations).flat_map(|row| {
             let addition = (!row.is_addition).then_some(RowWrite { is_addition: true, ..row });
             addition.into_iter().chain([RowWrite { is_addition: false, ..row }])
         });
-        let ids = conflicting_rows.flat_map(|row| {
-            self.ids_by_row
-                .range((row, None)..)
-                .map_while(move |&(other, id)| id.filter(|_| other == row))
-        });
-        ids.take(MAX_QUERY_COUNT).collect()
+        (conflicting_rows.flat_map(|row| iterate_ids(&self.ids_by_row, row)))
+            .chain(homes.into_iter().flat_map(|home| iterate_ids(&self.ids_by_home, home)))
+            .take(MAX_QUERY_COUNT)
+            .collect()
     }
 
     fn poll_cleanup(&mut self, now: Timestamp) -> Option<TransactionId> {
@@ -165,7 +177,9 @@ impl<C> Executor<C> {
     #[cold]
     pub(super) fn dispatch_ordered_write(&mut self, slot: Slot) {
         let session = self.requests[slot].session;
-        let conflicts = self.abandoned_writes.list_conflicts(&self.requests[slot].body);
+        let partition_count = self.router.require_partition_count(self.now).unwrap_or(1);
+        let conflicts =
+            self.abandoned_writes.list_conflicts(&self.requests[slot].body, partition_count);
         for id in conflicts.iter().copied().chain(self.abandoned_writes.poll_cleanup(self.now)) {
             self.query_abandoned_write(
                 id,
