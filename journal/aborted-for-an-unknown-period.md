@@ -43,3 +43,20 @@ clients lacked the bound at `init` and the long cancellation, which servers now 
 
 An id is three bytes longer in each request and outcome record. Two histories share a generation by chance: for one id, about once in 4 million pairs of
 clusters, and once in 40,000 pairs of restores of one backup. For a day after a loss, an idle partition logs its clock once a minute.
+
+## Rewritten exports, and a cluster's own
+
+The form of a file was the only evidence, so a rewritten export left a foreign commit `aborted`, and a cluster's own export expired its keys.
+An import now also uses what the cluster knows:
+
+| Evidence | Conclusion |
+|---|---|
+| Every row equals the stored one | The import brings no effect of any commit, and limits no period |
+| The cluster has no committed key | The application may have used another cluster. An import of any form, CSV included, counts like `init` |
+
+No exact rule exists. An export that was reduced to `table`, `key` and `row` has the same bytes as a new price list, and a cluster's own
+outdated export the same as that of its clone. In a cluster that is in use, the first still counts as new rows and the second as foreign.
+Counting every import would be safe, but each price list would then take the outcome from the checkouts in flight, which the audit rejects.
+
+Tests: `import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys` and `import_of_new_rows_expires_no_key`, which now commits
+a key first. An import reads its rows until one differs, and needs every partition of a cluster without committed keys.

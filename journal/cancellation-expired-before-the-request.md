@@ -11,3 +11,20 @@ Tests: `aborted_key_does_not_commit_after_its_retention` and `lifetime_in_an_int
 
 A participant that stores a key now executes its operations twice, and logs the rows at the commit as well. A key whose scope is in the home
 has no such cost. A cancelled key with a short retention takes memory for a day.
+
+## Retentions above 24 hours
+
+A query that omitted its sender's retention of 48 hours cancelled the key for only 24. A retention can be 100 years and a cancelled request
+may never have reached the partition, so no time limit is safe. A cancellation now has none. Its stored expiry time is offset by 200 years, which
+keeps the format and lets the expiry index order the cancellations. Those beyond their retention share 64 MiB, and the oldest are deleted first,
+because nothing else could ever free that memory.
+
+Tests: `cancellation_outlasts_a_retention_that_the_query_omitted` and `oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention`.
+The name of a cancelled key can no longer be reused after a day.
+
+## A restore loses a cancellation: no fix is possible
+
+Take a backup, and two histories. In one, a query then cancels `order-1`. In the other nobody has used that key. The source is destroyed, the
+backup restored, and a request under `order-1` arrives. The new cluster has the same state and input in both, and must commit in the second.
+Only a time in the request could separate them. Refusing UUID keys from before the restore would also refuse the resends by which
+an application repeats the commits that the restore lost. The same holds for `recover --accept-data-loss`. Ids are not affected, because their generation dates them.

@@ -12,3 +12,15 @@ Adding a minute to `age_ms` would have been simpler, but then no key with a shor
 For a longer delay only the caller knows the true age, and the manual tells it to compare that with `retention_ms`.
 
 Test: `query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborted`. The cost is 35 bytes per key for one more minute.
+
+## Longer delays
+
+A pause of 71 s outlasted that minute. One constant, `MAX_REQUEST_DELAY` of 30 minutes, is now both the shortest lifetime of a key and the
+time for which its expired row stays. That covers TCP, which retransmits for 15 minutes. A pause has no such bound, but the gateway can measure
+it: after one of over 5 minutes it refuses writes and queries for four ticks of its timer, in which it empties its sockets.
+
+Adding the idle time of a connection to `age_ms` was rejected: pooled connections would get `expired` after every import.
+A proxy that holds a query for longer is invisible to a server, so the caller's comparison with `retention_ms` remains for that case.
+
+Tests: `retransmitted_request_and_query_find_a_commit_with_the_shortest_retention` and
+`requests_are_refused_from_a_long_stall_until_the_sockets_are_drained`. A key with the default retention stays 2% longer.

@@ -20,3 +20,12 @@ Refusing ids below `confirmed_sequence` at the home was rejected: it misses a la
 **Defects of the first version**, which a model tester of the fix found. An `update` with a `ttl` counted as an addition, so a late one still shortened a
 lifetime. The bound counted writes instead of rows, so 930 large HTTP writes with a timeout of 1 ms took a server to 1.5 GiB. Small and large writes now
 have a budget of 32,768 rows each, at which new ones of that size wait, and queries start early and have their own timeout.
+
+## Keys with a short retention
+
+A model tester of this fix repeated the overwrite over HTTP, under a key with a retention of 5 s: the kernel retransmitted the first
+request after the key had expired. Servers now keep every key, of every client version, for at least 30 minutes.
+
+A delayed copy and a deliberate reuse of an expired key are the same bytes. The idle time of the connection would tell most of them apart, but
+not behind a proxy. So a program can no longer reuse a key within 30 minutes, and each key takes its 35 bytes for at least an hour.
+Test: `retransmitted_request_and_query_find_a_commit_with_the_shortest_retention`.

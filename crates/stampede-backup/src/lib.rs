@@ -12,6 +12,7 @@ mod cluster;
 mod error;
 mod export;
 mod file;
+mod import_recorder;
 pub mod recovery;
 mod restore;
 mod versions;
@@ -22,6 +23,7 @@ pub use cluster::record_key_loss;
 pub use error::BackupError;
 pub use export::export_rows;
 pub use file::{BackupInfo, copy_backup};
+pub use import_recorder::ImportRecorder;
 pub use restore::restore_backup;
 pub use versions::choose_first_index;
 

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::budget::MemoryBudget;
 use crate::connections::ConnectionTable;
+use crate::stall_detector::StallDetector;
 use crate::thread::{AcceptedSocket, GatewayThread};
 
 /// The longest wait for a client to read a response and send the next headers. It exceeds the usual
@@ -69,9 +70,14 @@ async fn acquire_descriptor(
 }
 
 /// Closes the connections whose clients take too long. One timer serves all of them.
-pub(crate) async fn enforce_timeouts(table: &ConnectionTable, budget: &MemoryBudget) -> Infallible {
+pub(crate) async fn enforce_timeouts(
+    table: &ConnectionTable,
+    budget: &MemoryBudget,
+    stall_detector: &StallDetector,
+) -> Infallible {
     loop {
         sleep(TIMEOUT_CHECK_INTERVAL).await;
+        stall_detector.record_tick(Instant::now());
         table.evict_waiting(Instant::now(), CLIENT_TIMEOUT, 0);
         if budget.take_refusal() {
             table.evict_waiting(Instant::now(), STALL_TIMEOUT, 1);

@@ -25,6 +25,7 @@ use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
+use crate::stall_detector::StallDetector;
 use crate::{EventLoop, Gateway, HttpOptions};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,9 +51,11 @@ impl GatewayThread {
         index: usize,
         options: &HttpOptions,
         budget: &Arc<MemoryBudget>,
+        stall_detector: &Arc<StallDetector>,
     ) -> io::Result<Self> {
         let event_loop = &options.event_loops[index];
-        let service = ConnectionService::new(options, event_loop, Arc::clone(budget))?;
+        let service =
+            ConnectionService::new(options, event_loop, Arc::clone(budget), stall_detector)?;
         let (sockets, receiver) = mpsc::unbounded_channel();
         let exit =
             event_loop.spawn_thread(format!("http-{index}"), service.serve_sockets(receiver))?;
@@ -82,6 +85,7 @@ impl ConnectionService {
         options: &HttpOptions,
         event_loop: &Arc<EventLoop>,
         budget: Arc<MemoryBudget>,
+        stall_detector: &Arc<StallDetector>,
     ) -> io::Result<Self> {
         let _context = event_loop.handle.enter();
         let credentials = &options.credentials;
@@ -90,6 +94,7 @@ impl ConnectionService {
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),
             event_loop: Arc::clone(event_loop),
             monitor: Arc::clone(&options.monitor),
+            stall_detector: Arc::clone(stall_detector),
         };
         let tls = credentials.as_ref().map(|credentials| credentials.get_http_tls_config().into());
         Ok(Self { tls, dispatcher: Dispatcher::new(gateway), budget })

@@ -1,6 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -49,6 +50,7 @@ pub(crate) async fn execute_transaction(
                            its outcome can be queried if the response is lost";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         }
+        gateway.stall_detector.check_request(Instant::now())?;
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
@@ -123,6 +125,7 @@ pub(crate) async fn query_status(
         caller?.0.require_level(AccessLevel::ReadWrite)?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
+        gateway.stall_detector.check_request(Instant::now())?;
         let status = query.query_status(&gateway.client).await?;
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };

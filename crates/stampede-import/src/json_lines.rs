@@ -34,7 +34,8 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
-        self.has_exported_line = self.has_exported_line || is_exported_line(text);
+        self.has_exported_line =
+            self.has_exported_line || parsed.version.is_some() || is_exported_line(text);
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {

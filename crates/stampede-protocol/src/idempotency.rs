@@ -13,6 +13,9 @@ use crate::{RowRef, ValueRef};
 pub const KEY_TABLE: &str = "$keys";
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
+/// The delay of a request or status query that servers allow for: twice the time for which Linux
+/// retransmits a TCP segment. No key lives shorter, and an expired commit is known for as long again.
+pub const MAX_REQUEST_DELAY: Duration = Duration::from_secs(30 * 60);
 
 /// Returns whether `group` belongs to [`KEY_TABLE`].
 #[inline]
@@ -59,7 +62,8 @@ pub struct KeyReport<'a> {
     pub has_expired_commit: bool,
     /// How far back the partition has every key.
     pub horizon: KeyHorizon,
-    /// The time since `init`, if it is recorded. An older request went to another cluster.
+    /// The time since `init` or an import into the unused cluster, if it is recorded. An older request may
+    /// have gone to another cluster.
     pub cluster_age: Option<Duration>,
 }
 

@@ -68,6 +68,12 @@ pub enum TransactionRequest<'a> {
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
     IsAwaitingRestore,
+    /// Asks whether the partition stores a committed idempotency key. Answered by
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`.
+    HasCommittedKeys,
+    /// Records that earlier requests may have gone to another cluster, like those from before `init`.
+    /// Answered by [`TransactionResponse::Committed`].
+    RecordImport,
 }
 
 /// A transaction to run.

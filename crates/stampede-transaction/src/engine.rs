@@ -207,6 +207,16 @@ impl Engine {
                     bulk_requests::record_key_loss(context, caller);
                     Ok(())
                 }
+                TransactionRequest::HasCommittedKeys => {
+                    let key_count = context.primary.get_state().get_keys().get_key_count();
+                    bulk_requests::hold_value(context, caller, key_count > 0);
+                    Ok(())
+                }
+                TransactionRequest::RecordImport => {
+                    key_coverage::record_import(context);
+                    bulk_requests::hold_value(context, caller, ());
+                    Ok(())
+                }
                 TransactionRequest::LogMarker(marker) => {
                     handle_marker_request(context, caller, marker)
                 }

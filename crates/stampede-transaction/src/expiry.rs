@@ -1,13 +1,16 @@
 //! Row expiry.
 
+pub(crate) mod key_lifetimes;
+
 use std::time::Duration;
 
 use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::idempotency::is_key_group;
+use stampede_protocol::idempotency::{MAX_REQUEST_DELAY, is_key_group};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::PackedKey;
 use stampede_store::{Key, Record};
 
+use self::key_lifetimes::{has_cancellations, list_excess_cancellations};
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::claims::Mode;
@@ -37,9 +40,10 @@ const WORK_BYTES_PER_DELETION: usize = 1 << 10;
 /// this many is overdue, the next sweep follows at once.
 const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
 const KEY_SWEEP_PERIOD: Duration = Duration::from_secs(4);
+const CANCELLATION_SWEEP_PERIOD: Duration = Duration::from_secs(60);
 /// An overdue key stays this long, for a status query that was sent in time but delayed. The age that
 /// such a query states omits the delay.
-const KEY_GRACE_PERIOD_MS: u64 = 60_000;
+const KEY_GRACE_PERIOD_MS: u64 = MAX_REQUEST_DELAY.as_millis() as u64;
 
 /// Logs the clock if that is due for a row that expires at `expiry_ms`, and sets the timer for that row.
 pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
@@ -91,17 +95,44 @@ fn defer_sweep(context: &mut Context, timer: Timer) -> bool {
     is_deferred
 }
 
+fn is_unlocked(context: &Context, key: Key) -> bool {
+    let requester = Requester { partition: context.service.partition, ..Requester::default() };
+    let hash = context.primary.get_state().get_store(Space::Rows).hash_group(key.group);
+    context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
+}
+
+/// Deletes a bounded number of the cancellations that exceed their budget.
+fn evict_cancellations(context: &mut Context) {
+    let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
+    if !has_cancellations(state) {
+        return;
+    }
+    let partition_count = context.get_partition_count();
+    let keys: Vec<_> =
+        list_excess_cancellations(state, clock_ms, partition_count, MAX_SWEEP_ROW_COUNT)
+            .into_iter()
+            .filter(|&key| is_key_group(key.group) && is_unlocked(context, key))
+            .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
+            .collect();
+    for (group, sort_key) in &keys {
+        delete_record(&mut context.primary, Space::Rows, Key { group, sort_key });
+    }
+    context.primary.finish_entry();
+    context.policies.budget.charge_work(keys.len() * WORK_BYTES_PER_DELETION);
+    let deadline = if keys.len() == MAX_SWEEP_ROW_COUNT {
+        context.now + Duration::from_millis(1)
+    } else {
+        context.now + context.messenger.turn.add_jitter(CANCELLATION_SWEEP_PERIOD)
+    };
+    context.service.advance_timer(Timer::KeyExpiry, deadline);
+}
+
 /// Deletes a bounded number of overdue rows, except those that are locked (R14).
 pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if defer_sweep(context, Timer::Expiry) {
         return;
     }
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
-    let requester = Requester { partition: context.service.partition, ..Requester::default() };
-    let is_free = |&key: &Key| {
-        let hash = state.get_store(Space::Rows).hash_group(key.group);
-        context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
-    };
     let mut work_bytes = 0;
     let charge_row = |&key: &Key| {
         let row_bytes = state.get_store(Space::Rows).get(key).map_or(0, |row| row.value.len());
@@ -111,7 +142,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     };
     let overdue_rows: Vec<_> = (state.iterate_expiring_rows())
         .map_while(|(expiry_ms, key)| (expiry_ms <= clock_ms).then_some(key))
-        .filter(is_free)
+        .filter(|&key| is_unlocked(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
         .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
@@ -137,6 +168,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     if defer_sweep(context, Timer::KeyExpiry) {
         return;
     }
+    evict_cancellations(context);
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     // An inherited intent may insert a key.
     if state.get_keys().get_key_count() == 0 && state.count_records(Space::Intents) == 0 {

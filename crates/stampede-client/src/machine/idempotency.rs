@@ -259,7 +259,10 @@ impl Settlement {
             Verdict::Unchanged => (self.is_inserting, self.failure),
             Verdict::Aborted(error) => {
                 let label = self.failure.label.filter(|_| error.operation_index.is_some());
-                (true, Failure { label, ..error.into() })
+                // The status of this request's id would be `aborted` although the key has committed.
+                let is_uncommitted = error.code != ErrorCode::AlreadyCommitted;
+                let transaction_id = self.failure.transaction_id.filter(|_| is_uncommitted);
+                (true, Failure { label, transaction_id, ..error.into() })
             }
             Verdict::Unknown(error) => (false, error.into()),
         };

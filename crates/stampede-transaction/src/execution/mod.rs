@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_cancellation, is_key_group};
+use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::limits::MAX_EXAMINED_BYTES;
 use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
@@ -25,6 +25,7 @@ use self::access::Staged;
 pub(crate) use self::access::{Access, to_row_name};
 use self::range::RangeOperation;
 use crate::claims::{KeyRange, Mode};
+use crate::expiry::key_lifetimes::compute_key_ttl_ms;
 
 /// An execution whose work exceeds this counts against the budget of its turn.
 const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
@@ -295,7 +296,7 @@ impl<'a> Execution<'a> {
         }
         access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
         let expiry_ms =
-            operation.ttl_ms.map(|ttl_ms| source.clock_ms + ttl_ms.max(get_min_ttl_ms(operation)));
+            operation.ttl_ms.map(|ttl_ms| source.clock_ms + adjust_ttl_ms(operation, row, ttl_ms));
         let change = match operation.kind {
             OperationKind::Update => {
                 examine_row()?;
@@ -428,11 +429,12 @@ fn create_limit_error(use_name: &str, byte_count: usize, max_bytes: usize) -> Er
     Error::new(ErrorCode::LimitExceeded, message)
 }
 
-/// A cancellation must outlast the delayed requests under its key, whatever lifetime its client asks for.
-fn get_min_ttl_ms(operation: &Operation) -> u64 {
-    let is_cancelling =
-        is_key_group(operation.group) && operation.get_row().is_some_and(is_cancellation);
-    if is_cancelling { DEFAULT_KEY_RETENTION.as_millis() as u64 } else { 0 }
+/// Returns the lifetime that `operation`, which asks for `ttl_ms`, gives the row that is now `row`.
+fn adjust_ttl_ms(operation: &Operation, row: RowRef, ttl_ms: u64) -> u64 {
+    if !is_key_group(operation.group) {
+        return ttl_ms;
+    }
+    compute_key_ttl_ms(operation.get_row().unwrap_or(row), ttl_ms)
 }
 
 /// Returns the mode that the kind of `operation` needs at least.

@@ -1,9 +1,11 @@
 //! The recorded outcomes of transaction ids (R11).
 //!
 //! [`Space::Outcomes`] has one record for each block of sequence numbers of one client. A reply that
-//! says more than "committed" is also kept in [`Space::Replies`] until the client confirms it. Both
-//! are deleted once they are older than the retention and their client generation is below the floor.
+//! says more than "committed" is also kept in [`Space::Replies`] until the client confirms it, and
+//! the cause of an abort beyond that. All are deleted
+//! once they are older than the retention and their client generation is below the floor.
 
+mod abort_causes;
 mod reply_expiry;
 
 use std::ops::{Bound, ControlFlow, RangeInclusive};
@@ -19,11 +21,14 @@ use stampede_replication::PrimaryHandle;
 use stampede_state::{Outcome, encode_client_group, is_valid_block};
 use stampede_store::{Cursor, Key};
 
+use self::abort_causes::{find_abort_cause, record_abort_causes};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::key_coverage::{CREATION_GROUP, SEEN_GENERATION_GROUP, record_generation_skip};
+use crate::key_coverage::{
+    CREATION_GROUP, IMPORTS_GROUP, Import, SEEN_GENERATION_GROUP, record_generation_skip,
+};
 use crate::marks::Mark;
 use crate::records::{decode_record, delete_record, write_metadata, write_record};
 use crate::service::Timer;
@@ -46,6 +51,12 @@ const FLOOR_INTERVAL: Duration = Duration::from_secs(10);
 /// Leaves generations for 30 years.
 const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
 
+/// Returns whether the absence of an outcome for `id` proves nothing.
+fn is_outside_history(context: &Context, id: TransactionId) -> bool {
+    let Outcomes { horizon, min_generation, .. } = context.service.outcomes;
+    id.generation.0 < min_generation.max(horizon.lost_below) || is_unreached(context, id)
+}
+
 /// Responds to `caller`, who may have sent `id` before, if it has an outcome or may have had one.
 /// Returns whether it did.
 pub(crate) fn respond_if_decided(
@@ -54,12 +65,10 @@ pub(crate) fn respond_if_decided(
     id: TransactionId,
     needs_results: bool,
 ) -> bool {
-    let Outcomes { horizon, min_generation, .. } = context.service.outcomes;
     let outcome = context.primary.get_state().get_outcome(id);
     if outcome != Outcome::Unrecorded {
         respond_with_outcome(context, caller, id, outcome, needs_results);
-    } else if id.generation.0 < min_generation.max(horizon.lost_below) || is_unreached(context, id)
-    {
+    } else if is_outside_history(context, id) {
         context.record_mark(Mark::ExpiredId);
         // The first copy of the request may still be in the network, and must not commit later.
         record_outcome(context, id, &TransactionResponse::Expired);
@@ -201,6 +210,7 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
             .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
         Space::Metadata if group == SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
         Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
+        Space::Metadata if group == IMPORTS_GROUP => decode::<Vec<Import>>(value).is_ok(),
         _ => true,
     }
 }
@@ -259,14 +269,18 @@ fn respond_with_outcome(
     let reply = (needs_results || outcome == Outcome::Aborted)
         .then(|| Some(replies.get(if is_kept { kept_key } else { key })?.value.to_vec()))
         .flatten();
+    let cause = find_abort_cause(replies, id);
+    let has_cause = reply.is_some() || cause.is_some();
     let response = match (&reply, outcome) {
         (Some(reply), _) => decode_record(reply),
         (None, Outcome::Committed) => TransactionResponse::Committed { results: &[] },
         (None, Outcome::Expired) => TransactionResponse::Expired,
-        (None, _) => TransactionResponse::Aborted(create_cancelled_error(id)),
+        (None, _) => {
+            TransactionResponse::Aborted(cause.unwrap_or_else(|| create_cancelled_error(id)))
+        }
     };
-    // Later status queries must report the same cause, also after the client has confirmed the reply.
-    if reply.is_some() && !needs_results && !is_kept {
+    // Later status queries must report the same error, also after the client has confirmed the reply.
+    if has_cause && !needs_results && !is_kept {
         write_record(&mut context.primary, Space::Replies, kept_key, &response);
         context.primary.finish_entry();
     }
@@ -292,12 +306,14 @@ pub(crate) fn delete_confirmed_replies(
     }
     let (group, end) = (encode_client_group(id), confirmed_sequence.to_be_bytes());
     let group = &*group;
-    let sort_keys: SmallVec<[[u8; 8]; MAX_CONFIRMED_COUNT]> = replies
+    let sequences: SmallVec<[u64; MAX_CONFIRMED_COUNT]> = replies
         .scan(group, (Bound::Unbounded, Bound::Excluded(&end[..])), false)
         .take(MAX_CONFIRMED_COUNT)
-        .filter_map(|record| record.key.sort_key.try_into().ok())
+        .filter_map(|record| record.key.sort_key.try_into().ok().map(u64::from_be_bytes))
         .collect();
-    for sort_key in &sort_keys {
+    record_abort_causes(&mut context.primary, group, &sequences);
+    for sequence in sequences {
+        let sort_key = &sequence.to_be_bytes();
         delete_record(&mut context.primary, Space::Replies, Key { group, sort_key });
     }
 }

@@ -1,6 +1,6 @@
 //! What a client is told about an idempotency key.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
@@ -19,26 +19,6 @@ async fn get_status(
 ) -> Status {
     let age = sent_at.map(|sent_at| sent_at.elapsed());
     client.get_status(StatusQuery::Key { key: key.into(), age }).await.unwrap()
-}
-
-#[tokio::test]
-async fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
-    let cluster = TestCluster::start().await;
-    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
-    let retention = Duration::from_secs(1);
-    let options = create_options(IdempotencyKey::new("payment").with_retention(retention));
-    client.execute_with(&create_increment("charged"), &options).await.unwrap();
-    let has_expired = async || get_status(&client, "payment", sent_at).await != Status::Committed;
-    wait_until("the key has expired", has_expired).await;
-    // The queries do not know the retention, and meet the row that the first of them wrote.
-    for sent_at in [sent_at, None] {
-        let expected = Status::Expired { covered_period: Some(retention) };
-        assert_eq!(get_status(&client, "payment", sent_at).await, expected);
-    }
-    let dated_key = IdempotencyKey::new(IdempotencyKey::generate_name());
-    let status =
-        get_status(&client, dated_key.with_retention(Duration::from_secs(3600)), None).await;
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
 async fn assert_only_later_keys_are_aborted(client: &Client, payment_sent_at: Option<Instant>) {
@@ -100,6 +80,9 @@ async fn import_of_new_rows_expires_no_key() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("rows.jsonl").display().to_string();
     let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
+    // A committed key shows that the application uses this cluster.
+    let key = IdempotencyKey::new("order").with_scope("charged");
+    client.execute_with(&create_increment("charged"), &create_options(key)).await.unwrap();
     let rows = ["a", "b"].map(|key| format!(r#"{{"table":"t","key":"{key}","row":{{}}}}"#));
     std::fs::write(&path, rows.join("\n")).unwrap();
     run_on_cluster(&cluster, &["import", &path]).await;
@@ -108,8 +91,46 @@ async fn import_of_new_rows_expires_no_key() {
 
     run_on_cluster(&cluster, &["export", "--output", &path, "--overwrite"]).await;
     run_on_cluster(&cluster, &["import", &path]).await;
-    let status = get_status(&client, "payment", sent_at).await;
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    for key in ["payment", "first queried after the export"] {
+        let status = get_status(&client, key, sent_at).await;
+        assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    }
+}
+
+#[tokio::test]
+async fn import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows").display().to_string();
+    let client = cluster.connect().await;
+    let mut settled_keys = Vec::new();
+    for (rows, format) in [
+        (r#"{"key": "a", "table": "t", "row": {}}"#, "--format=jsonl"),
+        ("key,n\nb,1", "--table=t"),
+    ] {
+        settled_keys.push(wait_for_aborted_key(&client).await);
+        let sent_at = Some(Instant::now());
+        std::fs::write(&path, rows).unwrap();
+        run_on_cluster(&cluster, &["import", &path, format]).await;
+        let status = get_status(&client, format, sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
+    for key in settled_keys {
+        let status = get_status(&client, key, None).await;
+        assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    }
+}
+
+/// Returns a generated key that is `aborted`, and well within the covered period.
+async fn wait_for_aborted_key(client: &Client) -> String {
+    let key = std::cell::RefCell::new(String::new());
+    wait_until("a generated key is aborted", async || {
+        let name = IdempotencyKey::generate_name();
+        key.replace(name.clone());
+        let status = get_status(client, name, None).await;
+        matches!(status, Status::Aborted { covered_period: Some(period), .. } if period.as_secs() >= 2)
+    })
+    .await;
+    key.into_inner()
 }
 
 #[tokio::test]

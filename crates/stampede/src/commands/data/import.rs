@@ -8,8 +8,8 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_backup::record_key_loss;
-use stampede_client::{Client, Error, ErrorCode, Loader, PartitionId, Transaction};
+use stampede_backup::ImportRecorder;
+use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
@@ -139,13 +139,9 @@ async fn load_rows(
         _ = sender.blocking_send((chunk, is_export));
         result
     });
-    let mut is_key_loss_recorded = false;
+    let mut recorder = ImportRecorder::default();
     while let Some((chunk, is_export)) = chunks.recv().await {
-        // An export has the rows of earlier commits, but not their idempotency keys.
-        if is_export && !std::mem::replace(&mut is_key_loss_recorded, true) {
-            let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-            record_key_loss(client, partitions).await?;
-        }
+        recorder.record_rows(client, &chunk, is_export).await?;
         loader.add(&chunk).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }

@@ -1,0 +1,105 @@
+//! Requests and status queries that arrive long after they were sent.
+
+use std::time::Duration;
+
+use stampede_client::{Commit, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions};
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::mutation::Space;
+use stampede_sim::{Options, Simulation};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+/// Exceeds the time for which Linux retransmits a TCP segment.
+const RETRANSMISSION_PERIOD: Duration = Duration::from_secs(1000);
+
+/// Lets `duration` pass, all but its last 100 s with paused servers, which is quicker to simulate.
+pub fn skip_time(simulation: &mut Simulation, duration: Duration) {
+    let (servers, running_time) = (simulation.list_servers(), 100 * SECOND);
+    servers.iter().for_each(|&server| simulation.pause_server(server));
+    simulation.run_for(duration - running_time);
+    servers.iter().for_each(|&server| simulation.resume_server(server));
+    simulation.run_for(running_time);
+}
+
+fn create_key(simulation: &Simulation, name: &str) -> IdempotencyKey {
+    IdempotencyKey::new(name).with_scope(simulation.find_key(HOME))
+}
+
+fn execute_deposit(
+    simulation: &mut Simulation,
+    name: &str,
+    retention: Duration,
+) -> Result<Commit, Failure> {
+    let (deposit, key) = (create_deposit(simulation, &[HOME]), create_key(simulation, name));
+    let options = TransactionOptions::default().with_idempotency_key(key.with_retention(retention));
+    let ticket =
+        simulation.start_request(1, |machine, token| machine.execute(&deposit, &options, token));
+    simulation.wait_for_transaction(ticket)
+}
+
+fn query_key(simulation: &mut Simulation, name: &str, age: Duration) -> Status {
+    let query = StatusQuery::Key { key: create_key(simulation, name), age: Some(age) };
+    simulation.query_status(2, &query).unwrap()
+}
+
+#[test]
+fn retransmitted_request_and_query_find_a_commit_with_the_shortest_retention() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    execute_deposit(&mut simulation, "cart", SECOND).unwrap();
+    skip_time(&mut simulation, RETRANSMISSION_PERIOD);
+    assert!(execute_deposit(&mut simulation, "cart", SECOND).unwrap().is_replay);
+    assert_eq!(query_key(&mut simulation, "cart", Duration::ZERO), Status::Committed);
+}
+
+#[test]
+fn many_short_retentions_expire_no_recent_key() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(100 * SECOND);
+    for index in 0..200 {
+        execute_deposit(&mut simulation, &index.to_string(), SECOND).unwrap();
+    }
+    let status = query_key(&mut simulation, "payment", 90 * SECOND);
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    skip_time(&mut simulation, 2 * HOUR);
+    let key = create_key(&simulation, "order").with_retention(3 * HOUR);
+    let status = simulation.query_status(2, &StatusQuery::Key { key, age: Some(2 * HOUR) });
+    assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+}
+
+#[test]
+fn cancellation_outlasts_a_retention_that_the_query_omitted() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let status = query_key(&mut simulation, "order", Duration::ZERO);
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    skip_time(&mut simulation, 25 * HOUR);
+    for _ in 0..2 {
+        let failure = execute_deposit(&mut simulation, "order", 48 * HOUR).unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::Cancelled);
+        assert_ne!(query_key(&mut simulation, "order", 25 * HOUR), Status::Committed);
+    }
+}
+
+#[test]
+fn oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention() {
+    const KEY_COUNT: usize = 1000;
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let create_name = |index| format!("{index:01000}");
+    let key = create_key(&simulation, "stated").with_retention(48 * HOUR);
+    simulation.query_status(2, &StatusQuery::Key { key, age: None }).unwrap();
+    for index in 0..KEY_COUNT {
+        query_key(&mut simulation, &create_name(index), Duration::ZERO);
+    }
+    skip_time(&mut simulation, 23 * HOUR);
+    assert_eq!(simulation.count_records(HOME, Space::Rows), KEY_COUNT + 1);
+    // This query renews the oldest cancellation.
+    query_key(&mut simulation, &create_name(0), Duration::ZERO);
+    skip_time(&mut simulation, 2 * HOUR);
+    let row_count = simulation.count_records(HOME, Space::Rows);
+    assert!((KEY_COUNT / 4..KEY_COUNT / 2).contains(&row_count), "{row_count}");
+    for name in ["stated", &create_name(0), &create_name(KEY_COUNT - 1)] {
+        let failure = execute_deposit(&mut simulation, name, 48 * HOUR).unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::Cancelled);
+    }
+}
