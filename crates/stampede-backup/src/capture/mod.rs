@@ -5,6 +5,7 @@
 //! log a marker before they handle a message that was sent after it, so the cut holds whole
 //! transactions. If a stream breaks before its marker, it starts again and a new marker is used.
 
+mod connection;
 mod source;
 mod stream;
 
@@ -14,9 +15,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
-use stampede_client::{Client, ClientOptions, Connection, Target};
+use stampede_client::{Client, ClientOptions, Target};
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route};
 use stampede_protocol::transaction::TransactionRequest;
 use tokio::sync::mpsc;
@@ -46,11 +47,15 @@ pub async fn capture_backup(
     report: ReportProgress<'_>,
 ) -> Result<(BackupInfo, u64), BackupError> {
     let client = Client::connect(options.clone()).await?;
-    let cluster = fetch_cluster_info(&client, options).await?;
+    let cluster = ClusterInfo {
+        id: client.get_cluster_id().await?,
+        partition_count: client.get_partition_count().await?,
+    };
     let (report_sender, reports) = mpsc::unbounded_channel();
     let partitions = (0..cluster.partition_count).map(PartitionId);
     let mut capture = Capture {
         client,
+        cluster_id: cluster.id,
         options: options.clone(),
         tables: tables.to_vec(),
         writer: Arc::new(Mutex::new(BackupWriter::new(output)?)),
@@ -74,6 +79,10 @@ pub async fn capture_backup(
     timeout(CANCEL_TIMEOUT, capture.source_tasks.join_all()).await.ok();
 
     let client_generation = fetch_client_generation(&capture.client, Target::AnyServer).await?;
+    // A client follows its cluster to a restored copy, whose markers and generation are its own.
+    if capture.client.get_cluster_id().await? != cluster.id {
+        return Err(create_unavailable_error("the cluster was replaced during the backup").into());
+    }
     let created_unix_ms = get_unix_time().as_millis() as u64;
     let info = BackupInfo { cluster, created_unix_ms, client_generation };
     let mut index = Index { info, images: Vec::new(), tails: BTreeMap::new() };
@@ -92,21 +101,6 @@ pub async fn capture_backup(
     tokio::task::spawn_blocking(finish_output).await.expect("a panic aborts the process")
 }
 
-async fn fetch_cluster_info(
-    client: &Client,
-    options: &ClientOptions,
-) -> Result<ClusterInfo, Error> {
-    let servers = client.get_routing().await?.servers;
-    let attempts = servers.values().map(|server| {
-        Box::pin(async {
-            let connection = Connection::connect(&server.address, options).await?;
-            (connection.get_identity().cluster)
-                .ok_or_else(|| create_unavailable_error("the server has not joined a cluster"))
-        })
-    });
-    futures_util::future::select_ok(attempts).await.map(|(cluster, _)| cluster)
-}
-
 #[derive(Default)]
 struct PartitionState {
     /// The server and the id of the current stream.
@@ -119,6 +113,7 @@ struct PartitionState {
 
 struct Capture {
     client: Client,
+    cluster_id: ClusterId,
     options: ClientOptions,
     tables: Vec<String>,
     writer: Arc<Mutex<BackupWriter>>,
@@ -276,7 +271,11 @@ impl Capture {
                     self.writer.clone(),
                     self.tables.clone(),
                 );
-                self.source_tasks.spawn(source.run(server.address.clone(), self.options.clone()));
+                self.source_tasks.spawn(source.run(
+                    server.clone(),
+                    self.cluster_id,
+                    self.options.clone(),
+                ));
                 self.sources.insert(server.id, sender);
             }
         }

@@ -5,14 +5,16 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use stampede_client::{ClientOptions, Connection};
+use stampede_client::ClientOptions;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::Error;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::image::{ImageAction, ImageRequest};
+use stampede_protocol::routing::ServerInfo;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
+use super::connection::connect_to_member;
 use super::stream::{Event, Stream, StreamError};
 use crate::error::create_unavailable_error;
 use crate::file::BackupWriter;
@@ -82,8 +84,8 @@ impl Source {
     }
 
     /// Runs until the command channel closes. If the connection fails first, so does every stream.
-    pub async fn run(mut self, address: String, options: ClientOptions) {
-        let Err(error) = self.serve_connection(&address, &options).await else { return };
+    pub async fn run(mut self, server: ServerInfo, cluster_id: ClusterId, options: ClientOptions) {
+        let Err(error) = self.serve_connection(&server, cluster_id, &options).await else { return };
         self.commands.close();
         while let Some(command) = self.commands.recv().await {
             self.handle_command(command);
@@ -98,11 +100,13 @@ impl Source {
 
     async fn serve_connection(
         &mut self,
-        address: &str,
+        server: &ServerInfo,
+        cluster_id: ClusterId,
         options: &ClientOptions,
     ) -> Result<(), Error> {
-        let create_silence_error = || create_unavailable_error(format!("{address} is silent"));
-        let mut connection = Connection::connect(address, options).await?;
+        let create_silence_error =
+            || create_unavailable_error(format!("{} is silent", server.address));
+        let mut connection = connect_to_member(server, cluster_id, options).await?;
         let mut keepalive = interval(KEEPALIVE_INTERVAL);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_interval_count, mut is_open) = (0, true);

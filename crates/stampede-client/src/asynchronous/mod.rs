@@ -13,7 +13,7 @@ use stampede_protocol::Transaction;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
-use stampede_protocol::id::TransactionId;
+use stampede_protocol::id::{ClusterId, TransactionId};
 use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
 use stampede_protocol::routing::RoutingTable;
 use tokio::sync::{mpsc, oneshot};
@@ -176,6 +176,13 @@ impl Client {
             }
             body => Err(create_transport_error(format!("unexpected response {body:?}"))),
         }
+    }
+
+    /// Returns the id of the cluster that the client uses.
+    pub async fn get_cluster_id(&self) -> Result<ClusterId, Error> {
+        self.wait_until_ready(None).await?;
+        let id = self.access_machine(|machine| machine.get_cluster_id()).await?;
+        id.ok_or_else(|| create_transport_error("no server has named its cluster"))
     }
 
     /// Returns the number of data partitions.

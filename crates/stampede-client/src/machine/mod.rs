@@ -38,7 +38,7 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{FrameError, encode};
 use stampede_protocol::handshake::ServerIdentity;
-use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::id::{ClusterId, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::operation::{is_reserved_table, iterate_keys, split_group};
 use stampede_protocol::routing::RoutingTable;
@@ -360,6 +360,11 @@ impl<T> ClientMachine<T> {
     /// Returns the cached routing table, which is empty until the client has connected.
     pub fn get_routing(&self) -> &RoutingTable {
         self.executor.router.get_table()
+    }
+
+    /// Returns the cluster that the client uses, once a server has answered.
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.executor.router.get_cluster()
     }
 
     #[inline]

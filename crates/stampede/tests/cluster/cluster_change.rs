@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use stampede_backup::{Backup, capture_backup};
 use stampede_client::machine::ClusterBinding;
-use stampede_client::{Client, ClientOptions, ErrorCode};
+use stampede_client::{Client, ClientOptions, Connection, ErrorCode};
 use stampede_local::LocalServer;
 use tempfile::TempDir;
 
@@ -126,4 +127,33 @@ async fn replacement_is_used_only_with_a_backup_of_the_own_cluster() {
             wait_for_result(client, expected).await;
         }
     }
+}
+
+#[tokio::test]
+async fn backup_takes_nothing_from_another_cluster_at_the_address_of_a_dead_server() {
+    let (mut cluster, mut unused) = (TestCluster::start().await, TestCluster::start().await);
+    unused.kill_all();
+    let client = cluster.connect().await;
+    for key in 0..100 {
+        client.execute(&create_increment(&key.to_string())).await.unwrap();
+    }
+    cluster.kill_server(0);
+    let templates = [&cluster.get_servers()[..1], &unused.get_servers()[1..]].concat();
+    let staging = OtherCluster::start(&templates).await;
+    // The markers of the other cluster would complete the streams from its server.
+    let log_markers = async {
+        loop {
+            staging.run_command(&["export"]).await;
+        }
+    };
+    let (options, file) =
+        (ClientOptions::new(&cluster.get_addresses()[1..]), tempfile::tempfile().unwrap());
+    let report = &|_, _, _| ();
+    let (info, _) = tokio::select! {
+        result = capture_backup(&options, &[], file.try_clone().unwrap(), report) => result.unwrap(),
+        () = log_markers => unreachable!(),
+    };
+    assert_eq!(Backup::open(file, report).unwrap().count_rows(report).await.unwrap(), 100);
+    let connection = Connection::connect(&options.addresses[0], &options).await.unwrap();
+    assert_eq!(Some(info.cluster), connection.get_identity().cluster);
 }
