@@ -32,6 +32,9 @@ pub(crate) fn open_data_directory(
     let log_options =
         LogOptions { reader_thread_count, ..LogOptions::new(is_durable, rand::random()) };
     let recovery = Recovery::open(file_system, log_options)?;
+    if let Some(error) = recovery.get_watermark_error() {
+        tracing::error!(%error, "the end of the log cannot be verified; the other servers supply any lost writes");
+    }
     let has_data = recovery.get_cluster_record().is_some();
     let id = resolve_server_id(&options.data_directory, options.id, has_data)?;
     Ok((recovery, id))

@@ -34,6 +34,7 @@ struct Disk {
     is_out_of_space: bool,
     /// The space that truncations have freed. It can be used in spite of `is_out_of_space`.
     truncated_bytes: usize,
+    unreadable_names: BTreeSet<String>,
 }
 
 #[derive(Clone, Default)]
@@ -77,6 +78,7 @@ impl MemoryFileSystem {
             operation_budget: None,
             is_out_of_space: false,
             truncated_bytes: 0,
+            unreadable_names: BTreeSet::new(),
         })))
     }
 
@@ -130,6 +132,11 @@ impl MemoryFileSystem {
     /// Makes every creation and extension of a file fail, or ends that. Overwriting still succeeds.
     pub fn set_out_of_space(&self, is_out_of_space: bool) {
         self.lock_disk().is_out_of_space = is_out_of_space;
+    }
+
+    /// Makes every read of the file `name` fail.
+    pub fn set_unreadable(&self, name: &str) {
+        self.lock_disk().unreadable_names.insert(name.to_owned());
     }
 
     /// Durably changes the content of an existing file, to inject corruption or truncation.
@@ -220,6 +227,9 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()> {
         let disk = self.lock_disk();
+        if disk.unreadable_names.contains(name) {
+            return Err(io::Error::other("the file is unreadable"));
+        }
         let content = &disk.files[&disk.find_inode(name)?].content;
         buffer.set_length(0);
         buffer.extend_from_slice(&content[..content.len().min(max_length as usize)]);

@@ -36,6 +36,7 @@ pub struct Recovery<F> {
     /// It has no open segment.
     manifest: Manifest,
     watermark: Watermark,
+    watermark_error: Option<WalError>,
     /// The mirrored file without which the segments cannot be read, if both of its copies are lost.
     lost_file_name: Option<&'static str>,
     /// What earlier calls of [`Self::replay`] have found.
@@ -52,12 +53,16 @@ impl<F: FileSystem> Recovery<F> {
         let mut cluster_file = MirroredFile::new(CLUSTER_FILE, &options);
         let cluster_record =
             cluster_file.read_content(&file_system)?.map(|content| content.payload);
-        let watermark = Watermark::read_file(&file_system)?;
+        let (watermark, watermark_error) = match Watermark::read_file(&file_system) {
+            Err(error @ WalError::Io { .. }) => (Watermark::default(), Some(error)),
+            result => (result?, None),
+        };
         let mut manifest_file = MirroredFile::new(MANIFEST_FILE, &options);
         let mut manifest = Manifest { first_group: watermark.end_group, ..Manifest::default() };
         let lost_file_name = if let Some(envelope) = manifest_file.read_content(&file_system)? {
             manifest = Manifest::from_envelope(&envelope, &file_system)?;
-            seal_open_segments(&mut manifest, watermark.end_group, &file_system)?;
+            let end_group = watermark_error.is_none().then_some(watermark.end_group);
+            seal_open_segments(&mut manifest, end_group, &file_system)?;
             (cluster_record.is_none() && !manifest.sealed_segments.is_empty())
                 .then_some(CLUSTER_FILE)
         } else {
@@ -71,6 +76,7 @@ impl<F: FileSystem> Recovery<F> {
             cluster_record,
             manifest,
             watermark,
+            watermark_error,
             lost_file_name,
             damage: DamageMap::default(),
             history: None,
@@ -80,6 +86,12 @@ impl<F: FileSystem> Recovery<F> {
     /// Returns the last [`cluster_record`](crate::DiskBatch::cluster_record) that became durable.
     pub fn get_cluster_record(&self) -> Option<&[u8]> {
         self.cluster_record.as_deref()
+    }
+
+    /// Returns why the watermark could not be read. The loss of whole groups at the end of the log is then
+    /// not detected, so the caller must report it.
+    pub fn get_watermark_error(&self) -> Option<&WalError> {
+        self.watermark_error.as_ref()
     }
 
     /// Returns whether the log still has segments of directory format 3.
@@ -212,15 +224,16 @@ fn list_segment_files(file_system: &impl FileSystem) -> Result<Vec<u64>, WalErro
 ///
 /// A group is written only after its predecessor is durable. So only the last one can be torn, and
 /// only if the watermark has not passed it. Any other defect is damage, which the replay finds.
+/// `watermark` is `None` if it is unreadable, and so may have passed any group.
 fn seal_open_segments(
     manifest: &mut Manifest,
-    watermark: u64,
+    watermark: Option<u64>,
     file_system: &impl FileSystem,
 ) -> Result<(), WalError> {
     let mut segment = Segment::default();
     let mut sealed_segments = Vec::new();
     // The groups before this one were durable, and no later segment has them.
-    let mut min_end_group = watermark;
+    let mut min_end_group = watermark.unwrap_or_default();
     let mut truncated_entry = None;
     while let Some(entry) = manifest.open_segments.pop() {
         sync_existing_file(file_system, &entry.get_file_name())?;
@@ -233,7 +246,8 @@ fn seal_open_segments(
         let first_group = groups.first().map(|group| group.number);
         let mut end_group = min_end_group;
         if let Some(last) = groups.last() {
-            end_group = end_group.max(last.number + u64::from(last.damaged_partitions.is_empty()));
+            let may_be_durable = last.damaged_partitions.is_empty() || watermark.is_none();
+            end_group = end_group.max(last.number + u64::from(may_be_durable));
         }
         groups.retain(|group| group.number < end_group);
         let layout = groups.last().and_then(|group| group.layout.as_ref());
@@ -246,7 +260,7 @@ fn seal_open_segments(
     for (entry, end_group) in sealed_segments.into_iter().rev() {
         manifest.seal_segment(entry, end_group);
     }
-    manifest.extend_to_group(watermark);
+    manifest.extend_to_group(watermark.unwrap_or_default());
     // One missing group with unknown partitions stands for whatever the end of the log has lost.
     if let Some(entry) = truncated_entry {
         let end_group = manifest.get_end_group() + 1;

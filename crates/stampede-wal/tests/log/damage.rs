@@ -319,3 +319,18 @@ fn segments_that_were_set_aside_are_removed_only_if_a_new_log_needs_their_space(
         assert_eq!(names.iter().any(|name| name.starts_with("damaged-")), !is_removal_expected);
     }
 }
+
+#[test]
+fn unreadable_watermark_loses_nothing_and_hides_no_damaged_record() {
+    for is_damaged in [false, true] {
+        let disk = MemoryFileSystem::new(0);
+        write_batches(disk.clone(), true, 4);
+        if is_damaged {
+            flip_record_bit(&disk, 4);
+        }
+        disk.set_unreadable("watermark");
+        let recovery = Recovery::open(disk.clone(), create_options(true, 2)).unwrap();
+        assert!(recovery.get_watermark_error().is_some());
+        assert_eq!(Replay::new(disk).list_lost_numbers(4), Vec::from_iter(is_damaged.then_some(4)));
+    }
+}
