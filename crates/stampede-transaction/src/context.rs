@@ -19,6 +19,7 @@ use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateRespons
 use crate::retry::TimeoutEstimator;
 use crate::service::Timer;
 use crate::service::reservations::{LeaseExpiries, LeaseExtension};
+use crate::service::scheduler::SchedulerBudget;
 use crate::work_budget::WorkBudget;
 use crate::{Messenger, PartitionService, Statistics};
 
@@ -29,6 +30,7 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct Policies {
     pub budget: WorkBudget,
+    pub scheduler_budget: SchedulerBudget,
     pub client_clock: ClientClock,
     pub period: PeriodEstimator,
     pub timeouts: TimeoutEstimator,

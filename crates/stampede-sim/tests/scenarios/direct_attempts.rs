@@ -1,5 +1,7 @@
 //! Attempts whose `Prepare`s come from a client, which may stop, resume or repeat anywhere (R16).
 
+mod floods;
+
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::rc::Rc;

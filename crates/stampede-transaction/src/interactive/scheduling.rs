@@ -42,6 +42,7 @@ pub(super) fn handle_schedule(
         let message = format!("the scheduler is at its limit of {MAX_CLAIM_COUNT} rows");
         return Err(Error::new(ErrorCode::Overloaded, message));
     }
+    context.policies.scheduler_budget.check_request(rows.len(), now)?;
     scheduler.remove(reservation, now);
     if rows.is_empty() {
         scheduler.granted_callers.push(caller);
@@ -67,7 +68,8 @@ pub(super) fn handle_schedule(
 /// Ends the overdue waits and grants, and corrects priorities that lie in the future.
 pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
     let extension = context.policies.lease_extension.get_duration(context.now);
-    for caller in scheduler.remove_overdue(extension, context.now) {
+    let max_tested_count = context.policies.scheduler_budget.count_testable_rows(context.now);
+    for caller in scheduler.remove_overdue(extension, max_tested_count, context.now) {
         context.record_mark(Mark::ScheduleRequestTimedOut);
         let error = Error::new(ErrorCode::Conflict, "other transactions hold the rows");
         context.send_response(caller, ImmediateResponse::Scheduled(Err(error)));
@@ -78,6 +80,7 @@ pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
 }
 
 fn send_grants(scheduler: &mut Scheduler, context: &mut Context) {
+    scheduler.charge_budget(&mut context.policies.scheduler_budget, context.now);
     for caller in scheduler.granted_callers.drain(..) {
         context.send_response(caller, ImmediateResponse::Scheduled(Ok(())));
     }

@@ -73,7 +73,10 @@ impl Participant {
                 _ => return context.record_mark(Mark::DuplicatePrepareIgnored),
             }
         }
-        if let Err(error) = self.admit_prepare(context, home, prepare) {
+        // Another replica has relayed a client's `Prepare`.
+        if home.attempt.is_direct() && self.is_overloaded(context) {
+            context.send_message(home, ImmediateMessage::Dropped);
+        } else if let Err(error) = self.admit_prepare(context, home, prepare) {
             context.send_message(home, ImmediateMessage::Refused(error));
         }
     }
@@ -97,7 +100,7 @@ impl Participant {
                     }
                 })?;
         prepare.transaction_id.take_if(|_| context.service.feeds.is_none());
-        if context.has_backlog() || self.entries.slots.get_item_count() >= MAX_DIRECT_ENTRY_COUNT {
+        if self.is_overloaded(context) {
             context.decline_direct_attempts(caller, DeclineReason::Overload);
             context.send_message(home, ImmediateMessage::Dropped);
         } else if is_home_unavailable(context, request.home) {
@@ -269,6 +272,12 @@ impl Participant {
             }));
         }
         rows
+    }
+
+    /// Returns whether the worker takes only the `Prepare`s that a home's admission has counted.
+    #[inline]
+    fn is_overloaded(&self, context: &Context) -> bool {
+        context.has_backlog() || self.entries.slots.get_item_count() >= MAX_DIRECT_ENTRY_COUNT
     }
 
     /// An error is a refusal, which does not depend on the partition's state.

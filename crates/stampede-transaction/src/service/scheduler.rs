@@ -5,6 +5,8 @@
 //! its rows at once or none. A grant locks nothing and depends on no replicated state: it only times
 //! the `Reserve` requests.
 
+mod budget;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,6 +17,8 @@ use stampede_base::Trace;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
 
+use self::budget::ClaimGuard;
+pub(crate) use self::budget::SchedulerBudget;
 use super::reservations::LEASE;
 use crate::caller::Caller;
 
@@ -55,6 +59,8 @@ pub(crate) struct Scheduler {
     waiters: BTreeSet<Position>,
     rows: FxHashMap<RowHash, RowQueue>,
     pub claim_count: usize,
+    claim_guard: Option<ClaimGuard>,
+    /// The rows that were tested since [`Self::charge_budget`].
     tested_row_count: Cell<u64>,
     /// The callers whose grant is yet to be sent.
     pub granted_callers: Vec<Caller>,
@@ -166,8 +172,13 @@ impl Scheduler {
     }
 
     /// Ends the overdue waits, and the grants that are overdue by `extension`. Returns the callers of
-    /// those waits.
-    pub fn remove_overdue(&mut self, extension: Duration, now: Timestamp) -> Vec<Caller> {
+    /// those waits. It stops once it has tested more than `max_tested_count` rows.
+    pub fn remove_overdue(
+        &mut self,
+        extension: Duration,
+        max_tested_count: u64,
+        now: Timestamp,
+    ) -> Vec<Caller> {
         let is_overdue = |request: &Request| match request.caller {
             Some(_) => request.deadline <= now,
             None => request.deadline + extension <= now,
@@ -175,12 +186,21 @@ impl Scheduler {
         let overdue = self.requests.iter().filter(|(_, request)| is_overdue(request));
         let mut callers = Vec::new();
         for reservation in overdue.map(|(&reservation, _)| reservation).collect::<Vec<_>>() {
+            if self.tested_row_count.get() > max_tested_count {
+                break;
+            }
             // An earlier removal may have granted the request.
             if is_overdue(&self.requests[&reservation]) {
                 callers.extend(self.remove(reservation, now));
             }
         }
         callers
+    }
+
+    /// Updates the scheduler's share of `budget`.
+    pub fn charge_budget(&mut self, budget: &mut SchedulerBudget, now: Timestamp) {
+        budget.charge_tested_rows(self.tested_row_count.take(), now);
+        self.claim_guard = Some(budget.charge_claims(self.claim_count));
     }
 
     pub fn is_empty(&self) -> bool {
