@@ -8,23 +8,34 @@ use futures_util::{Stream, StreamExt, stream};
 use stampede_core::transaction::{CommittedIntent, Snapshot};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogPosition, PartitionId};
-use stampede_protocol::mutation::{Space, VersionedMutation};
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::file::{BackupInfo, Index, PartitionImage, read_index, read_range, verify_checksum};
 use crate::{BackupError, ReportProgress};
 
-/// The total size of the partitions that are loaded at once, unless one is larger.
+/// The total memory of the partitions that are loaded at once, unless one is larger.
 const MEMORY_BUDGET_KIB: u32 = 1 << 20;
+/// An upper bound of what a store and the expiry index add to one record, besides a copy of its key.
+const RECORD_OVERHEAD_BYTES: usize = 128;
+
+/// What one pass over the records of a partition has found.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct ImageSummary {
+    /// The hash of all bytes.
+    hash: u64,
+    /// An upper bound of the memory of its [`Snapshot`].
+    memory_bytes: usize,
+}
 
 /// A verified backup file.
 pub struct Backup {
     file: File,
     index: Index,
     committed_intents: BTreeSet<CommittedIntent>,
-    /// The hash of each partition's verified bytes, which each later read must match.
-    image_hashes: Vec<u64>,
+    /// The summary of each partition's verified bytes, which each later read must match.
+    summaries: Vec<ImageSummary>,
 }
 
 /// The result of processing one partition, which keeps its share of the memory budget.
@@ -39,14 +50,14 @@ impl Backup {
     pub fn open(file: File, report: ReportProgress) -> Result<Arc<Self>, BackupError> {
         let index = read_index(&file, report)?;
         let mut backup =
-            Self { file, index, committed_intents: BTreeSet::new(), image_hashes: Vec::new() };
+            Self { file, index, committed_intents: BTreeSet::new(), summaries: Vec::new() };
         for partition in backup.iterate_partitions() {
             report("reading", partition.0.into(), backup.index.images.len() as u64);
-            let (decisions, hash) = backup.load_spaces(partition, &[Space::Decisions])?;
+            let (decisions, summary) = backup.load_spaces(partition, &[Space::Decisions])?;
             let intents = (decisions.list_committed_intents())
                 .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
             backup.committed_intents.extend(intents);
-            backup.image_hashes.push(hash);
+            backup.summaries.push(summary);
         }
         // The file may have changed between the first verification and the hashing.
         verify_checksum(&backup.file, report)?;
@@ -92,14 +103,13 @@ impl Backup {
     pub(crate) fn map_snapshots<T: Send + 'static>(
         self: &Arc<Self>,
         tables: &[String],
-        convert: impl Fn(PartitionId, &Snapshot) -> Result<T, BackupError> + Clone + Send + 'static,
+        convert: impl Fn(PartitionId, Snapshot) -> Result<T, BackupError> + Clone + Send + 'static,
     ) -> impl Stream<Item = Result<Loaded<T>, BackupError>> + Unpin {
         let memory = Arc::new(Semaphore::new(MEMORY_BUDGET_KIB as usize));
         let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
         // Permits are taken in partition order, so a later partition never starves an earlier one.
         let reservations = stream::iter(self.iterate_partitions()).then(move |partition| {
-            let chunks = &self.get_image(partition).chunks;
-            let size_kib = chunks.iter().map(|chunk| chunk.end - chunk.start).sum::<u64>() >> 10;
+            let size_kib = self.summaries[usize::from(partition.0)].memory_bytes as u64 >> 10;
             let permit = Arc::clone(&memory)
                 .acquire_many_owned(size_kib.min(MEMORY_BUDGET_KIB.into()) as u32);
             async move { (partition, permit.await.expect("the semaphore is never closed")) }
@@ -107,14 +117,14 @@ impl Backup {
         let tasks = reservations.map(move |(partition, _memory_permit)| {
             let (backup, convert, tables) = (Arc::clone(self), convert.clone(), tables.to_vec());
             tokio::task::spawn_blocking(move || {
-                let (mut snapshot, hash) = backup.load_spaces(partition, &Space::ALL)?;
-                if hash != backup.image_hashes[usize::from(partition.0)] {
+                let (mut snapshot, summary) = backup.load_spaces(partition, &Space::ALL)?;
+                if summary != backup.summaries[usize::from(partition.0)] {
                     let cause = "its bytes have changed since they were verified";
                     return Err(BackupError::from_bad_record(partition, cause));
                 }
                 (snapshot.settle_intents(&backup.committed_intents, &tables))
                     .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
-                Ok(Loaded { partition, value: convert(partition, &snapshot)?, _memory_permit })
+                Ok(Loaded { partition, value: convert(partition, snapshot)?, _memory_permit })
             })
         });
         Box::pin(
@@ -126,22 +136,24 @@ impl Backup {
         &self.index.images[usize::from(partition.0)]
     }
 
-    /// Also returns a hash of all bytes of the partition.
     fn load_spaces(
         &self,
         partition: PartitionId,
         spaces: &[Space],
-    ) -> Result<(Snapshot, u64), BackupError> {
+    ) -> Result<(Snapshot, ImageSummary), BackupError> {
         let image = self.get_image(partition);
         let mut snapshot = Snapshot::new(partition, image.position.index, rand::random());
-        let (mut buffer, mut hash) = (Vec::new(), 0);
+        let (mut buffer, mut summary) = (Vec::new(), ImageSummary::default());
         let tail_chunks = self.index.tails.get(&partition).into_iter().flatten();
         for (chunk_index, chunk) in image.chunks.iter().chain(tail_chunks).enumerate() {
             read_range(&self.file, chunk.clone(), &mut buffer)?;
-            hash = xxh3_64_with_seed(&buffer, hash);
+            summary.hash = xxh3_64_with_seed(&buffer, summary.hash);
+            summary.memory_bytes += buffer.len();
             for record in VersionedMutation::iterate(&buffer) {
                 let record =
                     record.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
+                let Mutation { group, sort_key, .. } = record.mutation;
+                summary.memory_bytes += RECORD_OVERHEAD_BYTES + group.len() + sort_key.len();
                 if chunk_index >= image.chunks.len() {
                     snapshot.apply_tail_record(record);
                 } else if spaces.contains(&record.mutation.space) {
@@ -150,6 +162,9 @@ impl Backup {
                 }
             }
         }
-        Ok((snapshot, hash))
+        Ok((snapshot, summary))
     }
 }
+
+#[cfg(test)]
+mod tests;

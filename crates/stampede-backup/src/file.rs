@@ -106,8 +106,13 @@ impl BackupWriter {
 
     /// Returns whether the sources should wait for the output.
     pub fn is_congested(&self) -> bool {
+        self.count_queued_bytes() > MAX_QUEUED_BYTES
+    }
+
+    /// Returns the size of the chunks that wait for the output.
+    pub fn count_queued_bytes(&self) -> u64 {
         let is_running = self.thread.as_ref().is_some_and(|thread| !thread.is_finished());
-        is_running && self.length - self.written_length.load(Ordering::Relaxed) > MAX_QUEUED_BYTES
+        if is_running { self.length - self.written_length.load(Ordering::Relaxed) } else { 0 }
     }
 
     /// Appends `index` and the footer, and waits until everything is written.

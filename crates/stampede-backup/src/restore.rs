@@ -113,7 +113,7 @@ pub async fn restore_backup(
 
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
-        Ok(encode_image(snapshot, source.get_position(partition), info.cluster.id))
+        Ok(encode_image(&snapshot, source.get_position(partition), info.cluster.id))
     });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {

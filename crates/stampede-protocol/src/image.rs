@@ -33,6 +33,8 @@ pub enum ImageAction {
     Acknowledge(u64),
     /// Ends the stream.
     Cancel,
+    /// Closes the window until the next [`Self::Acknowledge`]. Like that, it keeps the stream alive.
+    Pause,
 }
 
 /// One part of a stream.

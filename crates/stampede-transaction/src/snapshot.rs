@@ -218,6 +218,11 @@ impl Snapshot {
         self.state.get_store(Space::Rows).get_record_count() as u64
     }
 
+    /// Returns the memory that the records occupy.
+    pub fn get_byte_count(&self) -> u64 {
+        self.state.get_byte_count()
+    }
+
     /// Iterates over the records of all key spaces but the expiry index, for a restore at
     /// `restore_index`. The settled changes that have no position in the source get that index, so that
     /// they follow every position that the source has issued.

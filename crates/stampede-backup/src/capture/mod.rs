@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use self::source::{Command, Report, Source};
+use self::source::{Command, Report, Source, is_congested};
 use self::stream::{Event, StreamCut};
 use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, fetch_client_generation, query_primary};
 use crate::error::create_unavailable_error;
@@ -160,9 +160,17 @@ impl Capture {
             TransactionRequest::LogMarker(marker),
         )
         .await?;
-        let mut images = BTreeMap::new();
+        let (mut images, mut deadline) = (BTreeMap::new(), Instant::now() + MARKER_TIMEOUT);
         while images.len() < self.partitions.len() {
-            let Ok(event) = timeout(MARKER_TIMEOUT, self.receive_event()).await else {
+            // The streams deliver nothing while they wait for the output.
+            if is_congested(&self.writer) {
+                deadline = Instant::now() + MARKER_TIMEOUT;
+            }
+            let poll_deadline = deadline.min(Instant::now() + RETRY_DELAY);
+            let Ok(event) = timeout_at(poll_deadline, self.receive_event()).await else {
+                if poll_deadline < deadline {
+                    continue;
+                }
                 for partition in self.iterate_partitions().filter(|id| !images.contains_key(id)) {
                     let error = create_unavailable_error("its stream did not deliver the marker");
                     self.handle_failure(partition, error)?;
@@ -173,6 +181,7 @@ impl Capture {
                 (partition, _) if images.contains_key(&partition) => {}
                 (partition, Event::Cut(number, image)) if number == marker => {
                     images.insert(partition, image);
+                    deadline = Instant::now() + MARKER_TIMEOUT;
                     report("cutting", images.len() as u64, self.partitions.len() as u64);
                 }
                 (_, Event::Cut(number, _)) if number < marker => {}

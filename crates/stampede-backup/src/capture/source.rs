@@ -30,6 +30,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
 /// How often the streams that wait for the output are checked.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// The queued output at which the streams are paused. Each has a window of its own, and thousands of
+/// those would exceed the memory of the command. A pause moves the backlog to the servers' logs.
+const PAUSE_BYTES: u64 = 512 << 20;
 
 pub(super) enum Command {
     /// Starts a stream with this id.
@@ -58,6 +61,8 @@ pub(super) struct Source {
     max_pass_count: usize,
     /// Whether acknowledgements have been withheld because the output is congested.
     is_withholding: bool,
+    /// Whether the queued output has reached [`PAUSE_BYTES`] since then.
+    is_paused: bool,
     unsent_requests: Vec<(PartitionId, RequestBody<'static>)>,
 }
 
@@ -79,6 +84,7 @@ impl Source {
             pass_count: 0,
             max_pass_count: MAX_PASS_COUNT,
             is_withholding: false,
+            is_paused: false,
             unsent_requests,
         }
     }
@@ -130,10 +136,7 @@ impl Source {
                     self.queue_keepalives();
                 }
             }
-            if self.is_withholding && !is_congested(&self.writer) {
-                self.is_withholding = false;
-                self.queue_acknowledgements(|stream| stream.poll_acknowledgement(false));
-            }
+            self.update_flow_control();
             if is_open {
                 self.start_streams()
             } else {
@@ -147,6 +150,21 @@ impl Source {
         }
         // Closing a socket with unread input would discard the cancellations.
         connection.call(PartitionId::NONE, RequestBody::Ping).await.map(drop)
+    }
+
+    /// Pauses or resumes the streams, according to the queued output.
+    fn update_flow_control(&mut self) {
+        if is_congested(&self.writer) {
+            self.is_withholding = true;
+            let queued_bytes =
+                self.writer.lock().expect("a panic aborts the process").count_queued_bytes();
+            if queued_bytes >= PAUSE_BYTES && !std::mem::replace(&mut self.is_paused, true) {
+                self.queue_keepalives();
+            }
+        } else if std::mem::take(&mut self.is_withholding) {
+            let was_paused = std::mem::take(&mut self.is_paused);
+            self.queue_acknowledgements(|stream| stream.poll_acknowledgement(was_paused));
+        }
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -196,14 +214,16 @@ impl Source {
 
     fn queue_keepalives(&mut self) {
         self.unsent_requests.push((PartitionId::NONE, RequestBody::Ping));
-        if self.is_withholding {
+        if self.is_paused {
+            self.queue_acknowledgements(|_| Some(ImageAction::Pause));
+        } else if self.is_withholding {
             self.queue_acknowledgements(|stream| Some(stream.repeat_acknowledgement()));
         } else {
             self.queue_acknowledgements(|stream| stream.poll_acknowledgement(true));
         }
     }
 
-    fn queue_acknowledgements(&mut self, get_action: fn(&mut Stream) -> Option<ImageAction>) {
+    fn queue_acknowledgements(&mut self, get_action: impl Fn(&mut Stream) -> Option<ImageAction>) {
         for (&partition, stream) in &mut self.streams {
             let action = get_action(stream);
             self.unsent_requests
@@ -213,6 +233,7 @@ impl Source {
 
     fn start_streams(&mut self) {
         while self.pass_count < self.max_pass_count
+            && !self.is_withholding
             && let Some((partition, stream_id)) = self.queued_streams.pop_front()
         {
             self.streams.insert(partition, Stream::new(stream_id, self.tables.is_empty()));
@@ -239,7 +260,7 @@ impl Source {
     }
 }
 
-fn is_congested(writer: &Mutex<BackupWriter>) -> bool {
+pub(super) fn is_congested(writer: &Mutex<BackupWriter>) -> bool {
     writer.lock().expect("a panic aborts the process").is_congested()
 }
 
@@ -249,4 +270,42 @@ fn create_request(
     action: ImageAction,
 ) -> (PartitionId, RequestBody<'static>) {
     (partition, RequestBody::Image(ImageRequest { stream_id, action }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn poll_actions(source: &mut Source) -> Vec<ImageAction> {
+        source.update_flow_control();
+        source.start_streams();
+        let get_action = |(_, body)| match body {
+            RequestBody::Image(request) => Some(request.action),
+            _ => None,
+        };
+        source.unsent_requests.drain(..).filter_map(get_action).collect()
+    }
+
+    #[test]
+    fn blocked_output_pauses_the_streams_and_starts_no_other() {
+        let (mut reader, output) = io::pipe().unwrap();
+        let writer = Arc::new(Mutex::new(BackupWriter::new(output).unwrap()));
+        let (commands, reports) = (mpsc::unbounded_channel().1, mpsc::unbounded_channel().0);
+        let source = &mut Source::new(commands, reports, writer.clone(), Vec::new());
+        source.handle_command(Command::Open(PartitionId(0), 1));
+        assert!(matches!(poll_actions(source)[..], [ImageAction::Start { .. }]));
+
+        writer.lock().unwrap().write_chunk(vec![0; PAUSE_BYTES as usize]).unwrap();
+        source.handle_command(Command::Open(PartitionId(1), 2));
+        assert!(matches!(poll_actions(source)[..], [ImageAction::Pause]));
+        source.queue_keepalives();
+        assert!(matches!(poll_actions(source)[..], [ImageAction::Pause]));
+
+        std::thread::spawn(move || io::copy(&mut reader, &mut io::sink()));
+        while is_congested(&writer) {
+            std::thread::sleep(CONGESTION_POLL_INTERVAL);
+        }
+        let actions = poll_actions(source);
+        assert!(matches!(actions[..], [ImageAction::Acknowledge(0), ImageAction::Start { .. }]));
+    }
 }

@@ -76,6 +76,10 @@ impl OutgoingImage {
         self.stage == Stage::Finished
     }
 
+    pub fn is_aborting(&self) -> bool {
+        self.stage == Stage::Aborting
+    }
+
     /// Makes `Aborted` the next and last part.
     pub fn abort(&mut self) {
         if !self.is_finished() {

@@ -32,6 +32,7 @@ struct Stream {
     request_id: u64,
     stream_id: u64,
     window: StreamWindow,
+    is_paused: bool,
     last_activity: Timestamp,
     image: OutgoingImage,
     /// The only tables whose rows are sent, or `None` for a complete image.
@@ -85,6 +86,7 @@ impl ImageSender {
                     request_id,
                     stream_id,
                     window,
+                    is_paused: false,
                     last_activity,
                     image,
                     tables: None,
@@ -93,7 +95,11 @@ impl ImageSender {
             (ImageAction::Acknowledge(offset), Some(index)) => {
                 let stream = &mut self.streams[index];
                 stream.window.record_acknowledgement(offset, turn);
-                stream.last_activity = turn.now;
+                (stream.is_paused, stream.last_activity) = (false, turn.now);
+            }
+            (ImageAction::Pause, Some(index)) => {
+                let stream = &mut self.streams[index];
+                (stream.is_paused, stream.last_activity) = (true, turn.now);
             }
             (ImageAction::Cancel, Some(index)) => drop(self.streams.remove(index)),
             _ => {}
@@ -147,7 +153,7 @@ impl ImageSender {
                 stream.image.abort();
             }
             while *byte_budget > 0
-                && (is_lost || stream.window.has_capacity())
+                && (stream.image.is_aborting() || !stream.is_paused && stream.window.has_capacity())
                 && let Some(part) = stream.image.poll_part(source, settings.image_chunk_bytes)
             {
                 *byte_budget = byte_budget.saturating_sub(part.get_size());

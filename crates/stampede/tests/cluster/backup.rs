@@ -2,6 +2,7 @@
 
 mod feed_positions;
 mod markers;
+mod paused_streams;
 mod repeated_restores;
 
 use std::collections::BTreeMap;
