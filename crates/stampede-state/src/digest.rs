@@ -22,6 +22,9 @@ const RECORD_COST_BYTES: usize = 64;
 pub(crate) struct DigestPass {
     cursor: StateCursor,
     sum: u64,
+    /// How much writes have added to the unvisited records since the last step. The next step visits
+    /// that much beyond its budget, or appends could outpace the pass without end.
+    growth_bytes: i64,
 }
 
 impl DigestPass {
@@ -33,7 +36,7 @@ impl DigestPass {
                 pass.add_record(space, Record { key: Key::default(), version, value }, 1);
             }
         }
-        pass
+        Self { growth_bytes: 0, ..pass }
     }
 
     /// Continues the pass until `byte_budget` is zero. Returns the digest once it is complete.
@@ -43,13 +46,14 @@ impl DigestPass {
         stores: &[Store],
         byte_budget: &mut usize,
     ) -> Option<Digest> {
+        let extra_bytes = std::mem::take(&mut self.growth_bytes).max(0) as usize;
+        let mut remaining_bytes = byte_budget.saturating_add(extra_bytes);
         let is_complete = self.cursor.visit_records(keys, stores, |space, record| {
             self.sum = self.sum.wrapping_add(hash_record(space, record));
-            let byte_count =
-                record.key.group.len() + record.key.sort_key.len() + record.value.len();
-            *byte_budget = byte_budget.saturating_sub(RECORD_COST_BYTES + byte_count);
-            *byte_budget > 0
+            remaining_bytes = remaining_bytes.saturating_sub(compute_cost_bytes(record));
+            remaining_bytes > 0
         });
+        *byte_budget = remaining_bytes.min(*byte_budget);
         is_complete.then_some(Digest(self.sum))
     }
 
@@ -72,8 +76,13 @@ impl DigestPass {
     }
 
     fn add_record(&mut self, space: Space, record: Record<'_>, factor: i64) {
+        self.growth_bytes -= factor * compute_cost_bytes(record) as i64;
         self.sum = self.sum.wrapping_add(hash_record(space, record).wrapping_mul(factor as u64));
     }
+}
+
+fn compute_cost_bytes(record: Record<'_>) -> usize {
+    RECORD_COST_BYTES + record.key.group.len() + record.key.sort_key.len() + record.value.len()
 }
 
 fn hash_record(space: Space, record: Record<'_>) -> u64 {
@@ -135,6 +144,27 @@ mod tests {
             assert!(step_count > 50, "the budget allowed the pass in {step_count} steps");
             assert_eq!(digest, compute_digest(&mut idle), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn digest_ends_although_appends_outpace_its_budget() {
+        let (mut state, mut numbers) = (PartitionState::new(1), 0_u32..);
+        let mut append_records = |state: &mut PartitionState| {
+            for number in numbers.by_ref().take(20) {
+                let sort_key = &number.to_be_bytes();
+                let mutation =
+                    Mutation { space: Space::Rows, group: b"a", sort_key, value: Some(b"") };
+                state.apply_record(VersionedMutation { version: 1, mutation });
+            }
+        };
+        append_records(&mut state);
+        let expected = compute_digest(&mut state);
+        state.start_digest();
+        let digest = (0..20).find_map(|_| {
+            append_records(&mut state);
+            state.advance_digest(&mut 200)
+        });
+        assert_eq!(digest, Some(expected));
     }
 
     #[test]
