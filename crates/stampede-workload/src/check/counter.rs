@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
+
 use super::graph::{Dependency, DependencyGraph, Interval, Write};
 use super::report::{AnomalyKind, Findings, Violation};
 use crate::history::{
@@ -42,6 +44,12 @@ struct Condition {
     is_true: bool,
     /// What it means if the result is impossible.
     anomaly_kind: AnomalyKind,
+}
+
+impl Condition {
+    fn is_favored_by(&self, add: &Add) -> bool {
+        (add.delta > 0) == self.is_true
+    }
 }
 
 /// What one operation does to its counter.
@@ -184,6 +192,33 @@ impl Counters {
             counter.add_dependencies(key, graph);
             Ok(())
         });
+    }
+
+    /// Orders each condition against the concurrent additions that decide its result. Returns whether that
+    /// has added an edge which is not in `inferred_edges`.
+    pub fn infer_dependencies(
+        &self,
+        intervals: &[Interval],
+        inferred_edges: &mut FxHashSet<(TransactionIndex, TransactionIndex)>,
+        graph: &mut DependencyGraph,
+    ) -> bool {
+        let previous_count = inferred_edges.len();
+        for (&key, counter) in &self.0 {
+            for condition in &counter.conditions {
+                for (bit, add) in counter.iterate_decisive_adds(condition, intervals) {
+                    let (write, tester) = (Write::Add { key, bit }, condition.tester);
+                    let (source, target, cause) = if condition.is_favored_by(&add) {
+                        (add.writer, tester, Dependency::WriteRead(write))
+                    } else {
+                        (tester, add.writer, Dependency::ReadWrite(write))
+                    };
+                    if inferred_edges.insert((source, target)) {
+                        graph.add(source, target, cause);
+                    }
+                }
+            }
+        }
+        inferred_edges.len() > previous_count
     }
 
     /// Reports the conditions whose result is impossible, given when each transaction serialized.
@@ -333,30 +368,13 @@ impl Counter {
         Ok(())
     }
 
-    /// Checks the condition against the most favorable value that its transaction can have met.
     fn check_condition(
         &self,
         condition: &Condition,
         intervals: &[Interval],
     ) -> Result<(), Violation> {
         let &Condition { tester, minimum, is_true, anomaly_kind } = condition;
-        let Interval { first, last } = intervals[tester];
-        let other_adds = self.iterate_unaborted_adds().filter(|add| add.writer != tester);
-        let is_favorable = |add: &&Add| (add.delta > 0) == is_true;
-        // A favorable addition counts as early as it can apply, and any other as late as it can.
-        let compute_value = |event_index: EventIndex| -> i64 {
-            let is_applied = |add: &&Add| match intervals[add.writer] {
-                interval if is_favorable(add) => interval.first <= event_index,
-                interval => interval.last < event_index,
-            };
-            other_adds.clone().filter(is_applied).map(|add| add.delta).sum()
-        };
-        let mut values = (other_adds.clone().filter(is_favorable))
-            .map(|add| intervals[add.writer].first)
-            .filter(|event_index| (first..=last).contains(event_index))
-            .chain([first])
-            .map(compute_value);
-        if values.any(|value| (value >= minimum) == is_true) {
+        if self.is_possible(condition, None, intervals) {
             return Ok(());
         }
         let relation = if is_true { "below" } else { "at least" };
@@ -364,5 +382,49 @@ impl Counter {
             "the value was {relation} {minimum} throughout T{tester}, which observed the opposite"
         );
         Err((anomaly_kind, vec![tester], message))
+    }
+
+    /// Iterates over the concurrent additions that have only one order against a possible `condition`.
+    fn iterate_decisive_adds(
+        &self,
+        condition: &Condition,
+        intervals: &[Interval],
+    ) -> impl Iterator<Item = (u8, Add)> {
+        let Interval { first, last } = intervals[condition.tester];
+        self.iterate_adds(u64::MAX).filter(move |&(bit, add)| {
+            let interval = intervals[add.writer];
+            (!add.is_aborted && add.writer != condition.tester)
+                && (interval.first <= last && first <= interval.last)
+                && !self.is_possible(condition, Some(bit), intervals)
+                && self.is_possible(condition, None, intervals)
+        })
+    }
+
+    /// Tests `condition` against the most favorable value that its transaction can have met, if the
+    /// addition `adverse_bit` has the less favorable order against it.
+    fn is_possible(
+        &self,
+        condition: &Condition,
+        adverse_bit: Option<u8>,
+        intervals: &[Interval],
+    ) -> bool {
+        let &Condition { tester, minimum, is_true, .. } = condition;
+        let Interval { first, last } = intervals[tester];
+        let other_adds =
+            self.adds.iter().filter(|(_, add)| !add.is_aborted && add.writer != tester);
+        // A favorable addition counts as early as it can apply, and any other as late as it can.
+        let compute_value = |event_index: EventIndex| -> i64 {
+            let is_applied = |&(&bit, add): &(&u8, &Add)| match intervals[add.writer] {
+                _ if Some(bit) == adverse_bit => !condition.is_favored_by(add),
+                interval if condition.is_favored_by(add) => interval.first <= event_index,
+                interval => interval.last < event_index,
+            };
+            other_adds.clone().filter(is_applied).map(|(_, add)| add.delta).sum()
+        };
+        (other_adds.clone().filter(|(_, add)| condition.is_favored_by(add)))
+            .map(|(_, add)| intervals[add.writer].first)
+            .filter(|event_index| (first..=last).contains(event_index))
+            .chain([first])
+            .any(|event_index| (compute_value(event_index) >= minimum) == is_true)
     }
 }

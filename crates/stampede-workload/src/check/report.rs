@@ -121,6 +121,10 @@ impl<'a> Findings<'a> {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.anomalies.is_empty()
+    }
+
     pub fn into_report(self) -> CheckReport {
         let count_outcomes = |predicate: fn(Outcome) -> bool| {
             let transactions = self.history.get_transactions().iter();

@@ -270,3 +270,16 @@ fn names_cause_of_parse_error() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn conditions_on_two_keys_must_have_their_results_together() {
+    for (exists, expected) in [(true, &[AnomalyKind::FracturedRead][..]), (false, &[])] {
+        let transcript = format!(
+            r#"0 invoke ["insert","a",0],["insert","b",0]
+               1 invoke ["exists","a",null],["guard","b",1]
+               0 ok ["insert","a",0],["insert","b",0]
+               1 fail:1:1 ["exists","a",{exists}],["guard","b",1]"#
+        );
+        assert_anomalies(expected, &transcript);
+    }
+}
