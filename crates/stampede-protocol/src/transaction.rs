@@ -74,6 +74,9 @@ pub enum TransactionRequest<'a> {
     /// Records that earlier requests may have gone to another cluster, like those from before `init`.
     /// Answered by [`TransactionResponse::Committed`].
     RecordImport,
+    /// Sends the partition's marker to this partition, which logs it unless the message is lost. Answered
+    /// like [`Self::LogMarker`].
+    SendMarker(PartitionId),
 }
 
 /// A transaction to run.

@@ -22,7 +22,7 @@ use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
-use crate::marker::{handle_marker_request, log_marker};
+use crate::marker::{handle_marker_request, log_marker, send_marker};
 use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
@@ -220,6 +220,7 @@ impl Engine {
                 TransactionRequest::LogMarker(marker) => {
                     handle_marker_request(context, caller, marker)
                 }
+                TransactionRequest::SendMarker(receiver) => send_marker(context, caller, receiver),
                 TransactionRequest::IsAwaitingRestore => {
                     bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
                     Ok(())
@@ -408,7 +409,8 @@ fn get_required_access(request: &TransactionRequest) -> AccessLevel {
         | TransactionRequest::GetKeyHorizon
         | TransactionRequest::ScanTable(_)
         | TransactionRequest::Feed(_)
-        | TransactionRequest::LogMarker(_) => AccessLevel::ReadOnly,
+        | TransactionRequest::LogMarker(_)
+        | TransactionRequest::SendMarker(_) => AccessLevel::ReadOnly,
         TransactionRequest::SetAwaitingRestore { .. } | TransactionRequest::IsAwaitingRestore => {
             AccessLevel::Admin
         }

@@ -1,7 +1,9 @@
 //! The markers that cut a consistent backup.
 
-use stampede_protocol::error::Error;
+use stampede_protocol::commit::AttemptId;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::AccessLevel;
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::MARKER_GROUP;
 
 use crate::bulk_requests::hold_value;
@@ -9,6 +11,7 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::expiry;
 use crate::marks::Mark;
+use crate::messenger::ImmediateMessage;
 use crate::records::write_metadata;
 
 /// A snapshot of tables needs a marker too, so any reader may log one up to this. It exceeds the
@@ -28,6 +31,24 @@ pub(crate) fn handle_marker_request(
         caller.client.access.require_level(AccessLevel::Admin)?;
     }
     log_marker(context, marker);
+    hold_value(context, caller, context.service.marker);
+    Ok(())
+}
+
+/// Passes the marker to `receiver`. Above the readers' limit, this proves to `receiver` that the marker is
+/// in use, so a reader can still raise the highest marker only by one at a time.
+pub(crate) fn send_marker(
+    context: &mut Context,
+    caller: Caller,
+    receiver: PartitionId,
+) -> Result<(), Error> {
+    if receiver.0 >= context.get_partition_count() {
+        let message = format!("the receiver {receiver} of a marker is no data partition");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    // Every commit message carries the marker, and this one concerns no attempt.
+    let address = context.messenger.locate_primary(receiver, AttemptId { issuer: 0, number: 0 });
+    context.send_message(address, ImmediateMessage::Running);
     hold_value(context, caller, context.service.marker);
     Ok(())
 }

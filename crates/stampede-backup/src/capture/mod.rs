@@ -1,7 +1,8 @@
 //! Takes one consistent cut of all partitions while they serve.
 //!
 //! Each partition streams its image and then follows its log. Once all are following, every
-//! partition logs a new marker, and each stream is cut at that marker (Chandy-Lamport). Partitions
+//! partition logs a new marker, and each stream is cut at the first marker that is at least as high
+//! (Chandy-Lamport), so the markers of other commands delay nothing. Partitions
 //! log a marker before they handle a message that was sent after it, so the cut holds whole
 //! transactions. If a stream breaks before its marker, it starts again and a new marker is used.
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
 use stampede_client::{Client, ClientOptions, Target};
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route};
 use stampede_protocol::transaction::TransactionRequest;
@@ -26,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::source::{Command, Report, Source, is_congested};
 use self::stream::{Event, StreamCut};
-use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, fetch_client_generation, query_primary};
+use crate::cluster::{REQUEST_CONCURRENCY, fetch_client_generation, query_primary};
 use crate::error::create_unavailable_error;
 use crate::file::{BackupWriter, Index, get_unix_time};
 use crate::{BackupError, BackupInfo, ReportProgress};
@@ -147,19 +148,17 @@ impl Capture {
     }
 
     /// Logs a new marker everywhere. Returns the images that end at it, or `None` if a stream broke
-    /// first or the marker of a concurrent backup superseded it.
+    /// first.
     async fn cut_streams(
         &mut self,
         report: ReportProgress<'_>,
     ) -> Result<Option<BTreeMap<PartitionId, StreamCut>>, BackupError> {
-        let marker = self.choose_marker().await?;
+        let (marker, origin) = self.choose_marker().await?;
         report("cutting", 0, self.partitions.len() as u64);
-        call_primaries(
-            &self.client,
-            self.iterate_partitions(),
-            TransactionRequest::LogMarker(marker),
-        )
-        .await?;
+        let log_marker = |partition| self.log_marker(partition, marker, origin);
+        futures_util::stream::iter(self.iterate_partitions().map(Ok))
+            .try_for_each_concurrent(REQUEST_CONCURRENCY, log_marker)
+            .await?;
         let (mut images, mut deadline) = (BTreeMap::new(), Instant::now() + MARKER_TIMEOUT);
         while images.len() < self.partitions.len() {
             // The streams deliver nothing while they wait for the output.
@@ -179,7 +178,7 @@ impl Capture {
             };
             match event? {
                 (partition, _) if images.contains_key(&partition) => {}
-                (partition, Event::Cut(number, image)) if number == marker => {
+                (partition, Event::Cut(number, image)) if number >= marker => {
                     images.insert(partition, image);
                     deadline = Instant::now() + MARKER_TIMEOUT;
                     report("cutting", images.len() as u64, self.partitions.len() as u64);
@@ -196,13 +195,41 @@ impl Capture {
 
     /// Returns a marker that no primary had logged when the call began, so a cut at it holds every
     /// earlier commit. The streams do not show that, because they may come from lagging copies.
-    async fn choose_marker(&self) -> Result<u64, BackupError> {
+    /// Also returns the partition with the highest marker.
+    async fn choose_marker(&self) -> Result<(u64, PartitionId), BackupError> {
         let fetch_marker = |partition| {
             query_primary::<u64>(&self.client, partition, TransactionRequest::LogMarker(0))
         };
         let markers = futures_util::stream::iter(self.iterate_partitions()).map(fetch_marker);
-        let markers: Vec<u64> = markers.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
-        Ok(markers.into_iter().fold(self.highest_marker, u64::max).saturating_add(1))
+        let markers: Vec<u64> = markers.buffered(REQUEST_CONCURRENCY).try_collect().await?;
+        let (marker, origin) = markers
+            .into_iter()
+            .zip(self.iterate_partitions())
+            .max()
+            .expect("a cluster has a partition");
+        Ok((marker.max(self.highest_marker).saturating_add(1), origin))
+    }
+
+    /// Has `partition` log `marker`, whose predecessor `origin` has logged. Without the admin token, a
+    /// partition accepts a high marker only as the successor of its own, so `origin` first sends that.
+    async fn log_marker(
+        &self,
+        partition: PartitionId,
+        marker: u64,
+        origin: PartitionId,
+    ) -> Result<(), BackupError> {
+        let deadline = Instant::now() + MARKER_TIMEOUT;
+        loop {
+            match query_primary(&self.client, partition, TransactionRequest::LogMarker(marker))
+                .await
+            {
+                Err(BackupError::Partition { source, .. })
+                    if source.code == ErrorCode::PermissionDenied && Instant::now() < deadline => {}
+                result => return result,
+            }
+            query_primary::<u64>(&self.client, origin, TransactionRequest::SendMarker(partition))
+                .await?;
+        }
     }
 
     fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {

@@ -1,5 +1,7 @@
 //! Serves images of a replica to learners and to clients that take a backup.
 
+use std::cmp::Reverse;
+
 use stampede_base::Turn;
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::id::PartitionId;
@@ -76,7 +78,8 @@ impl ImageSender {
         match (action, self.streams.iter().position(is_addressed)) {
             (ImageAction::Start { is_following }, None) => {
                 let mut image = OutgoingImage::new(source, is_following);
-                if self.streams.len() >= MAX_STREAM_COUNT {
+                let active_images = self.iterate_images().filter(|image| !image.is_aborting());
+                if active_images.count() >= MAX_STREAM_COUNT {
                     image.abort();
                 }
                 let window = StreamWindow::new(receiver, turn.settings.image_window_bytes);
@@ -106,20 +109,24 @@ impl ImageSender {
         }
     }
 
-    /// Limits the stream that `receiver` has just started to `tables`.
+    /// Limits the stream that `receiver` has just started to `tables`. If there are too many such streams,
+    /// it aborts the newest one of the lowest access level, so that a token cannot exclude higher ones.
     pub fn select_tables(&mut self, receiver: Destination, stream_id: u64, tables: Vec<String>) {
-        let is_full = self.streams.iter().filter(|stream| stream.tables.is_some()).count()
-            >= MAX_TABLE_STREAM_COUNT;
         let mut new_streams = self.streams.iter_mut().filter(|stream| stream.tables.is_none());
         if let Some(stream) =
             new_streams.find(|stream| (stream.receiver, stream.stream_id) == (receiver, stream_id))
         {
             stream.image.select_tables(&tables);
             stream.tables = Some(tables);
-            if is_full {
-                stream.image.abort();
-            }
         }
+        let is_active =
+            |stream: &&mut Stream| stream.tables.is_some() && !stream.image.is_aborting();
+        let mut streams = Vec::from_iter(self.streams.iter_mut().filter(is_active));
+        streams.sort_by_key(|stream| match stream.receiver {
+            Destination::Client(client) => Some(Reverse(client.access)),
+            _ => None,
+        });
+        streams.into_iter().skip(MAX_TABLE_STREAM_COUNT).for_each(|stream| stream.image.abort());
     }
 
     /// Queues the streams, if any, for [`Self::send_parts`]. A backup keeps a stream open on every
