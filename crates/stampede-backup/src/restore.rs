@@ -93,6 +93,7 @@ pub async fn restore_backup(
     if backup_count != cluster_count {
         return Err(BackupError::PartitionCountMismatch { backup_count, cluster_count });
     }
+    client.check_server_release("a restore").await?;
     // Only this settles the intents, and a backup that does not load must change nothing.
     backup.count_rows(report).await?;
     let (restore_id, ref restored_partitions) =

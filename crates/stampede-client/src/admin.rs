@@ -162,6 +162,23 @@ where
 
 /// The operator's requests. All but [`Self::get_cluster_status`] need the admin token.
 impl Client {
+    /// Fails if the servers are too old for `operation`, which starts the message.
+    #[doc(hidden)]
+    pub async fn check_server_release(&self, operation: &str) -> Result<(), Error> {
+        // Earlier releases cannot decode this request, which any token may send.
+        match self.call(Target::Primary(PartitionId(0)), &RequestBody::GetSourceClusters).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest => {
+                let message = format!(
+                    "{operation} needs servers of this program's release, but they run an earlier one; \
+                     use the program or client of their release, or upgrade the servers first"
+                );
+                Err(Error::new(ErrorCode::InvalidRequest, message))
+            }
+            // The requests of the operation retry or report any other error.
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the state of every server and partition. If the planner is unavailable, it collects
     /// the state from the servers, and [`ClusterStatus::planner`] is `None`.
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus, Error> {

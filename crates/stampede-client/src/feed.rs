@@ -217,7 +217,11 @@ impl Client {
     }
 
     async fn issue_fencing_token(&self) -> Result<FencingToken, Error> {
-        decode_results(&self.call_feed(FIRST_PARTITION, &FeedRequest::IssueToken).await?)
+        let results = self.call_feed(FIRST_PARTITION, &FeedRequest::IssueToken).await;
+        if results.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+            self.check_server_release("creating or deleting a feed").await?;
+        }
+        decode_results(&results?)
     }
 
     async fn run_on_partitions<V: Send + 'static, F>(

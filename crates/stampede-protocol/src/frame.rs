@@ -61,6 +61,10 @@ impl<'a> Frame<'a> {
     }
 }
 
+/// Follows the cause in the refusal of a request that does not decode.
+pub const RELEASE_MISMATCH_HINT: &str = "if the command or client is of another release of Stampede, \
+                                         use that of the servers' release";
+
 /// A message that servers send often enough for it to choose its own codec.
 pub trait FrameBody {
     /// Appends the encoding to `output`.

@@ -2,7 +2,7 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::TableScanRequest;
@@ -48,7 +48,7 @@ pub(crate) fn handle_feed_request(
         .ok_or_else(|| {
             Error::new(
                 ErrorCode::InvalidRequest,
-                format!("the feed request of {} bytes is malformed or too long", bytes.len()),
+                format!("the feed request of {} bytes is malformed or too long; {RELEASE_MISMATCH_HINT}", bytes.len()),
             )
         })?;
     caller.client.access.require_level(match request {

@@ -52,6 +52,7 @@ pub async fn capture_backup(
         id: client.get_cluster_id().await?,
         partition_count: client.get_partition_count().await?,
     };
+    client.check_server_release("a backup or an export").await?;
     let (report_sender, reports) = mpsc::unbounded_channel();
     let partitions = (0..cluster.partition_count).map(PartitionId);
     let mut capture = Capture {

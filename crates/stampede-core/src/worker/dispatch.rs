@@ -5,7 +5,7 @@ use stampede_protocol::client::{
 };
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{Frame, FrameError};
+use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::image::ImageAction;
@@ -465,14 +465,16 @@ impl Worker {
         let Origin::Client(client) = origin else {
             return tracing::warn!(?origin, %error, "dropped a frame from a peer");
         };
-        let code = match error {
-            FrameError::Oversized { .. } => ErrorCode::LimitExceeded,
-            FrameError::Malformed(_) => ErrorCode::InvalidRequest,
+        let (code, message) = match error {
+            FrameError::Oversized { .. } => (ErrorCode::LimitExceeded, error.to_string()),
+            FrameError::Malformed(_) => {
+                (ErrorCode::InvalidRequest, format!("{error}; {RELEASE_MISMATCH_HINT}"))
+            }
         };
         // The request id is the first field, so it usually survives a malformed body.
         let request_id = frame.and_then(|frame| frame.decode().ok()).unwrap_or(NOTIFICATION_ID);
         let partition = frame.map_or(PartitionId::NONE, |frame| frame.partition);
-        let refusal = ResponseBody::Refused(Error::new(code, error.to_string()));
+        let refusal = ResponseBody::Refused(Error::new(code, message));
         self.environment.outbox.respond(client, partition, request_id, refusal);
     }
 }

@@ -4,6 +4,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
     CreateOptions, FeedDefinition, FeedId, FencingToken, MAX_FEED_COUNT,
 };
+use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
 use stampede_protocol::mutation::Space;
 use stampede_replication::PrimaryHandle;
 
@@ -109,6 +110,11 @@ fn read_deletion_token(primary: &PrimaryHandle) -> FencingToken {
 fn check_token(name: &str, token: FencingToken, min_token: FencingToken) -> Result<(), Error> {
     if token >= min_token {
         return Ok(());
+    }
+    if token == FencingToken::default() {
+        let message =
+            format!("the request for feed {name:?} has no fencing token; {RELEASE_MISMATCH_HINT}");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
     }
     let message =
         format!("a later creation or deletion has superseded this request for feed {name:?}");

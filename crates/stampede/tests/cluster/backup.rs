@@ -2,6 +2,7 @@
 
 mod feed_positions;
 mod markers;
+mod other_releases;
 mod paused_streams;
 mod repeated_restores;
 
