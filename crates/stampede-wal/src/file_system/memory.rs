@@ -30,6 +30,8 @@ struct Disk {
     unsynced_links: Vec<Link>,
     /// How many more changing operations succeed, if that is limited.
     operation_budget: Option<u64>,
+    /// Whether the first failure ends `operation_budget`.
+    is_failure_transient: bool,
     /// Whether no file can be created or extended.
     is_out_of_space: bool,
     /// The space that truncations have freed. It can be used in spite of `is_out_of_space`.
@@ -76,6 +78,7 @@ impl MemoryFileSystem {
             durable_names: BTreeMap::new(),
             unsynced_links: Vec::new(),
             operation_budget: None,
+            is_failure_transient: false,
             is_out_of_space: false,
             truncated_bytes: 0,
             unreadable_names: BTreeSet::new(),
@@ -129,6 +132,12 @@ impl MemoryFileSystem {
         self.lock_disk().operation_budget = Some(operation_count);
     }
 
+    /// Like [`Self::fail_after`], but only one operation fails.
+    pub fn fail_once_after(&self, operation_count: u64) {
+        self.fail_after(operation_count);
+        self.lock_disk().is_failure_transient = true;
+    }
+
     /// Makes every creation and extension of a file fail, or ends that. Overwriting still succeeds.
     pub fn set_out_of_space(&self, is_out_of_space: bool) {
         self.lock_disk().is_out_of_space = is_out_of_space;
@@ -162,6 +171,10 @@ impl MemoryFileSystem {
     /// Locks the disk for an operation that changes it, unless that operation is to fail.
     fn begin_change(&self) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.lock_disk();
+        if disk.operation_budget == Some(0) && std::mem::take(&mut disk.is_failure_transient) {
+            disk.operation_budget = None;
+            return Err(io::Error::other("a transient failure"));
+        }
         if let Some(budget) = &mut disk.operation_budget {
             *budget = budget.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
         }

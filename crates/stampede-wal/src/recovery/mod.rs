@@ -166,16 +166,21 @@ impl<F: FileSystem> Recovery<F> {
             file_system, options, mut manifest_file, mut cluster_file, mut manifest, ..
         } = self;
         let history = self.history.expect("the log was replayed");
-        if !options.is_durable {
-            manifest.drop_segments(manifest.sealed_segments.len());
-        }
         let watermark_file = WatermarkFile::open(&file_system)?;
         // This also repairs a damaged or outdated copy.
-        manifest_file.write_payload(&file_system, &manifest.encode_payload())?;
+        let saved_manifest = manifest.encode_payload();
+        manifest_file.write_payload(&file_system, &saved_manifest)?;
         if let Some(cluster_record) = &self.cluster_record {
             cluster_file.write_payload(&file_system, cluster_record)?;
         }
         let mut file_numbers = list_segment_files(&file_system)?;
+        if !options.is_durable && !manifest.sealed_segments.is_empty() {
+            // This is the last step that can fail. A failed write may still have reached one copy.
+            manifest.drop_segments(manifest.sealed_segments.len());
+            (manifest_file.write_payload(&file_system, &manifest.encode_payload())).inspect_err(
+                |_| drop(manifest_file.write_payload(&file_system, &saved_manifest)),
+            )?;
+        }
         let directory = Directory { file_system, manifest_file, cluster_file, watermark_file };
         if !options.is_durable {
             file_numbers.drain(..).for_each(|number| directory.remove_segment_file(number));

@@ -272,3 +272,22 @@ fn a_real_directory_is_locked_and_keeps_its_batches() {
     let (_, numbers) = open_log(OsFileSystem::open(&directory).unwrap(), options).unwrap();
     assert_eq!(numbers, Vec::from_iter(1..=10_000));
 }
+
+#[test]
+fn start_that_fails_at_any_operation_keeps_the_final_checkpoint() {
+    let original = MemoryFileSystem::new(0);
+    write_batches(original.clone(), false, 5).close().unwrap();
+    for operation_count in 0.. {
+        let disk = original.duplicate();
+        disk.fail_once_after(operation_count);
+        if read_numbers(&disk, false).is_ok() {
+            // Reading a mirrored file tolerates one error, and so does removing the segments.
+            if operation_count > 100 { break } else { continue }
+        }
+        assert_eq!(
+            read_numbers(&disk, false).unwrap(),
+            [1, 2, 3, 4, 5],
+            "operation {operation_count}"
+        );
+    }
+}
