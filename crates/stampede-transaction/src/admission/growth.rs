@@ -14,7 +14,8 @@ use crate::execution::{Access, Execution};
 
 /// The idempotency keys that all partitions together admit while they are at a limit.
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
-/// The same for recorded outcomes and their replies. Deletions may use as much again.
+/// The same for recorded outcomes and their replies. Deletions may use as much again, and status
+/// queries half of that.
 const OUTCOME_RESERVE_BYTES: u32 = 64 << 20;
 /// The backlog of a feed, in all partitions together, up to which deletions may take more than they free.
 const FEED_RESERVE_BYTES: u64 = 64 << 20;
@@ -105,6 +106,20 @@ fn find_refused_growth(context: &mut Context, operations: &[u8]) -> Option<&'sta
     let max_bytes = if stores_user_row { reserve_bytes } else { 2 * reserve_bytes };
     (writes.next().is_some() && measure_outcome_growth(context) >= max_bytes)
         .then_some("to record further transaction outcomes")
+}
+
+/// At a limit, refuses to record more for a request without writes, such as a status query by id,
+/// before that takes the part of the reserve that is kept for deletions.
+pub(crate) fn check_query_reserve(context: &mut Context) -> Result<(), Error> {
+    let Some((server, limit)) = find_reached_limit(context) else {
+        context.service.load.min_outcome_bytes = None;
+        return Ok(());
+    };
+    let max_bytes = OUTCOME_RESERVE_BYTES / 2 * 3 / u32::from(context.get_partition_count());
+    if measure_outcome_growth(context) >= max_bytes {
+        return Err(create_growth_error(server, limit, "to record further transaction outcomes"));
+    }
+    Ok(())
 }
 
 /// Returns the bytes by which the outcomes and their replies have grown since a limit was reached.

@@ -48,7 +48,8 @@ use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{
-    admit_reply, check_generation, check_id, create_cancelled_error, respond_if_decided,
+    admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,
+    respond_if_decided, respond_to_resend,
 };
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
 use crate::{Departure, Messenger, PartitionService};
@@ -137,7 +138,7 @@ impl Coordinator {
             check_id(context, id)?;
             // A first copy almost never has an outcome, so it is tested only when it concludes.
             if self.join_task(context, caller, id)
-                || execute.is_resend && respond_if_decided(context, caller, id, true)
+                || execute.is_resend && respond_to_resend(context, caller, id)?
             {
                 return Ok(());
             }
@@ -153,9 +154,13 @@ impl Coordinator {
         let is_split =
             direct_attempt.is_some() && operations.len() <= DirectPrepare::MAX_OPERATION_BYTES;
         let mut runs = Runs::new(is_split.then_some(context.service.partition));
-        if runs.read_operations(operations, context.get_partition_count())? && id.is_none() {
-            let message = "a transaction that can write needs a transaction id";
-            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        match (runs.read_operations(operations, context.get_partition_count())?, id) {
+            (true, None) => {
+                let message = "a transaction that can write needs a transaction id";
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
+            }
+            (false, Some(id)) => check_outcome_growth(context, id)?,
+            _ => {}
         }
         check_reserves(context, operations)?;
         if !runs.is_local(context.service.partition) {
@@ -218,6 +223,7 @@ impl Coordinator {
                 task.abort_transaction(context, create_cancelled_error(id))
             });
         }
+        check_outcome_growth(context, id)?;
         if !respond_if_decided(context, caller, id, false) {
             context.record_mark(Mark::StatusQuerySettledUnknownId);
             let identity = Identity { id: Some(id), ..Identity::default() };

@@ -24,6 +24,7 @@ use stampede_store::{Cursor, Key};
 use self::abort_causes::{find_abort_cause, record_abort_causes};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
+use crate::admission::check_query_reserve;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::key_coverage::{
@@ -50,6 +51,26 @@ const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(5);
 const FLOOR_INTERVAL: Duration = Duration::from_secs(10);
 /// Leaves generations for 30 years.
 const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
+
+/// At a limit, refuses a request without writes that would record an outcome for `id` beyond the reserve.
+pub(crate) fn check_outcome_growth(context: &mut Context, id: TransactionId) -> Result<(), Error> {
+    let is_settled = id.generation.0 < context.service.outcomes.min_generation
+        || context.primary.get_state().get_outcome(id) != Outcome::Unrecorded;
+    if is_settled { Ok(()) } else { check_query_reserve(context) }
+}
+
+/// Like [`respond_if_decided`], for a resent request, which is refused if its answer would exceed the
+/// reserve.
+pub(crate) fn respond_to_resend(
+    context: &mut Context,
+    caller: Caller,
+    id: TransactionId,
+) -> Result<bool, Error> {
+    if is_outside_history(context, id) {
+        check_outcome_growth(context, id)?;
+    }
+    Ok(respond_if_decided(context, caller, id, true))
+}
 
 /// Returns whether the absence of an outcome for `id` proves nothing.
 fn is_outside_history(context: &Context, id: TransactionId) -> bool {
@@ -280,7 +301,7 @@ fn respond_with_outcome(
         }
     };
     // Later status queries must report the same error, also after the client has confirmed the reply.
-    if has_cause && !needs_results && !is_kept {
+    if has_cause && !needs_results && !is_kept && check_query_reserve(context).is_ok() {
         write_record(&mut context.primary, Space::Replies, kept_key, &response);
         context.primary.finish_entry();
     }

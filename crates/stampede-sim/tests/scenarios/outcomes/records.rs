@@ -1,12 +1,19 @@
-//! What the outcome records of ids keep.
+//! What the outcome records of ids keep, and their budget at a memory limit.
 
-use stampede_client::{Status, StatusQuery, TransactionOptions};
+use stampede_client::{Status, StatusQuery, Target, TransactionOptions};
 use stampede_protocol::Transaction;
-use stampede_protocol::id::TransactionId;
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::id::{ClientGeneration, ClientId, TransactionId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::transaction::{Execute, Priority, TransactionRequest};
 use stampede_sim::{Options, Simulation};
 
 use crate::support::*;
+
+const PARTITION_COUNT: u16 = 1024;
+/// One partition's share of the 128 MiB by which outcomes may grow at a limit, and one more record.
+const MAX_OUTCOME_BYTES: usize = (128 << 20) / PARTITION_COUNT as usize + 1024;
 
 fn commit_deposit(simulation: &mut Simulation) -> TransactionId {
     simulation.execute(1, &create_deposit(simulation, &[HOME])).unwrap().transaction_id.unwrap()
@@ -58,5 +65,65 @@ fn keyed_failure_has_an_id_unless_its_key_has_committed() {
     for id in [(); 2].map(|()| execute(&write, "failed").unwrap_err().transaction_id) {
         let status = simulation.query_status(2, &StatusQuery::Id(id.unwrap())).unwrap();
         assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    }
+}
+
+/// At the memory limit, sends one request for each of many ids of `generation`, or of the current one:
+/// a resent read if `is_read`, or else a status query.
+fn assert_outcomes_are_bounded(generation: Option<ClientGeneration>, is_read: bool) {
+    let mut simulation =
+        create_cluster(Options { partition_count: PARTITION_COUNT, ..Options::new(1, 3) });
+    let (committed_id, key) = (commit_deposit(&mut simulation), simulation.find_key(HOME));
+    let [primary, ..] = simulation.get_members(HOME);
+    simulation.set_out_of_memory(primary, true);
+    simulation.run_for(to_millis(50));
+    let [mut read, mut delete] = [Transaction::new(), Transaction::new()];
+    read.get((TABLE, &key));
+    delete.delete((TABLE, &key));
+    let generation = generation.unwrap_or(committed_id.generation);
+    for client in (0..8000).map(ClientId) {
+        let id = TransactionId { generation, client, ..committed_id };
+        let execute = TransactionRequest::Execute(Execute {
+            id: Some(id),
+            priority: Priority(simulation.get_wall_clock_us()),
+            timeout_ms: 1000,
+            confirmed_sequence: 0,
+            is_resend: true,
+            reservation: None,
+            operations: read.as_bytes(),
+            attempt: None,
+        });
+        let request = if is_read { execute } else { TransactionRequest::QueryStatus(id) };
+        let result = simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request));
+        if let Err(error) = result {
+            assert_eq!(error.code, ErrorCode::OutOfMemory);
+            break;
+        }
+    }
+    let state = simulation.get_replica(primary, HOME).unwrap().0.get_state();
+    let count_bytes = |space| state.get_store(space).get_byte_count();
+    let byte_count = count_bytes(Space::Outcomes) + count_bytes(Space::Replies);
+    assert!(byte_count <= MAX_OUTCOME_BYTES, "{byte_count}");
+    assert_eq!(simulation.query_status(2, &StatusQuery::Id(committed_id)), Ok(Status::Committed));
+    let unsettled_id = TransactionId { sequence: 1000, ..committed_id };
+    let error = simulation.query_status(2, &StatusQuery::Id(unsettled_id)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown);
+    simulation.execute(1, &delete).unwrap();
+}
+
+#[test]
+fn status_queries_by_id_have_a_budget_at_the_memory_limit() {
+    assert_outcomes_are_bounded(None, false);
+}
+
+#[test]
+fn small_replies_of_reads_with_ids_have_a_budget_at_the_memory_limit() {
+    assert_outcomes_are_bounded(None, true);
+}
+
+#[test]
+fn ids_of_another_history_have_a_budget_at_the_memory_limit() {
+    for is_read in [false, true] {
+        assert_outcomes_are_bounded(Some(ClientGeneration(u32::MAX)), is_read);
     }
 }
