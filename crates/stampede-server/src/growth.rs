@@ -13,6 +13,13 @@ use crate::state::ServerState;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// How old the size of the stored data may be while the server is near a limit.
 const MAX_DATA_SIZE_AGE: Duration = Duration::from_millis(200);
+/// An upper estimate of the rate at which one worker stores data.
+const MAX_WORKER_GROWTH_BYTES_PER_US: u64 = 1000;
+
+/// Returns the shortest time in which the workers could store `byte_count` bytes.
+pub(crate) fn compute_min_fill_time(state: &ServerState, byte_count: u64) -> Duration {
+    Duration::from_micros(byte_count / MAX_WORKER_GROWTH_BYTES_PER_US / state.workers.len() as u64)
+}
 
 pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
     let limit_bytes = state.options.memory_limit_bytes;
@@ -32,7 +39,10 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
             (true, false) => tracing::info!(resident_bytes, limit_bytes, "accepting growth again"),
             _ => {}
         }
-        sleep(SAMPLE_INTERVAL).await;
+        // Many workers could use up the allowance within one interval.
+        let free_bytes =
+            limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_EXCESS_BYTES);
+        sleep(SAMPLE_INTERVAL.min(compute_min_fill_time(&state, free_bytes))).await;
     }
 }
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use stampede_core::Durability;
 use stampede_credentials::Credentials;
 use stampede_wal::WalError;
 use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::allocator::purge_free_memory;
 use crate::compaction::compact_stores;
@@ -20,7 +21,7 @@ use crate::health::{forward_status_requests, report_lost_quorums};
 use crate::http::HttpService;
 use crate::net::join::join_cluster;
 use crate::net::reachability::monitor_reachability;
-use crate::signals::ServerSignals;
+use crate::signals::{ServerSignals, ShutdownSignals};
 use crate::state::ServerState;
 use crate::worker::Message;
 
@@ -99,7 +100,7 @@ impl Supervisor {
                 WalError::IncompleteCheckpoint { .. } if state.get_cluster().is_none() => Ok(()),
                 error => Err(error.into()),
             }),
-            error = wait_for_disk_failure(&state) => Err(error),
+            error = wait_for_close_failure(&state, &mut signals) => Err(error),
         };
         tracing::info!("server stopped");
         result.and(close_result)
@@ -133,6 +134,29 @@ async fn reload_credentials(credentials: Option<Arc<Credentials>>, mut signal: S
         match reload.await.expect("a panic aborts the process") {
             Ok(()) => tracing::info!("credentials reloaded"),
             Err(error) => tracing::error!(%error, "cannot reload the credentials; keeping the old"),
+        }
+    }
+}
+
+/// Like [`wait_for_disk_failure`], for a server that closes its log. A final checkpoint may be the only
+/// copy of the rows, so it is given up only on a signal that arrives after the disk timeout.
+async fn wait_for_close_failure(state: &ServerState, signals: &mut ShutdownSignals) -> ServerError {
+    if state.options.settings.durability == Durability::Disk || state.get_cluster().is_none() {
+        return wait_for_disk_failure(state).await;
+    }
+    let mut had_failed = false;
+    loop {
+        let signal = timeout(HEALTH_CHECK_INTERVAL, signals.wait_for_interrupt()).await;
+        let result = state.disk.check_progress(state.options.disk_timeout);
+        let is_repeated = std::mem::replace(&mut had_failed, result.is_err());
+        match result {
+            Err(reason) if !is_repeated => tracing::error!(
+                reason,
+                "the final checkpoint is not saved; keeping the rows and retrying. Free disk space, \
+                 or send SIGTERM again to discard this server's rows"
+            ),
+            Err(reason) if signal.is_ok() => return ServerError::Disk(reason),
+            _ => {}
         }
     }
 }

@@ -16,8 +16,8 @@ use super::Worker;
 use crate::Destination;
 use crate::replication::{CheckpointStep, ReplicaReplay};
 
-/// The size of the batches of a final checkpoint.
-const FINAL_BATCH_BYTES: usize = 4 << 20;
+/// The size of the batches of a final checkpoint. Each segment can leave about that much unused.
+const FINAL_BATCH_BYTES: usize = 1 << 20;
 /// The records of one partition after which a replay applies their entries.
 const MAX_REPLAY_RUN_LENGTH: usize = 128;
 /// How many records ahead a replay prefetches, and how much of each.

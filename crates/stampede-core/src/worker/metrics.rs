@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use stampede_base::TransactionTotals;
+use stampede_protocol::handshake::Durability;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_store::Store;
@@ -42,6 +43,20 @@ pub struct WorkerMetrics {
 }
 
 impl Worker {
+    /// Returns the size of the data that the disk limit counts, in time proportional to the number of
+    /// partitions. An incoming image counts in place of the state that it replaces, once it is larger.
+    pub fn count_stored_bytes(&self) -> u64 {
+        let byte_counts = self.iterate_replicas().map(|replica| {
+            replica.get_state().get_byte_count().max(replica.get_local_copy().count_staged_bytes())
+        });
+        // A final checkpoint also holds the entries that are uncommitted or unapplied.
+        let entry_bytes = match self.environment.turn.settings.durability {
+            Durability::Memory => self.environment.replication.get_unstable_bytes(),
+            Durability::Disk => 0,
+        };
+        byte_counts.sum::<u64>() + entry_bytes
+    }
+
     /// Computes the metrics, in time proportional to the number of partitions.
     pub fn get_metrics(&self) -> WorkerMetrics {
         let environment = &self.environment;

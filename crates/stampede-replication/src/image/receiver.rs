@@ -12,6 +12,7 @@ use stampede_state::PartitionState;
 
 use super::IncomingImage;
 use crate::Context;
+use crate::local_copy::LocalCopy;
 use crate::marks::Mark;
 use crate::record_writer::RecordWriter;
 use crate::shared::disk::DiskRecord;
@@ -72,6 +73,13 @@ impl Stream {
             last_activity: context.turn.now,
             part_batches: [0; UNSYNCED_PART_COUNT],
         }
+    }
+}
+
+impl LocalCopy {
+    /// Returns the memory of the image that is being fetched or restored.
+    pub fn count_staged_bytes(&self) -> u64 {
+        self.receiver.fetch.as_ref().map_or(0, |fetch| fetch.image.state.get_byte_count())
     }
 }
 

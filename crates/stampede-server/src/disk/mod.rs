@@ -28,7 +28,7 @@ use stampede_wal::{
 
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
-pub(crate) use self::space::{monitor_disk_space, read_free_bytes};
+pub(crate) use self::space::{StoredBytesCounter, monitor_disk_space, read_free_bytes};
 
 /// The backlog may take this part of the memory limit, within the bounds below.
 const BACKLOG_DIVISOR: u64 = 8;
@@ -90,6 +90,10 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     is_stalled: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
     pub is_out_of_space: AtomicBool,
+    /// The sum of the workers' last [`stampede_core::Worker::count_stored_bytes`].
+    stored_bytes: AtomicU64,
+    /// The `stored_bytes` for which the last sample found space.
+    max_stored_bytes: AtomicU64,
     /// The size of the log entries that all workers hold in memory.
     pub retained_bytes: AtomicU64,
 }
@@ -109,6 +113,8 @@ impl<F: FileSystem> DiskQueue<F> {
             pressure_bits: AtomicU64::new(LogPressure::default().to_bits()),
             is_stalled: AtomicBool::new(true),
             is_out_of_space: AtomicBool::new(false),
+            stored_bytes: AtomicU64::new(0),
+            max_stored_bytes: AtomicU64::new(u64::MAX),
             retained_bytes: AtomicU64::new(0),
         }
     }
@@ -159,12 +165,18 @@ impl<F: FileSystem> DiskQueue<F> {
     /// Abandons the disk if no write has succeeded within `timeout`. Returns the reason if the disk
     /// is abandoned. Call it every [`HEALTH_CHECK_INTERVAL`].
     pub fn check_health(&self, timeout: Duration) -> Result<(), String> {
-        let mut status = self.lock_status();
-        if let Err(reason) = status.check_progress(self.get_backlog_bytes(), timeout) {
+        if let Err(reason) = self.check_progress(timeout) {
             self.abandonment.get_or_init(|| reason);
         }
-        self.is_stalled.store(status.is_stalled(), Ordering::Relaxed);
         self.abandonment.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Like [`Self::check_health`], but the writes go on after an error.
+    pub fn check_progress(&self, timeout: Duration) -> Result<(), String> {
+        let mut status = self.lock_status();
+        let result = status.check_progress(self.get_backlog_bytes(), timeout);
+        self.is_stalled.store(status.is_stalled(), Ordering::Relaxed);
+        result
     }
 
     /// Returns what the workers may log now. A stalled disk does not limit the primaries, whose

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use stampede_core::Durability;
+use stampede_core::{Durability, Worker};
+use stampede_protocol::time::Timestamp;
 use stampede_wal::{LogOptions, SpaceSample, SyncReport};
 
 use super::DiskQueue;
-use crate::growth::read_data_bytes;
+use crate::growth::{compute_min_fill_time, read_data_bytes};
 use crate::state::ServerState;
 use crate::worker::Message;
 
@@ -20,6 +21,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// every replica.
 const SLOW_SAMPLE_INTERVAL: Duration = Duration::from_millis(450);
 const AMPLE_BYTES: u64 = 1 << 30;
+/// A count visits every replica of a worker.
+const MIN_COUNT_INTERVAL: Duration = Duration::from_millis(2);
 /// Growth is accepted again once the data is this part below its limit.
 const HYSTERESIS_DIVISOR: u64 = 32;
 
@@ -70,22 +73,57 @@ impl DiskQueue {
             self.send_reports(log, report);
             max_data_bytes
         };
-        let SpaceSample { data_bytes, capacity_bytes, .. } = sample;
+        self.max_stored_bytes.store(max_data_bytes, Ordering::Relaxed);
+        self.update_growth_refusal();
+        max_data_bytes
+    }
+
+    fn update_growth_refusal(&self) {
+        let data_bytes = self.stored_bytes.load(Ordering::Relaxed);
+        let max_data_bytes = self.max_stored_bytes.load(Ordering::Relaxed);
         if data_bytes > max_data_bytes {
             if !self.is_out_of_space.swap(true, Ordering::Relaxed) {
-                tracing::warn!(data_bytes, capacity_bytes, "disk limit reached; refusing growth");
+                tracing::warn!(data_bytes, max_data_bytes, "disk limit reached; refusing growth");
             }
         } else if data_bytes <= max_data_bytes - max_data_bytes / HYSTERESIS_DIVISOR
             && self.is_out_of_space.swap(false, Ordering::Relaxed)
         {
-            tracing::info!(data_bytes, capacity_bytes, "below the disk limit again");
+            tracing::info!(data_bytes, max_data_bytes, "below the disk limit again");
         }
-        max_data_bytes
     }
 }
 
-/// Returns the largest size of the data whose final checkpoint fits `capacity_bytes`. Its batches
-/// leave up to a quarter of each segment unused, and one more segment is prepared than is needed.
+/// One worker's part of the data that the disk limit counts. A burst of writes would pass the limit
+/// between two samples, so the worker counts by itself, and more often the nearer the limit is.
+#[derive(Default)]
+pub(crate) struct StoredBytesCounter {
+    byte_count: u64,
+    counted_at: Option<Timestamp>,
+}
+
+impl StoredBytesCounter {
+    /// Counts the data of `core`, if the server could have reached its disk limit since the last count.
+    pub fn update_count(&mut self, core: &Worker, state: &ServerState, now: Timestamp) {
+        let DiskQueue { stored_bytes, max_stored_bytes, is_out_of_space, .. } = &state.disk;
+        let free_bytes = (max_stored_bytes.load(Ordering::Relaxed))
+            .saturating_sub(stored_bytes.load(Ordering::Relaxed));
+        let interval = if is_out_of_space.load(Ordering::Relaxed) {
+            SAMPLE_INTERVAL
+        } else {
+            compute_min_fill_time(state, free_bytes).clamp(MIN_COUNT_INTERVAL, SLOW_SAMPLE_INTERVAL)
+        };
+        if self.counted_at.is_none_or(|time| now - time >= interval) {
+            self.counted_at = Some(now);
+            let old_bytes = std::mem::replace(&mut self.byte_count, core.count_stored_bytes());
+            stored_bytes.fetch_add(self.byte_count.wrapping_sub(old_bytes), Ordering::Relaxed);
+            state.disk.update_growth_refusal();
+        }
+    }
+}
+
+/// Returns the largest size of the data whose final checkpoint fits `capacity_bytes`. One more segment is
+/// prepared than is needed. A quarter is for the unused ends of segments, and for the writes that
+/// primaries admit before they learn of the limit.
 fn compute_max_checkpoint_bytes(capacity_bytes: u64) -> u64 {
     let segment_bytes = LogOptions::new(false, 0).segment_bytes;
     capacity_bytes.saturating_sub(2 * segment_bytes) / 4 * 3

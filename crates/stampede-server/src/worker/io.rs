@@ -14,6 +14,7 @@ use super::connections::ReadQueue;
 use super::disk::WorkerDisk;
 use super::load::LoadMeter;
 use super::network::Network;
+use crate::disk::StoredBytesCounter;
 use crate::mailbox::Mailbox;
 use crate::state::ServerState;
 
@@ -34,6 +35,7 @@ pub(super) struct WorkerIo {
     pub network: Network,
     pub disk: WorkerDisk,
     pub load: LoadMeter,
+    stored_bytes: StoredBytesCounter,
     read_buffer: Vec<u8>,
     /// Whether this worker is counted in [`ServerState::full_queue_count`].
     is_queue_full: bool,
@@ -56,6 +58,7 @@ impl WorkerIo {
             disk: WorkerDisk::new(index, Arc::clone(&state), registry),
             state,
             load: LoadMeter::new(now),
+            stored_bytes: StoredBytesCounter::default(),
             read_buffer: vec![0; PEER_READ_BYTES],
             is_queue_full: false,
             must_publish_status: false,
@@ -76,6 +79,7 @@ impl WorkerIo {
         self.network.connections.counters.turn_count += 1;
         self.network.connections.counters.network_delay = core.get_network_delay();
         self.disk.start_sync();
+        self.stored_bytes.update_count(core, &self.state, self.state.read_clock());
     }
 
     fn handle_mailbox(&mut self, core: &mut Worker) {
