@@ -10,4 +10,16 @@
 
 **Cost.** A worker deletes at most about 400,000 rows a second, so memory is freed later. No request sees an overdue row.
 
-**Still open.** A scan deletes the overdue rows that it meets before it answers, so it waits for seconds behind a million of them.
+## A scan waited for the deletions
+
+**Found by** a model tester of transactions: a scan behind a million overdue rows took 2.4 s.
+
+**Cause.** A scan deleted each overdue row before it answered, so that no later primary with an earlier clock could return it.
+
+**Fix.** A logged clock proves the same. A scan that meets 1,024 overdue rows records the range around them, within the turn's budget, logs the
+clock and skips each range that has no lock. A write splits its range. Visiting the rows again in each scan was rejected: one step would be unbounded.
+
+**Tests:** `large_transactions::mass_expiry`.
+
+**Still open.** A scan in a participant or in a reservation still waits, and so does one among overdue rows that alternate with live ones. Its range lock
+would keep the skipped rows from being deleted, and an intent that runs again would see them.

@@ -16,6 +16,7 @@ mod intent;
 mod key_table;
 mod log_record;
 mod outcome;
+mod overdue_ranges;
 mod pending;
 mod spaces;
 mod stores;
@@ -45,6 +46,7 @@ pub use self::log_record::LogRecord;
 pub use self::outcome::{
     Outcome, OutcomeRecord, encode_block_group, encode_client_group, is_valid_block,
 };
+pub use self::overdue_ranges::OverdueRange;
 pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
@@ -107,6 +109,18 @@ impl PartitionState {
     /// Iterates over the expiry times and the keys of the rows that expire, the earliest first.
     pub fn iterate_expiring_rows(&self) -> impl Iterator<Item = (u64, Key<'_>)> {
         expiry_index::iterate_expiry_index(self.get_store(Space::Expiry))
+    }
+
+    /// Adds the rows around `key` that are overdue at `clock_ms` to [`Self::list_overdue_ranges`], up to
+    /// `max_row_count` in each direction. Returns their number.
+    pub fn record_overdue_range(&self, key: Key, clock_ms: u64, max_row_count: usize) -> usize {
+        let mut ranges = self.stores.overdue_ranges.borrow_mut();
+        ranges.record_range(self.get_store(Space::Rows), key, clock_ms, max_row_count)
+    }
+
+    /// Returns the recorded ranges of overdue rows, without the rows that were written since.
+    pub fn list_overdue_ranges(&self) -> Vec<OverdueRange> {
+        self.stores.overdue_ranges.borrow().0.clone()
     }
 
     /// Returns whether a row or a pending write has an expiry time.
@@ -227,6 +241,8 @@ impl PartitionState {
     /// Frees what only served to undo the entries up to `commit_index`. Later writes reuse that memory
     /// anyway, so this is for a partition that has become idle.
     pub fn release_memory(&mut self, commit_index: LogIndex) {
+        let rows = &self.stores.stores[get_store_index(Space::Rows)];
+        self.stores.overdue_ranges.get_mut().remove_empty_ranges(rows);
         self.undo.release_memory(commit_index);
         self.intents.release_memory(commit_index);
         self.decisions.release_memory(commit_index);
@@ -283,7 +299,7 @@ impl PartitionState {
     /// Hashes records and subtracts their size from `byte_budget`, until it is zero. Returns the
     /// digest once it is complete.
     pub fn advance_digest(&mut self, byte_budget: &mut usize) -> Option<Digest> {
-        let Stores { digest: pass, keys, stores } = &mut self.stores;
+        let Stores { digest: pass, keys, stores, .. } = &mut self.stores;
         let digest = pass.as_mut()?.hash_records(keys, stores, byte_budget)?;
         *pass = None;
         Some(digest)

@@ -1,5 +1,7 @@
 //! The key spaces that are kept in stores. Every change to one of their records passes through here.
 
+use std::cell::RefCell;
+
 use stampede_protocol::RowRef;
 use stampede_protocol::encoding::ShortBuffer;
 use stampede_protocol::id::LogIndex;
@@ -12,6 +14,7 @@ use crate::digest::DigestPass;
 use crate::expiry_index::update_expiry_index;
 use crate::key_table::{Fingerprint, KeyTable, PackedKey};
 use crate::outcome::OutcomeRecord;
+use crate::overdue_ranges::OverdueRanges;
 use crate::spaces::{STORE_SPACES, get_store_index};
 use crate::undo::UndoLog;
 
@@ -42,6 +45,8 @@ impl UndoSink for UndoLog {
 #[repr(C)]
 pub(crate) struct Stores {
     pub digest: Option<Box<DigestPass>>,
+    /// A cache, which readers extend.
+    pub overdue_ranges: RefCell<OverdueRanges>,
     pub stores: [Store; STORE_SPACES.len()],
     pub keys: KeyTable,
 }
@@ -50,6 +55,7 @@ impl Stores {
     pub fn new(hash_seed: u64) -> Self {
         Self {
             digest: None,
+            overdue_ranges: RefCell::default(),
             stores: STORE_SPACES.map(|_| Store::new(hash_seed)),
             keys: KeyTable::default(),
         }
@@ -189,6 +195,9 @@ impl Stores {
             let packed = value.and_then(|value| PackedKey::from_record(fingerprint, key, value));
             self.write_packed_key(fingerprint, packed, version, undo);
             value = value.filter(|_| packed.is_none());
+        }
+        if space == Space::Rows && value.is_some() {
+            self.overdue_ranges.get_mut().exclude_key(key);
         }
         let get_expiry_ms =
             |value| StoredRow::decode_expiry(value).filter(|_| space == Space::Rows);

@@ -1,15 +1,18 @@
 //! Executes operations and tests them against the locks (R13, R14).
 
+mod overdue_ranges;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
 use stampede_store::Key;
 
+use self::overdue_ranges::select_skipped_ranges;
 use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
-use crate::execution::{Access, Execution, Source};
+use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source};
 use crate::expiry::delete_overdue_row;
 use crate::marks::Mark;
 
@@ -121,6 +124,14 @@ fn find_contended_check(
 #[cold]
 fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, requester: &Requester) {
     context.record_mark(Mark::RequestMetOverdueRow);
+    // A lock on skipped rows would keep them from expiring, and a repeated intent would see them.
+    if !requester.keeps_locks
+        && let Some(row) = execution.overdue_rows.get(MAX_OVERDUE_ROW_COUNT - 1)
+        && let Some(range) = &row.range
+    {
+        let key = Key { sort_key: &range.start, ..row.key };
+        execution.skipped_ranges = select_skipped_ranges(context, key, requester);
+    }
     execution.overdue_rows.retain(|row| {
         let is_free = context.locks.is_row_free(row, requester);
         if let Some(range) = row.range.as_ref().filter(|_| is_free) {

@@ -1,5 +1,7 @@
 //! Small requests that would keep a worker busy for longer than the failure timeout.
 
+mod mass_expiry;
+
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::limits::{MAX_CONDITION_COUNT, MAX_OPERATION_COUNT};

@@ -18,7 +18,7 @@ use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
 use stampede_protocol::transaction::StoredRow;
 use stampede_protocol::{Operation, OperationKind, RowRef, VersionedRow};
-use stampede_state::{AccessRecord, KeyTable};
+use stampede_state::{AccessRecord, KeyTable, OverdueRange};
 use stampede_store::{GroupHash, Key, Store};
 
 use self::access::Staged;
@@ -39,7 +39,7 @@ const MAX_SMALL_ROW_BYTES: usize = 4 << 10;
 /// What a range operation is charged for sorting each written row of its group, beside the sort key.
 const EXAMINED_BYTES_PER_STAGED_ROW: usize = 256;
 /// An execution stops when it has met this many overdue rows.
-const MAX_OVERDUE_ROW_COUNT: usize = 1024;
+pub(crate) const MAX_OVERDUE_ROW_COUNT: usize = 1024;
 /// The rows of this many first accesses are found by a scan, and the others through a hash table.
 const SCANNED_ACCESS_COUNT: usize = 16;
 /// A transaction that reads more ranges of one group locks the whole group.
@@ -116,6 +116,8 @@ pub(crate) struct Execution<'a> {
     pub results: &'a mut Vec<u8>,
     /// The deletions of the overdue rows that the execution met. If there are any, its outcome is void.
     pub overdue_rows: Vec<Access<'a>>,
+    /// The overdue rows that a scan treats as deleted.
+    pub skipped_ranges: Vec<OverdueRange>,
 }
 
 impl<'a> Execution<'a> {
@@ -134,6 +136,7 @@ impl<'a> Execution<'a> {
             is_reservation: false,
             results,
             overdue_rows: Vec::new(),
+            skipped_ranges: Vec::new(),
         }
     }
 
@@ -364,7 +367,8 @@ impl<'a> Execution<'a> {
         let staged_rows = self.accesses.iter().filter(|access| is_staged(access)).collect();
         let results_length = self.results.len();
         let result = source.check_examined_bytes(self.examined_bytes).and_then(|()| {
-            let operation = RangeOperation { source, operation, scan, staged_rows };
+            let skipped_ranges = &self.skipped_ranges;
+            let operation = RangeOperation { source, operation, scan, staged_rows, skipped_ranges };
             operation.read_rows(&mut range, self.results, &mut self.overdue_rows)
         });
         self.add_work(self.results.len() - results_length);
