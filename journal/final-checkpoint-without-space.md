@@ -1,0 +1,19 @@
+# The data outgrew the final checkpoint, and a graceful stop lost it
+
+**Found by** a model tester of the operator's tools. With memory durability on volumes of 160 MiB, whose limit is 72 MiB of data, a burst of inserts
+committed 129 to 143 MiB, and a restore loaded 144 MiB. `SIGTERM` then lost every row.
+
+**Cause.** The size of the data was sampled every 50 to 450 ms, from what the workers had published before, and without incoming images. A server whose
+checkpoint did not fit exited after `--disk-timeout-ms`, as if other copies had the rows.
+
+**Fix.**
+
+- A final checkpoint is retried until it succeeds, or until a signal arrives after that timeout. That also covers a disk that another program has filled.
+- Each worker counts its data at the end of a turn, as often as the room could be used up, down to every 2 ms. Incoming images count, and with memory durability so
+  do unapplied entries. Resident memory is sampled by the same rule.
+- The checkpoint's batches are 1 MiB instead of 4 MiB, so most of the quarter that the limit left for the ends of segments is a margin for writes in flight.
+
+**Tests:** `failed_starts::checkpoint_space`. The burst now ends at 72 to 74 MiB (three runs of an unoptimized build).
+
+**Cost.** A stop on a full or hung disk needs an operator or a supervisor's `SIGKILL`. Primaries learn of a backup's limit by a message, so a backup that lags can
+still pass it.
