@@ -60,3 +60,9 @@ Counting every import would be safe, but each price list would then take the out
 
 Tests: `import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys` and `import_of_new_rows_expires_no_key`, which now commits
 a key first. An import reads its rows until one differs, and needs every partition of a cluster without committed keys.
+
+## Outages shorten the period
+
+A model tester of the core stopped a cluster soon after a restore, and a key from in between went from `aborted` to `expired`. The time since a loss runs on
+the partition's clock, which omits the outage, and the key's age does not. This stays so: only a wall clock measures an outage, and one that is ahead
+would report the commits that the restore has lost as `aborted`. Storing the first answer in the cancellation would keep it for keys that were already queried. That was not built.
