@@ -11,9 +11,11 @@ checkpoint did not fit exited after `--disk-timeout-ms`, as if other copies had 
 - A final checkpoint is retried until it succeeds, or until a signal arrives after that timeout. That also covers a disk that another program has filled.
 - Each worker counts its data at the end of a turn, as often as the room could be used up, down to every 2 ms. Incoming images count, and with memory durability so
   do unapplied entries. Resident memory is sampled by the same rule.
+- `restore` compares each server's copies with its capacity before it changes anything. Counting staged images is not enough: each of three primaries stages a third,
+  and must then copy the rest.
 - The checkpoint's batches are 1 MiB instead of 4 MiB, so most of the quarter that the limit left for the ends of segments is a margin for writes in flight.
 
 **Tests:** `failed_starts::checkpoint_space`. The burst now ends at 72 to 74 MiB (three runs of an unoptimized build).
 
 **Cost.** A stop on a full or hung disk needs an operator or a supervisor's `SIGKILL`. Primaries learn of a backup's limit by a message, so a backup that lags can
-still pass it.
+still pass it, and so can a restore by an earlier release's command.

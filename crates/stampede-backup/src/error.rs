@@ -4,7 +4,8 @@ use std::io;
 
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::peer::GrowthLimit;
 
 /// Why a backup, a restore or an export failed.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +49,21 @@ pub enum BackupError {
     /// Every partition was restored from this backup before, and may have changed since.
     #[error("the cluster is not empty: this backup has already been restored into it")]
     AlreadyRestored,
+    /// A restore would take a server beyond its memory or disk limit.
+    #[error(
+        "server {server} would hold {required_bytes} bytes, but its {limit} allows {max_bytes}; give it \
+         more room or add servers, and repeat the restore"
+    )]
+    InsufficientCapacity {
+        /// One server without room.
+        server: ServerId,
+        /// The lower of its limits.
+        limit: GrowthLimit,
+        /// The size of its data after the restore.
+        required_bytes: u64,
+        /// The size of the data at which it refuses growth.
+        max_bytes: u64,
+    },
     /// A restore failed after it may have filled some partitions.
     #[error("the cluster may hold a part of the backup; repeat the restore to complete it")]
     PartialRestore(#[source] Box<BackupError>),

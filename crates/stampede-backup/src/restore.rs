@@ -3,6 +3,8 @@
 //! A partition is restored atomically, and keeps the id of its stream. That id starts with a
 //! [`RestoreId`], so a repeated command recognizes the partitions that are complete.
 
+mod capacity;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{ReplicaStatus, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
 
+use self::capacity::{check_capacity, measure_partitions};
 use crate::backup::Loaded;
 use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
@@ -95,9 +98,9 @@ pub async fn restore_backup(
     }
     client.check_server_release("a restore").await?;
     // Only this settles the intents, and a backup that does not load must change nothing.
-    backup.count_rows(report).await?;
+    let partition_sizes = measure_partitions(backup, report).await?;
     let (restore_id, ref restored_partitions) =
-        close_remaining_partitions(client, backup, report).await?;
+        close_remaining_partitions(client, backup, &partition_sizes, report).await?;
 
     // The outcomes of the source's ids since the cut are lost, and so are those of this cluster's own.
     let ClientGeneration(own_generation) =
@@ -142,6 +145,7 @@ pub async fn restore_backup(
 async fn close_remaining_partitions(
     client: &Client,
     backup: &Backup,
+    partition_sizes: &[u64],
     report: ReportProgress<'_>,
 ) -> Result<(RestoreId, BTreeSet<PartitionId>), BackupError> {
     let (mut attempt_count, mut own_id) = (1, None);
@@ -161,6 +165,8 @@ async fn close_remaining_partitions(
         report("preparing", 0, 1);
         let (restored, remaining): (Vec<_>, _) =
             inspections.iter().partition(|state| state.get_restore_id() == Some(restore_id));
+        let remaining_ids = Vec::from_iter(remaining.iter().map(|state| state.partition));
+        check_capacity(client, &remaining_ids, partition_sizes).await?;
         match set_awaiting_restore(client, remaining, Some(restore_id)).await {
             // A partition has changed since its inspection, through a client or another command.
             Err(BackupError::Partition { source, .. })

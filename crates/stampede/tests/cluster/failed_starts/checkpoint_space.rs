@@ -1,6 +1,7 @@
 //! A final checkpoint that lacks disk space, or could.
 
 use super::*;
+use crate::harness::{assert_command_fails, run_on_cluster};
 
 #[tokio::test]
 async fn final_checkpoint_is_retried_beyond_the_disk_timeout_until_another_signal() {
@@ -22,4 +23,27 @@ async fn final_checkpoint_is_retried_beyond_the_disk_timeout_until_another_signa
         set_file_size_limit(&cluster, index, own_limit.current);
         assert!(cluster.wait_for_exit(index).await.success());
     }
+}
+
+#[tokio::test]
+async fn restore_beyond_the_disk_limit_is_refused_before_it_closes_a_partition() {
+    let (source, directory) = (start_memory_cluster(&[]).await, tempfile::tempdir().unwrap());
+    let (client, text) = (source.connect().await, "x".repeat(100 << 10));
+    for index in 0..100 {
+        let mut transaction = Transaction::new();
+        transaction.update(("rows", &*index.to_string())).set("text", &*text);
+        client.execute(&transaction).await.unwrap();
+    }
+    let path = directory.path().join("backup").display().to_string();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+    // This limit allows 6 MiB: more than a primary stages, and less than a server then holds.
+    let target = TestCluster::start_with(|options| {
+        options.durability = Durability::Memory;
+        options.server_arguments.push("--disk-limit=72MiB".to_owned());
+    })
+    .await;
+    let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
+    assert_command_fails(&arguments, "its disk limit allows 6291456").await;
+    target.connect().await.execute(&create_increment("key")).await.unwrap();
 }

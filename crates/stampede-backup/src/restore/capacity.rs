@@ -1,0 +1,75 @@
+//! Refuses a restore that would take a server beyond its memory or disk limit.
+//!
+//! The servers alone would notice too late: a primary stages its own partitions, and their backups
+//! must then copy them whatever room they have.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::TryStreamExt;
+use futures_util::future::try_join_all;
+use stampede_client::{Client, Target};
+use stampede_protocol::admin::{ServerRequest, ServerResponse};
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::peer::GrowthLimit;
+
+use crate::{Backup, BackupError, ReportProgress};
+
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The capacity for rows varies with a server's buffers, so the data may take this part of the
+/// allowance above the memory limit.
+const MEMORY_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+/// Loads every partition, and returns the memory that a copy of each takes.
+pub(super) async fn measure_partitions(
+    backup: &Arc<Backup>,
+    report: ReportProgress<'_>,
+) -> Result<Vec<u64>, BackupError> {
+    let partition_count = backup.get_info().cluster.partition_count;
+    let loaded_sizes = backup.map_snapshots(&[], |_, snapshot| Ok(snapshot.get_byte_count()));
+    let sizes = loaded_sizes.map_ok(|loaded| {
+        report("checking", loaded.partition.0.into(), partition_count.into());
+        loaded.value
+    });
+    sizes.try_collect().await
+}
+
+/// Fails unless each server that answers has room for its copies of `partitions`. `partition_sizes` is the
+/// result of [`measure_partitions`].
+pub(super) async fn check_capacity(
+    client: &Client,
+    partitions: &[PartitionId],
+    partition_sizes: &[u64],
+) -> Result<(), BackupError> {
+    let (routing, mut added_sizes) =
+        (client.get_routing().await?, BTreeMap::<ServerId, u64>::new());
+    for &partition in partitions {
+        for &server in routing.get_route(partition).iter().flat_map(|route| &route.replicas) {
+            *added_sizes.entry(server).or_default() += partition_sizes[usize::from(partition.0)];
+        }
+    }
+    let checks = added_sizes.into_iter().map(|(server, size)| check_server(client, server, size));
+    try_join_all(checks).await.map(drop)
+}
+
+async fn check_server(
+    client: &Client,
+    server: ServerId,
+    added_bytes: u64,
+) -> Result<(), BackupError> {
+    let body = RequestBody::Server(ServerRequest::GetReport);
+    if let Ok(response) =
+        client.call_with(Target::Server(server), &body, Some(REPORT_TIMEOUT)).await
+        && let ResponseBody::Server(ServerResponse::Report(report)) = response.decode()
+        && let (max_bytes, limit) = report.capacity
+        && let data_bytes = report.workers.iter().map(|worker| worker.load.byte_count).sum::<u64>()
+        && let required_bytes = data_bytes + added_bytes
+        && required_bytes.saturating_sub(max_bytes)
+            > u64::from(limit == GrowthLimit::Memory) * MEMORY_ALLOWANCE_BYTES
+    {
+        return Err(BackupError::InsufficientCapacity { server, limit, required_bytes, max_bytes });
+    }
+    Ok(())
+}
