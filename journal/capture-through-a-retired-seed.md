@@ -15,3 +15,15 @@ because `init` reaches the servers at different times.
 
 **Rejected.** Requiring a majority of all seeds. It would cover an empty server whose only running seed is foreign, but a cluster
 could not grow from three to nine servers with all nine as seeds.
+
+## The only running seed is foreign
+
+While production was down, its new server joined staging through one retired address. Staging lists none of the silent seeds among its servers, and that tells
+the cases apart. An empty server now waits while the silent seeds that the answering cluster does not know outnumber the seeds that belong to it. Three of those
+always suffice, so a cluster can still grow.
+
+**Test.** `empty_server_joins_only_a_cluster_that_knows_its_silent_seeds`, which failed before.
+
+**Cost.** A server with one current seed and two retired ones waits, and its log names them.
+
+**No fix is possible** for one silent seed and one that answers: that is also a cluster that has replaced a machine, and nothing else in the server's settings names a cluster.

@@ -22,6 +22,18 @@ const MAX_PENDING_REQUESTS_PER_CONNECTION: usize = 4;
 /// Marks the connections of a gateway in a cluster without credentials. It grants no access.
 pub(crate) const GATEWAY_TOKEN: &str = "stampede-gateway";
 
+/// Returns the options with which a server is a client of the server at `address`.
+pub(crate) fn create_client_options(
+    address: String,
+    credentials: Option<&Credentials>,
+) -> ClientOptions {
+    let mut options = ClientOptions::new([address]);
+    options.token = GATEWAY_TOKEN.to_owned();
+    // The server's certificate stands in for a token, which a reload could revoke.
+    options.tls = credentials.map(Credentials::get_peer_tls_config);
+    options
+}
+
 pub(crate) struct HttpService {
     pub monitor: Arc<ServerMonitor>,
     /// One for each worker.
@@ -44,15 +56,11 @@ impl HttpService {
             IpAddr::V6(Ipv6Addr::UNSPECIFIED) => server_address.set_ip(Ipv6Addr::LOCALHOST.into()),
             _ => {}
         }
-        let mut client_options = ClientOptions::new([server_address.to_string()]);
+        let mut client_options =
+            create_client_options(server_address.to_string(), credentials.as_deref());
         let max_count = MAX_PENDING_REQUESTS_PER_CONNECTION * budgets.max_http_connection_count;
         let settings = &mut client_options.settings;
         settings.max_pending_requests = settings.max_pending_requests.min(max_count);
-        client_options.token = GATEWAY_TOKEN.to_owned();
-        if let Some(credentials) = &credentials {
-            // The server's certificate stands in for a token, which a reload could revoke.
-            client_options.tls = Some(credentials.get_peer_tls_config());
-        }
         let monitor = Arc::new(ServerMonitor::default());
         let event_loops = (0..server_options.worker_count)
             .map(|_| EventLoop::new().map(Arc::new))

@@ -2,6 +2,9 @@
 //!
 //! The server probes its seeds, and decides from all answers, so their order does not matter.
 
+mod silent_seeds;
+
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -13,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::silent_seeds::check_silent_seeds;
 use super::dialer::{
     MAX_SEED_RETRY_DELAY, assign_peer, contact_seeds, exchange_hello, find_incompatibility,
     send_probe, wait_for_backoff,
@@ -57,6 +61,7 @@ struct ProbeRound {
     /// The number of addresses that are not known to lead to this process.
     address_count: usize,
     answers: Vec<(String, ServerIdentity)>,
+    failed_addresses: Vec<String>,
     errors: Vec<String>,
 }
 
@@ -71,7 +76,13 @@ impl ProbeRound {
                 (address, result)
             }
         }));
-        Self { address_count: tasks.len(), tasks, answers: Vec::new(), errors: Vec::new() }
+        Self {
+            address_count: tasks.len(),
+            tasks,
+            answers: Vec::new(),
+            failed_addresses: Vec::new(),
+            errors: Vec::new(),
+        }
     }
 
     /// Collects results until `is_decided`, or until all probes have ended.
@@ -84,7 +95,10 @@ impl ProbeRound {
                     self.address_count -= 1;
                 }
                 (address, Ok(remote)) => self.answers.push((address, remote)),
-                (address, Err(error)) => self.errors.push(format!("{address}: {error}")),
+                (address, Err(error)) => {
+                    self.errors.push(format!("{address}: {error}"));
+                    self.failed_addresses.push(address);
+                }
             }
         }
     }
@@ -198,12 +212,20 @@ pub(crate) async fn join_cluster(state: Arc<ServerState>) -> Result<(), ServerEr
         round.collect_results(&state, |_| state.get_cluster().is_some()).await;
         state.join.has_no_seeds.store(round.address_count == 0, Ordering::Relaxed);
         round.check_majority(&state.get_identity())?;
-        let mut members = round.answers.into_iter().filter(|(_, remote)| remote.cluster.is_some());
+        round.answers.retain(|(_, remote)| remote.cluster.is_some());
+        let member_count = round.answers.len();
+        let mut members = round.answers.into_iter();
         if let Some((seed, member)) = members.next() {
             if let Some((other, _)) = members.find(|(_, remote)| remote.cluster != member.cluster) {
                 return Err(ServerError::MixedSeeds(seed, other));
             }
-            match join_through_seed(&state, &seed, &member).await {
+            let join = async {
+                let check =
+                    check_silent_seeds(&state, &seed, member_count, &round.failed_addresses);
+                timeout(HANDSHAKE_TIMEOUT, check).await.map_err(io::Error::from)??;
+                join_through_seed(&state, &seed, &member).await
+            };
+            match join.await {
                 Ok(()) => seeds.retain(|other| *other != seed),
                 Err(error) => round.errors.push(format!("{seed}: {error}")),
             }

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
+use stampede_client::{ClientOptions, Connection};
 use stampede_local::LocalServer;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::frame::{HEADER_BYTES, decode, write_frame};
@@ -162,6 +163,27 @@ async fn seed_of_another_cluster_stops_an_empty_server_but_not_a_member() {
     let _member = ExtraServer::spawn(&build_arguments(server, &seeds, &server.data_dir));
     let is_ready = async || matches!(production.fetch_path(2, "/readyz").await, Ok((200, _)));
     wait_until("the member has rejoined", is_ready).await;
+}
+
+#[tokio::test]
+async fn empty_server_joins_only_a_cluster_that_knows_its_silent_seeds() {
+    let (mut production, staging) = (TestCluster::start().await, TestCluster::start().await);
+    let unused = reserve_addresses().await;
+    let mut seeds = production.get_addresses();
+    production.kill_server(1);
+    production.kill_server(2);
+    let _member = spawn_empty_server(&unused.get_servers()[0], 7, &seeds);
+    let fetch_cluster = async |address: &str| {
+        let connection = Connection::connect(address, &ClientOptions::default()).await.ok()?;
+        connection.get_identity().cluster
+    };
+    let addresses = unused.get_addresses();
+    wait_until("it has joined", async || fetch_cluster(&addresses[0]).await.is_some()).await;
+
+    seeds[0] = staging.get_addresses().remove(0);
+    let stray = spawn_empty_server(&unused.get_servers()[1], 8, &seeds);
+    stray.wait_for_log("its cluster has no server at the silent seeds").await;
+    assert_eq!(fetch_cluster(&addresses[1]).await, None);
 }
 
 #[tokio::test]
