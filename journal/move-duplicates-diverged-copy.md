@@ -16,4 +16,8 @@ copy is rebuilt first. Copying from the primary would only move the fault to tha
 **A regression.** Comparisons ran oldest first, so a model tester of the fix saw a move of 1 MB wait 14 s behind `verify`. They now take turns
 (`each_active_comparison_is_first_in_turn`). The same tester measured 10.2 s instead of 0.27 s for a drain with 450 MB in the cluster.
 
-**What remains.** A source that diverges during the copy is still duplicated, and so is one of only two copies.
+**A second fix.** A source that diverged after that comparison was still duplicated. The comparison now follows the learner's last image, so a move takes as long as
+before. If any comparison since the start of the copy finds a difference, the primary discards the learner, waits for equal members, and requires a new image.
+`move_does_not_duplicate_a_copy_that_diverges_during_it` failed before.
+
+**What remains.** With only two running copies there is no majority, so a repair duplicates one of them unchecked.

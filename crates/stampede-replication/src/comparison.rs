@@ -29,6 +29,8 @@ pub struct Comparator {
     partition: PartitionId,
     /// The newest comparison that the replica has started or joined.
     last_id: ComparisonId,
+    /// The newest comparison that has found a difference.
+    last_unequal_id: Option<ComparisonId>,
     running: Option<Box<Comparison>>,
     last_result: Option<Box<ComparisonResult>>,
     /// Whether the replica's state differs from those of the other two members.
@@ -57,7 +59,14 @@ impl Comparison {
 impl Comparator {
     pub fn new(partition: PartitionId) -> Self {
         let last_id = ComparisonId::default();
-        Self { partition, last_id, running: None, last_result: None, is_diverged: false }
+        Self {
+            partition,
+            last_id,
+            last_unequal_id: None,
+            running: None,
+            last_result: None,
+            is_diverged: false,
+        }
     }
 
     /// Returns whether [`Self::advance_comparison`] has work, or the copy must be discarded.
@@ -67,6 +76,11 @@ impl Comparator {
 
     pub fn is_diverged(&self) -> bool {
         self.is_diverged
+    }
+
+    /// Returns whether the comparison `minimum` or a later one has found a difference.
+    pub fn has_difference_since(&self, minimum: ComparisonId) -> bool {
+        self.last_unequal_id >= Some(minimum)
     }
 
     /// Returns the entry after which a follower must call [`Self::handle_applied_index`].
@@ -189,6 +203,11 @@ impl Comparator {
         self.is_diverged = false;
     }
 
+    /// Returns the id of the running comparison, or else of the next one.
+    pub fn get_unfinished_id(&self, epoch: Epoch) -> ComparisonId {
+        if self.running.is_some() { self.last_id } else { self.get_next_id(epoch) }
+    }
+
     pub fn get_next_id(&self, epoch: Epoch) -> ComparisonId {
         ComparisonId { epoch, sequence: self.last_id.sequence + 1 }
     }
@@ -267,6 +286,9 @@ impl Comparator {
         self.running = None;
         self.is_diverged |=
             result.get_outcome() == ComparisonOutcome::Diverged(context.turn.member);
+        if result.get_outcome() != ComparisonOutcome::Equal {
+            self.last_unequal_id = Some(result.id);
+        }
         self.last_result = Some(Box::new(result));
     }
 

@@ -45,6 +45,12 @@ pub struct Replacement {
     pub is_cancelled: bool,
     /// The oldest comparison whose result may start the learner's copy, or `None` once that has started.
     pub awaited_comparison: Option<ComparisonId>,
+    /// The oldest comparison that ends after the learner's copy has started.
+    first_comparison: ComparisonId,
+    /// The oldest comparison that follows the learner's last image, and the number of its images.
+    verification: Option<(ComparisonId, u32)>,
+    /// Whether the learner may have copied a diverged member, and so needs a new image.
+    was_learner_discarded: bool,
 }
 
 /// What the primary does next to change the members.
@@ -53,6 +59,10 @@ pub enum MembershipStep {
     Compare,
     /// Start to replicate to the learner.
     AddLearner,
+    /// Start a comparison for the learner, which has caught up after this many images.
+    VerifyImage(u32),
+    /// Remove the learner, and start its copy again once the members are equal.
+    DiscardLearner,
     /// Append this configuration.
     Append(Configuration),
     /// Hand the role over to the member on this server, or else to any.
@@ -98,15 +108,35 @@ impl MembershipChange {
             start_time: view.turn.now,
             is_cancelled: false,
             awaited_comparison: Some(copy.comparator.get_next_id(copy.get_epoch())),
+            first_comparison: ComparisonId::default(),
+            verification: None,
+            was_learner_discarded: false,
         });
         self.failure = None;
         Ok(true)
     }
 
     /// Takes [`MembershipStep::AddLearner`].
-    pub fn add_learner(&mut self, now: Timestamp) {
+    pub fn add_learner(&mut self, copy: &LocalCopy, now: Timestamp) {
         if let Some(replacement) = &mut self.replacement {
             (replacement.awaited_comparison, replacement.start_time) = (None, now);
+            replacement.first_comparison = copy.comparator.get_unfinished_id(copy.get_epoch());
+        }
+    }
+
+    /// Takes [`MembershipStep::VerifyImage`].
+    pub fn start_verification(&mut self, image_count: u32, copy: &LocalCopy) {
+        if let Some(replacement) = &mut self.replacement {
+            replacement.verification =
+                Some((copy.comparator.get_next_id(copy.get_epoch()), image_count));
+        }
+    }
+
+    /// Takes [`MembershipStep::DiscardLearner`].
+    pub fn discard_learner(&mut self, copy: &LocalCopy) {
+        if let Some(replacement) = &mut self.replacement {
+            replacement.awaited_comparison = Some(copy.comparator.get_next_id(copy.get_epoch()));
+            (replacement.verification, replacement.was_learner_discarded) = (None, true);
         }
     }
 
@@ -143,15 +173,20 @@ impl MembershipChange {
         let Configuration { voters, next_voters } = *copy.log.expect_configuration();
         match next_voters {
             Some(next_voters) => Some(self.leave_joint(voters, next_voters, tracker, context)),
-            None => self
-                .enter_joint(&copy.log, tracker, context)
-                .or_else(|| self.replacement?.verify_copies(copy, tracker, context.get_view())),
+            None => {
+                let verification_step = (self.replacement)
+                    .and_then(|running| running.verify_learner(copy, tracker, context.get_view()));
+                self.enter_joint(verification_step.is_none(), &copy.log, tracker, context)
+                    .or(verification_step)
+                    .or_else(|| self.replacement?.verify_copies(copy, tracker, context.get_view()))
+            }
         }
     }
 
     /// Starts the joint configuration for a restarted server or a learner that has caught up.
     fn enter_joint(
         &self,
+        is_learner_verified: bool,
         log: &ReplicatedLog,
         tracker: &ProgressTracker,
         context: &mut Context<'_>,
@@ -160,7 +195,8 @@ impl MembershipChange {
         let view = context.get_view();
         let caught_up =
             tracker.followers.iter().filter(|follower| follower.is_caught_up(log, view));
-        let requested = self.replacement.filter(|replacement| !replacement.is_cancelled);
+        let requested =
+            self.replacement.filter(|replacement| is_learner_verified && !replacement.is_cancelled);
         let find_change = |added: Member| match requested {
             _ if configuration.has_member(added) => None,
             _ if configuration.has_server(added.server) => Some((added.server, added)),
@@ -226,8 +262,43 @@ impl MembershipChange {
 }
 
 impl Replacement {
-    /// Returns the next step toward the learner's copy. That duplicates one member's, so if a current
-    /// copy were removed unchecked, two diverged ones could outvote the last correct one.
+    /// Returns whether the members can be compared. Without three copies there is no majority to find.
+    fn can_compare(self, copy: &LocalCopy, tracker: &ProgressTracker, view: View<'_>) -> bool {
+        let mut current_members = tracker.iterate_current_members(&copy.log, view);
+        let mut members = copy.log.expect_configuration().iterate_members();
+        current_members.any(|member| member.server == self.removed)
+            && members.all(|member| view.peers.is_live(member))
+    }
+
+    /// Returns the step that must precede the learner's membership, or `None` if its copy is verified.
+    ///
+    /// That copy duplicates one member's. So if a current copy were removed without a comparison after
+    /// the image, two diverged ones could outvote the last correct one.
+    fn verify_learner(
+        self,
+        copy: &LocalCopy,
+        tracker: &ProgressTracker,
+        view: View<'_>,
+    ) -> Option<MembershipStep> {
+        let learner = tracker.find_server(self.added)?;
+        let image_count = learner.get_image_count();
+        if !learner.is_caught_up(&copy.log, view) {
+            return None;
+        } else if copy.comparator.has_difference_since(self.first_comparison)
+            || self.was_learner_discarded && image_count == 0
+        {
+            return Some(MembershipStep::DiscardLearner);
+        } else if !self.can_compare(copy, tracker, view) {
+            return None;
+        }
+        let Some((id, _)) = self.verification.filter(|&(_, count)| count == image_count) else {
+            return Some(MembershipStep::VerifyImage(image_count));
+        };
+        let status = copy.comparator.get_status(copy.get_epoch(), Some(id));
+        (!matches!(status, ComparisonStatus::Finished(_))).then_some(MembershipStep::Compare)
+    }
+
+    /// Returns the next step toward the learner's copy. After a difference, it waits for equal members.
     fn verify_copies(
         self,
         copy: &LocalCopy,
@@ -235,12 +306,7 @@ impl Replacement {
         view: View<'_>,
     ) -> Option<MembershipStep> {
         let status = copy.comparator.get_status(copy.get_epoch(), Some(self.awaited_comparison?));
-        let mut current_members = tracker.iterate_current_members(&copy.log, view);
-        let mut members = copy.log.expect_configuration().iterate_members();
-        // Without three copies there is no majority that a comparison could find.
-        if !current_members.any(|member| member.server == self.removed)
-            || !members.all(|member| view.peers.is_live(member))
-        {
+        if !self.was_learner_discarded || !self.can_compare(copy, tracker, view) {
             return Some(MembershipStep::AddLearner);
         }
         let ComparisonStatus::Finished(result) = status else {

@@ -620,7 +620,15 @@ impl Primary {
         match step {
             MembershipStep::Compare => self.start_comparison(copy, context),
             MembershipStep::AddLearner => {
-                self.membership.add_learner(context.turn.now);
+                self.membership.add_learner(copy, context.turn.now);
+                self.update_followers(self.submitted_index, copy, context);
+            }
+            MembershipStep::VerifyImage(image_count) => {
+                self.membership.start_verification(image_count, copy);
+                self.start_comparison(copy, context);
+            }
+            MembershipStep::DiscardLearner => {
+                self.membership.discard_learner(copy);
                 self.update_followers(self.submitted_index, copy, context);
             }
             MembershipStep::Append(configuration) => {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_client::Target;
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::comparison::{ComparisonMessage, ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::ServerId;
@@ -126,6 +127,29 @@ fn move_does_not_duplicate_a_diverged_copy() {
         let server = simulation.get_members(HOME)[member_index];
         add_record(&mut simulation, server, 0, b"value");
         simulation.migrate(HOME, simulation.find_spare_server(HOME));
+        assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
+        simulation.audit();
+        for (replica, _) in simulation.iterate_replicas(HOME) {
+            let mut records = replica.get_store(Space::Metadata).iterate();
+            assert!(records.all(|record| record.key.group != b"stray-0"), "member {member_index}");
+        }
+    }
+}
+
+#[test]
+fn move_does_not_duplicate_a_copy_that_diverges_during_it() {
+    for member_index in 0..3 {
+        let mut simulation = create_loaded_cluster(Options::new(1, 4));
+        let (members, target) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
+        let image_count = simulation.count_marks("follower needs an image");
+        simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
+        simulation.wait_until("the learner needs an image", |simulation| {
+            simulation.count_marks("follower needs an image") > image_count
+        });
+        add_record(&mut simulation, members[member_index], 0, b"value");
+        simulation.wait_until("the move ends", |simulation| {
+            simulation.find_primary(HOME) == Some(target) && simulation.is_partition_healthy(HOME)
+        });
         assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
         simulation.audit();
         for (replica, _) in simulation.iterate_replicas(HOME) {
