@@ -20,3 +20,11 @@ Tests: `every_clock_skips_the_lost_indexes` and `restore_with_a_late_clock_conti
 
 Versions pass 2^53 after a chain of at least 400 restores. A restore also puts the log 100 to 200 days ahead of the clock. Until the clock
 has caught up, only its low bits order rival lossy recoveries, and those wrap every 6.4 days.
+
+## One wrong clock
+
+A second restore of one backup, by a command whose clock was an hour behind, continued below the first. Both commands now take the median of their own clock and those of
+the servers, so no single clock matters, whether it is behind or ahead. The maximum was rejected, because one server that is ahead would lift a restore above the next one.
+The test is `restore_by_a_command_with_a_wrong_clock_continues_above_the_earlier_restore`. A server that does not answer delays the command by a second.
+
+No fix is possible if most clocks are wrong. A second restore gets the same file and an equally empty cluster as the first, so only the clocks tell it that it is the second.

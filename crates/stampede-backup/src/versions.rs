@@ -5,12 +5,16 @@
 //! So each command skips more indexes than the lost log can have used, including the skips of the
 //! lesser commands in it. See `journal/versions-from-the-wall-clock.md`.
 
+mod clock;
+
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::recovery::ForcedQuorum;
+
+pub(crate) use self::clock::fetch_median_time;
 
 /// Trusted disks lose entries only if one was rolled back. At 100,000 a second, this is 12 hours.
 const TRUSTED_SKIPPED_COUNT: Range<u64> = 1 << 32..1 << 33;

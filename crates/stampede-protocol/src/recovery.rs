@@ -125,4 +125,7 @@ pub struct ReplicaStatus {
     /// The forced recoveries behind the log.
     #[serde(deserialize_with = "read_trailing_field")]
     pub recovery_history: RecoveryHistory,
+    /// The wall clock of the server, if it reports one.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub unix_time: Option<Duration>,
 }

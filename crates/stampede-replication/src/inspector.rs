@@ -86,6 +86,7 @@ impl<'a> ReplicaInspector<'a> {
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
             recovery_history: copy.read_recovery_history(),
+            unix_time: self.view.cluster.read_unix_time.map(|read_time| read_time()),
         }
     }
 

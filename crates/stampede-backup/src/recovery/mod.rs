@@ -26,7 +26,7 @@ use crate::cluster::{
     inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
-use crate::file::get_unix_time;
+use crate::versions::fetch_median_time;
 use crate::{BackupError, ReportProgress};
 
 /// The number of partitions that are inspected at once.
@@ -134,9 +134,10 @@ pub async fn force_recovery(
     if is_lossy {
         skip_lost_generations(client).await?;
     }
+    let unix_time = fetch_median_time(client).await?;
     let mut recoveries = stream::iter(plans)
         .map(|&plan| async move {
-            let result = recover_partition(client, plan).await;
+            let result = recover_partition(client, plan, unix_time).await;
             result.map_err(|source| BackupError::Partition { partition: plan.partition, source })
         })
         .buffer_unordered(REQUEST_CONCURRENCY);
@@ -163,9 +164,13 @@ async fn skip_lost_generations(client: &Client) -> Result<(), Error> {
     advance_server_generations(client, &servers, generation).await.map(drop)
 }
 
-async fn recover_partition(client: &Client, plan: &PartitionPlan) -> Result<(), Error> {
+async fn recover_partition(
+    client: &Client,
+    plan: &PartitionPlan,
+    unix_time: Duration,
+) -> Result<(), Error> {
     let Some(Continuation { server, .. }) = plan.continuation else { return Ok(()) };
-    let election = plan.create_election(get_unix_time(), &mut rand::rng()).ok_or_else(|| {
+    let election = plan.create_election(unix_time, &mut rand::rng()).ok_or_else(|| {
         create_unavailable_error("no lineage is left; restore a backup into a new cluster")
     })?;
     let target = Target::Replica(server, plan.partition);

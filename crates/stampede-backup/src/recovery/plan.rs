@@ -299,6 +299,7 @@ mod tests {
                 byte_count: 0,
                 restore_stream_id: None,
                 recovery_history: Default::default(),
+                unix_time: None,
             };
             Some((ServerId(server), status))
         });
