@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,8 @@ pub(crate) struct Connection {
     wait_start_us: AtomicU64,
     /// Its part of the [`MemoryBudget`](crate::budget::MemoryBudget).
     pub charged_bytes: AtomicUsize,
+    /// Whether the client has ended its input. It may still wait for a response, or be gone.
+    has_input_ended: AtomicBool,
     eviction: Notify,
 }
 
@@ -31,6 +33,10 @@ impl Connection {
 
     pub fn end_wait(&self) {
         self.wait_start_us.store(NOT_WAITING, Relaxed);
+    }
+
+    pub fn record_input_end(&self) {
+        self.has_input_ended.store(true, Relaxed);
     }
 
     /// Completes when the connection must be closed.
@@ -57,6 +63,7 @@ impl ConnectionTable {
             start: Instant::now(),
             wait_start_us: AtomicU64::new(0),
             charged_bytes: AtomicUsize::new(0),
+            has_input_ended: AtomicBool::new(false),
             eviction: Notify::new(),
         });
         let id = self.next_id.fetch_add(1, Relaxed);
@@ -68,8 +75,18 @@ impl ConnectionTable {
         self.lock_connections().len()
     }
 
-    /// Closes some of the connections that have waited longest for their clients.
+    /// Closes the connections whose input has ended, and that hold `min_charged_bytes`. Returns their number.
+    pub fn evict_half_closed(&self, min_charged_bytes: usize) -> usize {
+        self.evict_matching(min_charged_bytes, |connection| {
+            connection.has_input_ended.load(Relaxed)
+        })
+    }
+
+    /// Closes the half-closed connections, or else some that have waited longest for their clients.
     pub fn evict_least_recently_used(&self) {
+        if self.evict_half_closed(0) > 0 {
+            return;
+        }
         let now = Instant::now();
         let mut waits = Vec::from_iter(self.lock_connections().values().map(|c| c.get_wait(now)));
         if !waits.is_empty() {
@@ -82,14 +99,19 @@ impl ConnectionTable {
 
     /// Closes the connections that have waited for `min_wait` and hold `min_charged_bytes`.
     pub fn evict_waiting(&self, now: Instant, min_wait: Duration, min_charged_bytes: usize) {
-        self.lock_connections().retain(|_, connection| {
-            let is_evicted = connection.get_wait(now) >= min_wait
-                && connection.charged_bytes.load(Relaxed) >= min_charged_bytes;
-            if is_evicted {
-                connection.eviction.notify_one();
-            }
-            !is_evicted
+        self.evict_matching(min_charged_bytes, |connection| connection.get_wait(now) >= min_wait);
+    }
+
+    fn evict_matching(
+        &self,
+        min_charged_bytes: usize,
+        is_match: impl Fn(&Connection) -> bool,
+    ) -> usize {
+        let mut connections = self.lock_connections();
+        let evicted = connections.extract_if(|_, connection| {
+            is_match(connection) && connection.charged_bytes.load(Relaxed) >= min_charged_bytes
         });
+        evicted.inspect(|(_, connection)| connection.eviction.notify_one()).count()
     }
 
     fn lock_connections(&self) -> MutexGuard<'_, HashMap<u64, Arc<Connection>>> {

@@ -18,6 +18,7 @@ mod listener;
 mod monitoring;
 mod response;
 mod routes;
+mod socket;
 mod stall_detector;
 mod thread;
 mod transactions;

@@ -80,6 +80,7 @@ pub(crate) async fn enforce_timeouts(
         stall_detector.record_tick(Instant::now());
         table.evict_waiting(Instant::now(), CLIENT_TIMEOUT, 0);
         if budget.take_refusal() {
+            table.evict_half_closed(1);
             table.evict_waiting(Instant::now(), STALL_TIMEOUT, 1);
         }
     }

@@ -25,6 +25,7 @@ use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
+use crate::socket::watch_input_end;
 use crate::stall_detector::StallDetector;
 use crate::{EventLoop, Gateway, HttpOptions};
 
@@ -139,10 +140,19 @@ impl Session {
         tls: Option<TlsAcceptor>,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        let socket = TcpStream::from_std(socket)?;
-        let Some(tls) = tls else { return self.serve_stream(socket).await };
-        let stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
-        self.serve_stream(stream).await
+        let (socket, input_end) = watch_input_end(TcpStream::from_std(socket)?);
+        let connection = Arc::clone(&self.account.connection);
+        let mut service = std::pin::pin!(async {
+            let Some(tls) = tls else { return self.serve_stream(socket).await };
+            let stream = timeout(TLS_HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+            self.serve_stream(stream).await
+        });
+        tokio::select! {
+            biased;
+            result = &mut service => return result,
+            () = input_end => connection.record_input_end(),
+        }
+        service.await
     }
 
     async fn serve_stream(
@@ -163,6 +173,7 @@ impl Session {
         };
         let connection = http1::Builder::new()
             .keep_alive(refusal.is_none())
+            .half_close(true)
             .max_buf_size(MAX_BUFFER_BYTES)
             // A response is then queued, not copied, so its charge lasts until it is sent.
             .writev(true)

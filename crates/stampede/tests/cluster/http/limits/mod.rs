@@ -1,5 +1,6 @@
 //! Clients that hold descriptors and memory, on servers that have little of either.
 
+mod closed_input;
 mod requests;
 mod sale;
 
