@@ -26,7 +26,7 @@ use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
     fetch_client_generation, inspect_replica, query_primary, wait_for_generation,
 };
-use crate::file::get_unix_time;
+use crate::versions::fetch_median_time;
 use crate::{Backup, BackupError, ReportProgress, choose_first_index};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
@@ -115,9 +115,10 @@ pub async fn restore_backup(
         .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
         .await?;
 
+    let unix_time = fetch_median_time(client).await?;
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
-        Ok(encode_image(&snapshot, source.get_position(partition), info.cluster.id))
+        Ok(encode_image(&snapshot, source.get_position(partition), info.cluster.id, unix_time))
     });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {
@@ -270,8 +271,13 @@ async fn inspect_image(
     }
 }
 
-fn encode_image(snapshot: &Snapshot, cut: LogPosition, source: ClusterId) -> Image {
-    let index = choose_first_index(cut.index, get_unix_time(), &mut rand::rng());
+fn encode_image(
+    snapshot: &Snapshot,
+    cut: LogPosition,
+    source: ClusterId,
+    unix_time: Duration,
+) -> Image {
+    let index = choose_first_index(cut.index, unix_time, &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
     let mut add_record = |record: VersionedMutation| {
         let record_offset = part.len();

@@ -12,8 +12,12 @@ use stampede_protocol::recovery::{ReplicaRequest, RestorePart, RestoreRequest};
 use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
-use super::{export_lines, start_wide_cluster, start_wide_source};
-use crate::harness::{TestCluster, create_increment, read_counter};
+use super::{
+    export_lines, get_path, increment_and_read_version, start_wide_cluster, start_wide_source,
+};
+use crate::harness::{
+    EXECUTABLE, TestCluster, create_increment, read_counter, run_on_cluster, run_to_exit,
+};
 
 /// Returns a backup of `source`, and an empty cluster with a client.
 async fn prepare_restore(source: TestCluster) -> (Arc<Backup>, TestCluster, Client) {
@@ -108,4 +112,22 @@ async fn repeated_restore_keeps_complete_partitions_that_clients_have_emptied() 
     }
     restore_backup(&client, &backup, &|_, _, _| ()).await.unwrap();
     assert_eq!(read_counter(&client, &key).await, Ok(0));
+}
+
+#[tokio::test]
+async fn restore_by_a_command_with_a_wrong_clock_continues_above_the_earlier_restore() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = get_path(directory.path(), "shop.backup");
+    run_on_cluster(&TestCluster::start().await, &["backup", "--output", &path]).await;
+    let mut versions = Vec::new();
+    for clock_offset in ["+1h", "-1h"] {
+        let target = TestCluster::start().await;
+        let mut command = tokio::process::Command::new("faketime");
+        command.args(["-m", "--exclude-monotonic", "-f", clock_offset, EXECUTABLE, "restore"]);
+        command.args(["--input", &path, "--cluster", &target.get_addresses().join(",")]);
+        let output = run_to_exit(&mut command, "").await;
+        assert!(output.status.success(), "{output:?}");
+        versions.push(increment_and_read_version(&target.connect().await, "lamp").await);
+    }
+    assert!(versions[0] < versions[1], "versions {versions:?}");
 }
