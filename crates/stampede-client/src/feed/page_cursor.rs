@@ -33,6 +33,8 @@ const MIN_BYTES_PER_S: u32 = 32 << 10;
 /// The timeout of a poll while every partition answers, which covers a failover, and otherwise.
 const HEALTHY_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_POLL_TIMEOUT: Duration = Duration::from_millis(4);
+/// While there are backlogs, their fetches get this multiple of the time that failed requests take.
+const FETCH_CREDIT_FACTOR: u32 = 4;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct PageCursor {
@@ -57,6 +59,8 @@ pub(super) struct ReadState {
     page_scale: u8,
     /// The median response time of the last polls that were answered.
     pub poll_latency: Duration,
+    /// The time for which fetches still run without polls, after failed requests have delayed them.
+    pub fetch_credit: Duration,
 }
 
 impl Default for ReadState {
@@ -67,6 +71,7 @@ impl Default for ReadState {
             backlogs: VecDeque::new(),
             page_scale: INITIAL_PAGE_SCALE,
             poll_latency: Duration::ZERO,
+            fetch_credit: Duration::ZERO,
         }
     }
 }
@@ -99,6 +104,15 @@ impl ReadState {
         {
             self.backlogs.remove(index);
         }
+    }
+
+    /// Accounts for a batch whose successful requests took `success_duration`, and its failed ones
+    /// `failure_duration`.
+    pub fn record_batch(&mut self, success_duration: Duration, failure_duration: Duration) {
+        let earned = FETCH_CREDIT_FACTOR * failure_duration.saturating_sub(success_duration);
+        self.fetch_credit =
+            (self.fetch_credit.saturating_sub(success_duration).saturating_add(earned))
+                .min(RESPONSE_TIMEOUT);
     }
 
     /// Limits the next page to [`BUDGETED_PAGE_SCALE`].

@@ -106,9 +106,7 @@ impl<'a> PageReader<'a> {
             let mut requests = self.cursor.plan_fetches();
             reserve_bytes(requests.values().map(|request| request.get_max_bytes() as usize).sum())?;
             let is_paced = self.cursor.round_count >= UNPACED_ROUND_COUNT;
-            if requests.is_empty()
-                || !is_paced && self.cursor.state.backlogs.len() <= POLLED_PARTITION_COUNT
-            {
+            if requests.is_empty() || !is_paced && self.may_poll_beside_fetches() {
                 if is_paced {
                     sleep(self.pause).await;
                 }
@@ -134,6 +132,11 @@ impl<'a> PageReader<'a> {
                 return Err(error);
             }
         }
+    }
+
+    fn may_poll_beside_fetches(&self) -> bool {
+        let state = &self.cursor.state;
+        state.backlogs.len() <= POLLED_PARTITION_COUNT && state.fetch_credit.is_zero()
     }
 
     /// Adds the polls of the next partitions, and of those that have failed or wait, to `requests`.
@@ -206,6 +209,11 @@ impl<'a> PageReader<'a> {
     }
 
     fn handle_responses(&mut self, responses: Vec<PartitionResponse>) -> Result<(), Error> {
+        let [success_duration, failure_duration] = [true, false].map(|is_ok| {
+            let selected = responses.iter().filter(|response| response.results.is_ok() == is_ok);
+            selected.map(|response| response.latency).max().unwrap_or_default()
+        });
+        self.cursor.state.record_batch(success_duration, failure_duration);
         let (mut poll_latencies, mut fetch_duration, mut fetched_bytes) = (Vec::new(), None, 0);
         for PartitionResponse { partition, request, results, latency } in responses {
             self.cursor.failed_partitions.retain(|&other| other != partition);
@@ -335,6 +343,27 @@ mod tests {
             reader.handle_page(partition, page, false).unwrap();
             assert_eq!(reader.unconfirmed_partitions.is_empty(), is_confirmed);
         }
+    }
+
+    #[tokio::test]
+    async fn polls_of_an_unavailable_partition_leave_most_time_to_fetches() {
+        let client = Client::new(ClientOptions::new(["127.0.0.1:0"])).unwrap();
+        let (mut reader, mut poll_count) = (create_reader(&client), 0);
+        let create_response = |index, results, latency_ms| PartitionResponse {
+            partition: PartitionId(index),
+            request: PartitionRequest::Acknowledge,
+            results,
+            latency: Duration::from_millis(latency_ms),
+        };
+        for _ in 0..1000 {
+            let mut responses = vec![create_response(0, Ok(Vec::new()), 1)];
+            if reader.may_poll_beside_fetches() {
+                poll_count += 1;
+                responses.push(create_response(1, Err(Error::new(ErrorCode::Timeout, "")), 51));
+            }
+            reader.handle_responses(responses).unwrap();
+        }
+        assert_eq!(poll_count, 5);
     }
 
     /// Returns the `max_bytes` of partition 0 in each of 20 pages. Each page also has 64 newly polled

@@ -20,12 +20,14 @@ use stampede_state::{Intent, PartitionState};
 use stampede_store::Key;
 
 use super::item::{QueueItem, QueuePoint};
-use super::queue::{MAX_STEP_COUNT, PREFETCHED_COUNT, Queue, StepLimit};
+use super::queue::{PREFETCHED_COUNT, Queue, StepLimit};
 use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
 pub(super) const CURSOR_GROUP: &[u8] = b"feeds";
 const PAGE_BYTES: usize = 64 << 10;
+/// Bounds the work for a page of tiny changes. It is that of two of the largest transactions.
+const MAX_PAGE_CHANGE_COUNT: usize = 8192;
 /// A backlog may exceed its partition's share for this long, by at most this much. So a burst or one
 /// large transaction costs a prompt consumer nothing.
 const EXCESS_DURATION: Duration = Duration::from_secs(60);
@@ -147,13 +149,13 @@ impl FeedCursor {
         let is_last = |item: &QueueItem| item.get_position() == receipt.position;
         // The position of a restored change does not give its number in the queue.
         let search_backlog = || {
-            (self.iterate_backlog(state).take(MAX_STEP_COUNT))
+            (self.iterate_backlog(state).take(MAX_PAGE_CHANGE_COUNT))
                 .find(|item| item.get_position() >= receipt.position)
         };
         let last = QueueItem::find(state, receipt.position.sequence).filter(is_last);
         if let Some(last) = last.or_else(search_backlog).filter(is_last) {
             self.advance_to(last.point);
-            (self.iterate_backlog(state).take(MAX_STEP_COUNT))
+            (self.iterate_backlog(state).take(MAX_PAGE_CHANGE_COUNT))
                 .take_while(|item| item.get_position() < receipt.position)
                 .for_each(|item| self.advance_to(item.point));
         }
@@ -195,7 +197,7 @@ impl FeedCursor {
         first_items.iter().for_each(|item| item.prefetch_row(state, &mut lookups));
         while lookups.advance_lookups() {}
         let mut items = first_items.into_iter().chain(items).enumerate().peekable();
-        while let Some((..MAX_STEP_COUNT, item)) = items.peek() {
+        while let Some((..MAX_PAGE_CHANGE_COUNT, item)) = items.peek() {
             let start = changes.len();
             let max_length =
                 if max_bytes.is_none() && start == 0 { usize::MAX } else { page_bytes };

@@ -19,8 +19,8 @@ use crate::records::{delete_record, to_key};
 
 /// The memory that a queued change occupies besides its key and row.
 pub(super) const RECORD_OVERHEAD_BYTES: usize = 88;
-/// The number of changes that one call reads or deletes.
-pub(super) const MAX_STEP_COUNT: usize = 512;
+/// The number of changes that one step drops or deletes.
+const MAX_STEP_COUNT: usize = 512;
 /// The number of changes whose cache misses overlap.
 pub(super) const PREFETCHED_COUNT: usize = 128;
 /// The sizes of the rows that changes refer to. The upper bound limits what one entry moves.

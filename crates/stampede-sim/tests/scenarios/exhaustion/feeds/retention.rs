@@ -154,3 +154,20 @@ fn consumer_that_is_always_one_page_behind_loses_nothing() {
         receipt = Some(page.receipt);
     }
 }
+
+/// A consumer reads one page of a partition in each round trip.
+#[test]
+fn page_of_small_changes_fills_its_size() {
+    let mut simulation = create_cluster_with_feed();
+    put_rows(&mut simulation, 0..4000, 0);
+    let mut receipt = None;
+    for is_empty in [false, true] {
+        let options = ReadOptions { feed_id: None, max_bytes: Some(1 << 20) };
+        let name = "unread".to_owned();
+        let request = FeedRequest::Advance { name, receipt, needs_page: true, options };
+        let results = call_feed(&mut simulation, HOME, &request);
+        let page: ChangePage = decode(&results).unwrap();
+        assert_eq!((page.changes.is_empty(), page.has_more), (is_empty, false));
+        receipt = Some(page.receipt);
+    }
+}
