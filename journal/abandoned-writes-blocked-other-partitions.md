@@ -9,3 +9,6 @@
 **Test.** `limit_on_abandoned_writes_does_not_block_other_partitions`, which failed before.
 
 **Cost.** Each further partition that fails adds its writes in flight beyond the limit.
+
+**Kept.** The same tester showed that one HTTP write with an unknown outcome holds other callers' writes of its rows at that server, while its
+home is unavailable. Without that wait it could overwrite them, and safety outranks availability.

@@ -77,14 +77,23 @@ impl Connection {
     /// Connects to `address` with the credentials and the timeout of `options`.
     pub async fn connect(address: &str, options: &ClientOptions) -> Result<Self, Error> {
         let call_timeout = options.settings.timeout;
+        // Each address of a host name has its own timeout.
+        let socket = connect_socket(address, options.settings.connection_timeout.min(call_timeout));
+        let socket =
+            socket.await.map_err(|error| name_address(address, convert_io_error(error)))?;
         let (stream, identity) =
-            run_with_timeout(address, call_timeout, open_stream(address, options)).await?;
+            run_with_timeout(address, call_timeout, open_stream(socket, options)).await?;
         Ok(Self { stream, identity, address: address.to_owned(), call_timeout, last_request_id: 0 })
     }
 
     /// Returns what the server said of itself in the handshake.
     pub fn get_identity(&self) -> &ServerIdentity {
         &self.identity
+    }
+
+    /// Returns the size of the received bytes that [`Self::receive`] has not returned yet.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.stream.input.len() - self.stream.consumed
     }
 
     /// Sends a request and returns its `request_id`.
@@ -130,11 +139,9 @@ impl Connection {
 }
 
 async fn open_stream(
-    address: &str,
+    socket: tokio::net::TcpStream,
     options: &ClientOptions,
 ) -> Result<(BufferedStream, ServerIdentity), Error> {
-    let socket =
-        connect_socket(address, options.settings.timeout).await.map_err(convert_io_error)?;
     let transport: Box<dyn Transport> = match &options.tls {
         None => Box::new(socket),
         Some(config) => {
@@ -165,5 +172,9 @@ async fn run_with_timeout<V>(
     let result = timeout(duration, future).await.unwrap_or_else(|_| {
         Err(create_transport_error(format!("no response for {} ms", duration.as_millis())))
     });
-    result.map_err(|error| Error { message: format!("{address}: {}", error.message), ..error })
+    result.map_err(|error| name_address(address, error))
+}
+
+fn name_address(address: &str, error: Error) -> Error {
+    Error { message: format!("{address}: {}", error.message), ..error }
 }

@@ -305,7 +305,10 @@ impl Client {
         body: &RequestBody<'_>,
         timeout: Option<Duration>,
     ) -> Result<Result<Vec<u8>, Error>, Error> {
-        let result = self.call_with(Target::Primary(partition), body, timeout).await;
+        let result = match timeout {
+            Some(_) => self.call_with(Target::Primary(partition), body, timeout).await,
+            None => self.download_response(partition, body).await,
+        };
         let response = result.map_err(|error| match error.code {
             ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
             _ => error,

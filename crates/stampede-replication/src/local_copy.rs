@@ -1,5 +1,7 @@
 //! What a replica holds in any role, and the changes that concern several of its parts.
 
+use std::collections::BTreeSet;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::{
@@ -9,10 +11,11 @@ use stampede_protocol::limits::MAX_TABLE_NAME_BYTES;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::replication::Acknowledgement;
 use stampede_protocol::routing::Route;
+use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 use stampede_store::prefetch::prefetch_all;
-use stampede_transport::Destination;
+use stampede_transport::{ClientHandle, Destination};
 
 use crate::clock::PartitionClock;
 use crate::comparison::Comparator;
@@ -141,6 +144,11 @@ impl LocalCopy {
         self.sender.is_active()
             || self.receiver.is_active()
             || self.checkpointer.get_image().is_some()
+    }
+
+    /// Restarts the timeouts of the image streams to `clients`.
+    pub fn renew_image_streams(&mut self, clients: &BTreeSet<ClientHandle>, now: Timestamp) {
+        self.sender.renew_streams(clients, now);
     }
 
     /// A fault point: changes a record without an entry, as a defect or a memory error could.

@@ -115,7 +115,7 @@ impl Source {
         let mut connection = connect_to_member(server, cluster_id, options).await?;
         let mut keepalive = interval(KEEPALIVE_INTERVAL);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut silent_interval_count, mut is_open) = (0, true);
+        let (mut silent_interval_count, mut buffered_bytes, mut is_open) = (0, 0, true);
         while is_open {
             tokio::select! {
                 response = connection.receive() => {
@@ -129,6 +129,10 @@ impl Source {
                 },
                 () = sleep(CONGESTION_POLL_INTERVAL), if self.is_withholding => {}
                 _ = keepalive.tick() => {
+                    // One part can take many intervals on a slow link.
+                    if buffered_bytes != connection.count_buffered_bytes() {
+                        (buffered_bytes, silent_interval_count) = (connection.count_buffered_bytes(), 0);
+                    }
                     silent_interval_count += 1;
                     if silent_interval_count > MAX_SILENT_INTERVAL_COUNT {
                         return Err(create_silence_error());

@@ -154,17 +154,21 @@ impl Client {
         body: &RequestBody<'_>,
         timeout: Option<Duration>,
     ) -> Result<CallResponse, Error> {
-        let mut encoded_body = Vec::new();
-        encode(&mut encoded_body, body);
-        // A longer frame would close the connection. It also holds a request id of up to 10 bytes.
-        let (byte_count, max_bytes) = (encoded_body.len(), MAX_REQUEST_FRAME_BYTES - 10);
-        if byte_count > max_bytes {
-            let message =
-                format!("the request of {byte_count} bytes exceeds the limit of {max_bytes} bytes");
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
-        }
+        let encoded_body = encode_call(body)?;
         await_reply!(self, Call, move |machine, reply| {
             machine.call_encoded(target, &encoded_body, timeout, reply);
+        })
+    }
+
+    /// Like [`Self::call`], for a request whose response may take long on a slow link.
+    pub(crate) async fn download_response(
+        &self,
+        partition: stampede_protocol::id::PartitionId,
+        body: &RequestBody<'_>,
+    ) -> Result<CallResponse, Error> {
+        let encoded_body = encode_call(body)?;
+        await_reply!(self, Call, move |machine, reply| {
+            machine.start_download(partition, &encoded_body, reply);
         })
     }
 
@@ -252,4 +256,17 @@ impl Drop for PreparedTransaction {
             self.client.send_command(|machine| machine.release_prepared(id));
         }
     }
+}
+
+fn encode_call(body: &RequestBody<'_>) -> Result<Vec<u8>, Error> {
+    let mut encoded_body = Vec::new();
+    encode(&mut encoded_body, body);
+    // A longer frame would close the connection. It also holds a request id of up to 10 bytes.
+    let (byte_count, max_bytes) = (encoded_body.len(), MAX_REQUEST_FRAME_BYTES - 10);
+    if byte_count > max_bytes {
+        let message =
+            format!("the request of {byte_count} bytes exceeds the limit of {max_bytes} bytes");
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(encoded_body)
 }

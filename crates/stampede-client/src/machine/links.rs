@@ -112,6 +112,8 @@ struct Link {
     state: State,
     serial: u32,
     is_suspected: bool,
+    /// Whether the input so far ends within a frame.
+    has_partial_frame: bool,
     /// The start of the suspicion, or the unanswered ping that led to it.
     suspected_since: Timestamp,
     /// Whether the link is in [`Links::flush_queue`].
@@ -495,6 +497,16 @@ impl Links {
         !needs_pong && std::mem::take(&mut self.links[index as usize].is_suspected)
     }
 
+    pub fn set_partial_frame(&mut self, connection: ConnectionId, has_partial_frame: bool) {
+        if let Some(index) = self.find_link(connection) {
+            self.links[index as usize].has_partial_frame = has_partial_frame;
+        }
+    }
+
+    pub fn has_partial_frame(&self, index: LinkIndex) -> bool {
+        self.links[index as usize].has_partial_frame
+    }
+
     pub fn handle_pong(&mut self, index: LinkIndex, now: Timestamp) {
         self.pacer.record_pong(index, now);
         let link = &mut self.links[index as usize];
@@ -523,6 +535,7 @@ impl Links {
         let link = &mut self.links[index as usize];
         if std::mem::take(&mut link.state) != State::Closed {
             link.output = Vec::new();
+            link.has_partial_frame = false;
             link.unanswered_bytes = 0;
             link.pong_awaited_since = None;
             self.commands.push(Command::Close(connection));

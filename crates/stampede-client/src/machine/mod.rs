@@ -269,6 +269,14 @@ impl<T> ClientMachine<T> {
         self.executor.submit_request(submission, Continuation::Call(token));
     }
 
+    /// Like [`Self::call`] with an encoded `body`, but its timeout does not end a response that is arriving.
+    pub fn start_download(&mut self, partition: PartitionId, body: &[u8], token: T) {
+        let session = Session { is_download: true, ..self.create_session(None) };
+        let submission = Submission::new(Kind::Call(Target::Primary(partition)), session, body);
+        let submission = Submission { partition: Some(partition), ..submission };
+        self.executor.submit_request(submission, Continuation::Call(token));
+    }
+
     /// Connects, and replies once the client has a routing table and can issue ids.
     pub fn await_readiness(&mut self, timeout: Option<Duration>, token: T) {
         let submission = Submission::new(Kind::AwaitReadiness, self.create_session(timeout), &[]);
@@ -305,7 +313,9 @@ impl<T> ClientMachine<T> {
         connection: ConnectionId,
         input: &[u8],
     ) -> Result<usize, FrameError> {
-        self.executor.handle_frames(connection, input)
+        let length = self.executor.handle_frames(connection, input)?;
+        self.executor.router.links.set_partial_frame(connection, length < input.len());
+        Ok(length)
     }
 
     /// Reports that `connection` or its handshake has failed.
@@ -377,6 +387,7 @@ impl<T> ClientMachine<T> {
             deadline: now + timeout,
             reservation: None,
             is_interactive: false,
+            is_download: false,
         }
     }
 

@@ -84,6 +84,8 @@ pub(super) struct Session {
     pub reservation: Option<u64>,
     /// Whether a conflict on a version check ends the request, so that the logic runs again.
     pub is_interactive: bool,
+    /// Whether the deadline moves while the request's link is in the middle of a response.
+    pub is_download: bool,
 }
 
 impl Session {

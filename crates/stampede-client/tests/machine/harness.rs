@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(1);
 /// A transaction request that a server has received.
 pub struct Received {
     pub server: u32,
-    connection: ConnectionId,
+    pub connection: ConnectionId,
     frame: Vec<u8>,
 }
 

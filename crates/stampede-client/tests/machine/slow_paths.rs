@@ -5,6 +5,8 @@ use std::time::Duration;
 use stampede_client::machine::Reply;
 use stampede_client::{ServerId, Target};
 use stampede_protocol::client::RequestBody;
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::TransactionRequest;
 
 use crate::harness::{Harness, create_write};
@@ -40,4 +42,24 @@ fn call_to_any_server_is_answered_on_a_long_path() {
         harness.machine.finish_turn();
     }
     assert!(matches!(harness.take_reply(), Reply::Call(Ok(_))));
+}
+
+#[test]
+fn download_outlasts_its_timeout_only_while_a_response_arrives() {
+    for is_receiving in [false, true] {
+        let mut harness = Harness::new();
+        let mut body = Vec::new();
+        encode(&mut body, &RequestBody::Transaction(TransactionRequest::GetKeyHorizon));
+        harness.machine.start_download(PartitionId(0), &body, ());
+        let request = harness.take_request();
+        for _ in 0..100 {
+            if is_receiving {
+                harness.machine.handle_frames(request.connection, &[0]).unwrap();
+            }
+            harness.silent_servers.extend(is_receiving.then_some(request.server));
+            harness.run_for(Duration::from_millis(100));
+        }
+        harness.commit(&request, &[]);
+        assert_eq!(matches!(harness.take_reply(), Reply::Call(Ok(_))), is_receiving);
+    }
 }

@@ -1,5 +1,7 @@
 //! Passes each message that this worker owns to its handler.
 
+use std::collections::BTreeSet;
+
 use stampede_protocol::client::{
     NOTIFICATION_ID, Request, RequestBody, ResponseBody, SOURCE_CLUSTERS_GROUP,
 };
@@ -38,6 +40,13 @@ impl Worker {
         }
     }
 
+    /// Reports clients that read their output while the driver reads none of their acknowledgements.
+    pub fn report_slow_readers(&mut self, clients: BTreeSet<ClientHandle>) {
+        let Environment { events, turn, .. } = &mut self.environment;
+        events.broadcast_event(|| LocalEvent::SlowReaders(clients.clone()));
+        events.send_event(turn.worker_index, LocalEvent::SlowReaders(clients));
+    }
+
     /// Returns a peer that the driver must dial, and the id of its request.
     #[inline]
     pub fn pop_callback_request(&mut self) -> Option<(ServerId, u64)> {
@@ -58,6 +67,12 @@ impl Worker {
             }
             LocalEvent::Congestion(client, is_congested) => {
                 self.admission.throttle.set_congested(client, is_congested);
+            }
+            LocalEvent::SlowReaders(clients) => {
+                for partition in self.partitions.iterate_without_flush() {
+                    let copy = partition.replica.get_local_copy_mut();
+                    copy.renew_image_streams(&clients, environment.turn.now);
+                }
             }
             LocalEvent::ResponseKey(client, key) => {
                 environment.replication.clients.set_key(client, key)

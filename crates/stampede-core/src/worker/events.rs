@@ -1,5 +1,7 @@
 //! The messages between the workers of one server.
 
+use std::collections::BTreeSet;
+
 use stampede_protocol::forwarding::ResponseKey;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
@@ -25,6 +27,8 @@ pub(crate) enum LocalEvent {
     Owner(PartitionId, u16, u32),
     /// Whether the output to this client is congested.
     Congestion(ClientHandle, bool),
+    /// These clients read their output, but their requests are not read meanwhile.
+    SlowReaders(BTreeSet<ClientHandle>),
     /// The client has registered this key, or takes no forwarded responses any more.
     ResponseKey(ClientHandle, Option<ResponseKey>),
     /// For the worker of this client's socket: a result of this size, from the worker with this index.

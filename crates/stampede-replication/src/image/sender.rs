@@ -1,6 +1,7 @@
 //! Serves images of a replica to learners and to clients that take a backup.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use stampede_base::Turn;
 use stampede_protocol::client::ResponseBody;
@@ -9,7 +10,7 @@ use stampede_protocol::image::{ImageAction, ImageMessage, ImagePart, ImageReques
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::Timestamp;
 use stampede_state::select_table_records;
-use stampede_transport::Destination;
+use stampede_transport::{ClientHandle, Destination};
 
 use super::window::StreamWindow;
 use super::{ImageSource, OutgoingImage};
@@ -106,6 +107,14 @@ impl ImageSender {
             }
             (ImageAction::Cancel, Some(index)) => drop(self.streams.remove(index)),
             _ => {}
+        }
+    }
+
+    pub fn renew_streams(&mut self, clients: &BTreeSet<ClientHandle>, now: Timestamp) {
+        for stream in &mut self.streams {
+            if matches!(stream.receiver, Destination::Client(client) if clients.contains(&client)) {
+                stream.last_activity = now;
+            }
         }
     }
 

@@ -119,6 +119,8 @@ pub(super) struct Connections {
     buffer_budget: usize,
     /// The clients whose congestion has changed since the core was last told, oldest first.
     pub congestion_changes: Vec<(ClientHandle, bool)>,
+    /// The clients that read their output, but so slowly that their requests are not read.
+    pub slow_readers: Vec<ClientHandle>,
     pub counters: IoCounters,
 }
 
@@ -132,6 +134,7 @@ impl Connections {
             closed: Vec::new(),
             buffer_budget,
             congestion_changes: Vec::new(),
+            slow_readers: Vec::new(),
             counters: IoCounters::default(),
         }
     }
@@ -297,11 +300,14 @@ impl Connections {
     pub fn sweep_connections(&mut self, now: Timestamp) {
         let (mut expired, mut holders) = (Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
-            let is_client = connection.is_client();
+            let (is_client, is_paused) = (connection.is_client(), connection.is_paused());
             let stream = &mut connection.stream;
             let position = (stream.get_sent_bytes(), stream.get_input_bytes());
             if position != connection.progress.0 {
                 connection.progress = (position, now);
+                if let (Origin::Client(client), true) = (connection.origin, is_paused) {
+                    self.slow_readers.push(client);
+                }
             }
             stream.shrink_buffers();
             connection.is_idle = now - connection.last_read >= PEER_IDLE_TIMEOUT / 2;

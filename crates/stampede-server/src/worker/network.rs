@@ -140,6 +140,9 @@ impl Network {
     /// Reports the congestion of clients, accounts for the closed connections, and reports each peer
     /// that has none left.
     pub fn report_closed(&mut self, core: &mut Worker) {
+        if !self.connections.slow_readers.is_empty() {
+            core.report_slow_readers(self.connections.slow_readers.drain(..).collect());
+        }
         for (client, is_congested) in self.connections.congestion_changes.drain(..) {
             core.set_client_congested(client, is_congested);
         }

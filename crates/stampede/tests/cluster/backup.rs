@@ -5,6 +5,7 @@ mod markers;
 mod other_releases;
 mod paused_streams;
 mod repeated_restores;
+mod slow_readers;
 
 use std::collections::BTreeMap;
 use std::fs::File;

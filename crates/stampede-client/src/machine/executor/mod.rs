@@ -34,6 +34,8 @@ use crate::outcome::{Commit, Failure};
 
 /// The resolution of timeouts, which bounds the rate of scans over the request table.
 const TIMEOUT_RESOLUTION: Duration = Duration::from_millis(2);
+/// How often a download that is past its deadline checks that a response still arrives.
+const DOWNLOAD_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The period at which unsent requests are tried again without a routing event.
 const WAITING_INTERVAL: Duration = Duration::from_millis(2);
 /// The longest time between two checks for transactions that have waited too long in a backlog.
@@ -284,6 +286,12 @@ impl<C> Executor<C> {
         let (is_sent, may_commit) = (request.state != State::Unsent, request.may_commit());
         if (is_sent || may_commit) && self.now < request.session.deadline {
             return self.requests.set_timeout(slot, request.session.deadline);
+        }
+        if let State::Sent(link) = request.state
+            && request.session.is_download
+            && self.router.links.has_partial_frame(link)
+        {
+            return self.requests.set_timeout(slot, self.now + DOWNLOAD_CHECK_INTERVAL);
         }
         let error = match (
             request.state,
