@@ -61,6 +61,7 @@ pub struct Engine {
     due_checks: VecDeque<Job>,
     /// The checks that this turn has run.
     check_count: usize,
+    turn_start_time: Timestamp,
 }
 
 impl Engine {
@@ -68,6 +69,7 @@ impl Engine {
     pub fn begin_turn(&mut self, now: Timestamp) {
         self.policies.budget.begin_turn(now);
         self.check_count = 0;
+        self.turn_start_time = now;
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
@@ -98,7 +100,8 @@ impl Engine {
             return None;
         }
         let job = self.locks.poll_job().or_else(|| self.policies.budget.poll_job());
-        job.or_else(|| self.coordinator.poll_job()).or_else(|| {
+        let clock = &self.policies.client_clock;
+        job.or_else(|| self.coordinator.poll_job(clock, self.turn_start_time)).or_else(|| {
             self.check_count += 1;
             self.due_checks.pop_front_if(|_| self.check_count <= MAX_CHECKS_PER_TURN)
         })

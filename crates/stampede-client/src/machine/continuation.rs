@@ -134,8 +134,10 @@ impl<T> ClientMachine<T> {
         let state = &mut *transaction.0;
         let session = state.session.unwrap_or_else(|| self.create_session(Some(Duration::ZERO)));
         let (operations, session) = match step {
+            // Reservations are not deferred, so at the offered rate they would take the whole capacity.
             Step::Fetch(ref reads)
                 if state.is_first_fetch()
+                    && !self.executor.has_seen_overload()
                     && let Some(reads) =
                         self.contended_rows.select_reads(reads, self.executor.now) =>
             {

@@ -47,6 +47,8 @@ pub(super) struct DirectAttempts {
     /// Indexed by link: when its server may be asked for tokens again.
     next_request_times: Vec<Timestamp>,
     paused_until: Timestamp,
+    /// Until then, the last report of an overload counts.
+    overloaded_until: Timestamp,
     spans: Vec<Span>,
     /// Holds the operations of one participant.
     buffer: Vec<u8>,
@@ -61,6 +63,7 @@ impl DirectAttempts {
             homes: Vec::new(),
             next_request_times: Vec::new(),
             paused_until: if is_enabled { Timestamp::default() } else { Timestamp::NEVER },
+            overloaded_until: Timestamp::default(),
             spans: Vec::new(),
             buffer: Vec::new(),
         }
@@ -124,11 +127,19 @@ impl DirectAttempts {
         reason: DeclineReason,
         now: Timestamp,
     ) {
+        if matches!(reason, DeclineReason::Overload) {
+            self.overloaded_until = now + PAUSE_DURATION;
+        }
         match (reason, self.homes.get_mut(usize::from(partition.0))) {
             (DeclineReason::StaleToken, Some(home)) => home.token = None,
             (DeclineReason::Contention, Some(home)) => home.paused_until = now + PAUSE_DURATION,
             _ => self.paused_until = self.paused_until.max(now + PAUSE_DURATION),
         }
+    }
+
+    /// Returns whether a server has recently reported a backlog or refused a request as overloaded.
+    pub fn has_seen_overload(&self, now: Timestamp) -> bool {
+        now < self.overloaded_until
     }
 
     /// Returns the token of `home` unless that is paused, or requests it if it is unknown.

@@ -118,6 +118,19 @@ impl Experiment {
         }
     }
 
+    /// Returns the commits in each of `duration_s` seconds with `rate` arrivals, without the disturbance.
+    pub fn measure_goodput(&self, rate: f64, duration_s: usize) -> Vec<usize> {
+        let simulation = &mut Simulation::new(self.options.clone());
+        let mut load = OpenLoopLoad::new(simulation, self.mix, rate);
+        let count_commits = || {
+            let start = simulation.get_time();
+            load.run_for(simulation, SAMPLE_DURATION);
+            let now = simulation.get_time();
+            load.summarize_period(start..now, now).commit_count
+        };
+        std::iter::repeat_with(count_commits).take(duration_s).collect()
+    }
+
     /// Runs the experiment with `rate` arrivals per second.
     pub fn run_at_rate(&self, rate: f64) -> StabilityReport {
         let [mut simulation, mut control] = [(); 2].map(|()| Simulation::new(self.options.clone()));

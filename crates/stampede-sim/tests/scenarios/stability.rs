@@ -47,6 +47,21 @@ fn contended_baskets_keep_their_goodput_when_rounds_are_slow() {
     assert!(100 * commit_count >= 85 * arrival_count, "{report}");
 }
 
+#[test]
+fn goodput_above_the_capacity_holds_when_rounds_are_slow() {
+    for (max_size, interactive_fraction, rate) in [(60, 0.02, 1200), (10, 0.2, 500)] {
+        let mut experiment = create_experiment(Disturbance::Migration);
+        experiment.options = Experiment::create_cluster_options(1, Duration::from_millis(8));
+        experiment.mix =
+            BasketMix { min_size: 2, max_size, interactive_fraction, ..experiment.mix };
+        let commit_counts = experiment.measure_goodput(2.0 * rate as f64, 8);
+        // The transactions of the first seconds create their rows, and so take write locks.
+        let goodput = commit_counts[2..].iter().sum::<usize>() / 6;
+        println!("GOODPUT {commit_counts:?}");
+        assert!(goodput >= rate, "{commit_counts:?} commits a second of {:?}", experiment.mix);
+    }
+}
+
 /// An expected failure: see "Known issues" in the README. The backlog takes about two seconds to
 /// drain. Any of the seeds may show that, so a change of timings does not make the test pass.
 #[test]

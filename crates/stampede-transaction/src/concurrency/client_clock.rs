@@ -63,8 +63,13 @@ impl ClientClock {
     /// Returns the priority of a new request if the converted `priority` lies in the future, because the
     /// median has since moved back. Every new request would otherwise precede that one.
     pub fn correct_future_priority(&self, priority: Priority, now: Timestamp) -> Option<Priority> {
-        let present_us = now.0.wrapping_add_signed(self.median_offset_us);
-        (priority.0.saturating_sub(present_us) > MAX_CLOCK_SKEW_US).then_some(Priority(present_us))
+        let present = self.get_present(now);
+        (priority.0.saturating_sub(present.0) > MAX_CLOCK_SKEW_US).then_some(present)
+    }
+
+    /// Returns the priority of a request that starts at `time`, on the median clock.
+    pub fn get_present(&self, time: Timestamp) -> Priority {
+        Priority(time.0.wrapping_add_signed(self.median_offset_us))
     }
 
     #[cold]

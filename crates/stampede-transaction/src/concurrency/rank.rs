@@ -62,13 +62,31 @@ impl PeriodEstimator {
     /// Returns the position of a transaction in wait queues.
     #[inline]
     pub fn compute_order(&self, priority: Priority, can_write: bool) -> u64 {
-        let priority = priority.0.min(u64::MAX >> 2);
-        if can_write {
-            return priority << 1;
-        }
         let period_us = (2 * self.lifetime_sum_us / LIFETIME_SAMPLE_COUNT).next_power_of_two();
-        (priority | (period_us.clamp(MIN_PERIOD_US, MAX_PERIOD_US) - 1)) << 1 | 1
+        encode_order(priority, can_write, period_us)
     }
+}
+
+/// Returns the position of a transaction that has waited in a backlog until `present`.
+///
+/// Its period is the longest that its age allows. That period has ended, so its writers are all known,
+/// and no new one wounds its readers. All homes choose about the same one.
+pub(crate) fn compute_deferred_order(
+    priority: Priority,
+    can_write: bool,
+    present: Priority,
+) -> u64 {
+    encode_order(priority, can_write, 1 << present.0.saturating_sub(priority.0).max(1).ilog2())
+}
+
+/// `period_us` is a power of two.
+#[inline]
+fn encode_order(priority: Priority, can_write: bool, period_us: u64) -> u64 {
+    let priority = priority.0.min(u64::MAX >> 2);
+    if can_write {
+        return priority << 1;
+    }
+    (priority | (period_us.clamp(MIN_PERIOD_US, MAX_PERIOD_US) - 1)) << 1 | 1
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@
 
 mod conclusion;
 mod decision;
+mod deferred;
 mod early;
 mod plan;
 mod table;
@@ -39,7 +40,7 @@ use self::tokens::TokenTable;
 use self::votes::Votes;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::{LockManager, Requester};
+use crate::concurrency::{ClientClock, LockManager, Requester, compute_deferred_order};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
@@ -82,8 +83,8 @@ impl Coordinator {
     }
 
     /// Returns the job of the next deferred task that may start.
-    pub fn poll_job(&mut self) -> Option<Job> {
-        self.attempts.window.poll_job()
+    pub fn poll_job(&mut self, clock: &ClientClock, now: Timestamp) -> Option<Job> {
+        self.attempts.window.poll_job(clock, now)
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -506,7 +507,7 @@ impl Coordinator {
         let Some(slot) = self.attempts.get_next_slot() else {
             return Err(create_overload_error(context, "too many transactions are in progress"));
         };
-        let priority = context.policies.client_clock.convert_priority(
+        let mut priority = context.policies.client_clock.convert_priority(
             caller.client,
             execute.priority,
             context.now,
@@ -539,11 +540,20 @@ impl Coordinator {
             && self.attempts.window.must_defer(&votes, context.now)
         {
             let job = Job { partition: home, slot, kind: JobKind::StartAttempt };
-            if !self.attempts.window.try_defer(job, context.now) {
+            if !self.attempts.window.try_defer(job, id.is_some(), context.now) {
                 return Err(create_overload_error(context, CONTENTION_MESSAGE));
             }
             context.record_mark(Mark::TaskDeferred);
             phase = Phase::Deferred;
+        } else if let Some(arrival_time) = self.attempts.window.deferred_jobs.get_oldest_arrival()
+            && reservation.is_none()
+            && !votes.get_voters().is_empty()
+        {
+            // A task that passes the backlog must not fill the window while it waits for that of others.
+            let clock = &context.policies.client_clock;
+            priority = priority.min(clock.get_present(arrival_time));
+            votes.order =
+                compute_deferred_order(priority, id.is_some(), clock.get_present(context.now));
         }
         match direct_attempt {
             None => {}
@@ -555,6 +565,7 @@ impl Coordinator {
                 if is_stalled
                     || reservation.is_some()
                     || priority != execute.priority
+                    || votes.order != order
                     || runs.has_writes() != id.is_some() =>
             {
                 context.decline_direct_attempts(caller, DeclineReason::Contention);

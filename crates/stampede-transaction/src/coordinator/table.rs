@@ -7,7 +7,7 @@ use stampede_protocol::transaction::Execute;
 use super::decision::PendingDecision;
 use super::early::EarlyMessages;
 use super::plan::SpareBuffers;
-use super::task::{Progress, Task};
+use super::task::{Phase, Progress, Task};
 use super::voter::Vote;
 use super::window::PrepareWindow;
 use crate::PartitionService;
@@ -246,6 +246,9 @@ impl AttemptTable {
     ) {
         let Attempt::Running(task) = &mut self.slots[slot] else { return };
         locks.remove_waiter(&mut task.waiter);
+        if task.phase == Phase::Deferred {
+            self.window.deferred_jobs.remove_job(task.start_time, slot);
+        }
         service.load.remove_request(task.plan.get_request_length());
         self.active_task_count -= usize::from(!task.is_blocked);
         self.window.prepare_count -= task.count_window_prepares();

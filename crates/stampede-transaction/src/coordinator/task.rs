@@ -22,7 +22,7 @@ use super::voter::Vote;
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
-use crate::concurrency::{Rank, Requester, WaiterId};
+use crate::concurrency::{Rank, Requester, WaiterId, compute_deferred_order};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
@@ -140,19 +140,13 @@ impl Task {
             let error = create_overload_error(context, CONTENTION_MESSAGE);
             return self.abort_transaction(context, error);
         }
-        // The tasks that start together share one period, in which writers precede readers. With the
-        // periods of their arrival, a backlog would end no faster than it arrived.
-        let wait_us = context.now.count_us_since(self.start_time);
-        self.set_priority(context, Priority(self.priority.0.saturating_add(wait_us)));
+        let clock = &context.policies.client_clock;
+        self.priority = clock.get_present(self.start_time);
+        let present = clock.get_present(context.now);
+        self.votes.order =
+            compute_deferred_order(self.priority, self.identity.id.is_some(), present);
         self.phase = Phase::Testing;
         self.start_attempt(context, results)
-    }
-
-    /// An attempt has one rank in all queues, so a running one must restart afterward.
-    fn set_priority(&mut self, context: &Context, priority: Priority) {
-        let can_write = self.identity.id.is_some() || self.phase.is_reserving();
-        self.priority = priority;
-        self.votes.order = context.policies.period.compute_order(priority, can_write);
     }
 
     /// Evaluates the home's operations, and takes the step of the task's phase if they are ready.
@@ -359,7 +353,10 @@ impl Task {
         if self.phase != Phase::Deferred
             && let Some(priority) = clock.correct_future_priority(self.priority, context.now)
         {
-            self.set_priority(context, priority);
+            let can_write = self.identity.id.is_some() || self.phase.is_reserving();
+            self.priority = priority;
+            self.votes.order = context.policies.period.compute_order(priority, can_write);
+            // An attempt has one rank in all queues.
             if !self.votes.get_voters().is_empty() {
                 return self.restart_attempt(context, results);
             }

@@ -7,7 +7,6 @@
 //! The home of a hot row on a slow network has thousands of `Prepare`s in flight without any backlog.
 //! So the limit is low only while waiting causes more messages than voting does.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -15,7 +14,9 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
+use super::deferred::DeferredQueue;
 use super::votes::Votes;
+use crate::concurrency::ClientClock;
 use crate::job::Job;
 
 /// The outstanding `Prepare`s below which no task is deferred.
@@ -38,8 +39,7 @@ pub(super) struct PrepareWindow {
     vote_surplus: isize,
     /// When each contended partition stops counting as such.
     contention_deadlines: FxHashMap<PartitionId, Timestamp>,
-    /// The jobs that start the deferred tasks, oldest first.
-    deferred_jobs: VecDeque<Job>,
+    pub deferred_jobs: DeferredQueue,
     shedding_deadline: Timestamp,
 }
 
@@ -50,7 +50,7 @@ impl Default for PrepareWindow {
             limit: MIN_LIMIT,
             vote_surplus: 0,
             contention_deadlines: FxHashMap::default(),
-            deferred_jobs: VecDeque::new(),
+            deferred_jobs: DeferredQueue::default(),
             shedding_deadline: Timestamp::default(),
         }
     }
@@ -85,7 +85,7 @@ impl PrepareWindow {
     /// Returns whether a new task with the participants of `votes` has to wait for its turn.
     #[inline]
     pub fn must_defer(&self, votes: &Votes, now: Timestamp) -> bool {
-        (self.is_full() || !self.deferred_jobs.is_empty())
+        (self.is_full() || self.deferred_jobs.get_job_count() > 0)
             && votes
                 .get_voters()
                 .iter()
@@ -98,24 +98,24 @@ impl PrepareWindow {
     }
 
     /// Queues `job`, which starts a task. Returns false if too many wait already.
-    pub fn try_defer(&mut self, job: Job, now: Timestamp) -> bool {
+    pub fn try_defer(&mut self, job: Job, can_write: bool, now: Timestamp) -> bool {
         let is_shedding = now < self.shedding_deadline;
         let max_count = if is_shedding { SHEDDING_DEFERRED_COUNT } else { MAX_DEFERRED_COUNT };
-        if self.deferred_jobs.len() >= max_count {
+        if self.deferred_jobs.get_job_count() >= max_count {
             self.record_refusal(now);
             return false;
         }
-        self.deferred_jobs.push_back(job);
+        self.deferred_jobs.insert_job(job, now, can_write);
         true
     }
 
     #[inline]
     pub fn has_jobs(&self) -> bool {
-        !self.deferred_jobs.is_empty() && !self.is_full()
+        self.deferred_jobs.get_job_count() > 0 && !self.is_full()
     }
 
-    pub fn poll_job(&mut self) -> Option<Job> {
-        if self.is_full() { None } else { self.deferred_jobs.pop_front() }
+    pub fn poll_job(&mut self, clock: &ClientClock, now: Timestamp) -> Option<Job> {
+        if self.is_full() { None } else { self.deferred_jobs.pop_job(clock, now) }
     }
 
     #[inline]

@@ -93,6 +93,11 @@ impl<C> Executor<C> {
         self.handle_routing_event();
     }
 
+    /// Returns whether a recent response has shown an overload.
+    pub fn has_seen_overload(&self) -> bool {
+        self.direct_attempts.has_seen_overload(self.now)
+    }
+
     #[inline]
     fn handle_response(&mut self, slot: Slot, link: LinkIndex, frame: Frame, body: ResponseBody) {
         match (self.requests[slot].kind, body) {
