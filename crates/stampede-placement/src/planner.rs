@@ -101,6 +101,7 @@ impl Planner {
         self.cluster.now = now;
         match message {
             PlannerMessage::Report(report) => self.handle_report(*report),
+            PlannerMessage::Stalling => slow_servers::record_stalling(&mut self.cluster, sender),
             PlannerMessage::Changes { partitions, resigned } => {
                 reports::record_resignations(&mut self.cluster, sender, &resigned);
                 partitions.iter().for_each(|report| self.handle_partition_report(report));

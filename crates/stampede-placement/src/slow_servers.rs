@@ -30,6 +30,32 @@ const MIN_DEMOTION_DURATION: Duration = Duration::from_secs(60);
 const MAX_DEMOTION_DURATION: Duration = Duration::from_secs(1000);
 /// One server in this many may be demoted.
 const DEMOTED_SHARE_DIVISOR: usize = 5;
+/// The shortest time between two reports of a worker that it stalls.
+pub const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long such a report counts.
+const STALL_REPORT_LIFETIME: Duration = Duration::from_secs(3);
+/// The time in which other servers report their stalls, if those have a common cause.
+const STALL_CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) fn record_stalling(cluster: &mut Cluster, id: ServerId) {
+    if let Some(server) = cluster.servers.get_mut(&id) {
+        server.slowness.stall_period.get_or_insert((cluster.now, cluster.now)).1 = cluster.now;
+    }
+}
+
+/// Forgets outdated reports of stalls. Returns the servers that stall, unless over `max_count` do.
+fn find_stalling_servers(cluster: &mut Cluster, max_count: usize) -> Vec<ServerId> {
+    let now = cluster.now;
+    let mut stalling = Vec::new();
+    for (&id, server) in &mut cluster.servers {
+        let period = &mut server.slowness.stall_period;
+        period.take_if(|(_, last)| now - *last >= STALL_REPORT_LIFETIME);
+        stalling.extend(period.map(|(first, _)| (id, now - first)));
+    }
+    let is_exception = stalling.len() <= max_count;
+    stalling.retain(|&(_, duration)| is_exception && duration >= STALL_CONFIRMATION_DELAY);
+    stalling.into_iter().map(|(id, _)| id).collect()
+}
 
 fn get_ping_delay(server: &Server) -> Duration {
     server.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
@@ -75,14 +101,16 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
         return;
     }
     let slow = find_slow_servers(&running);
+    let stalling = find_stalling_servers(cluster, max_count);
     let mut confirmed = Vec::new();
     for (&id, server) in &mut cluster.servers {
         let slow_since = server.slowness.slow_since.take().unwrap_or(now);
         server.slowness.delay = slow.get(&id).copied().unwrap_or_default();
-        let Some(&delay) = slow.get(&id) else { continue };
-        server.slowness.slow_since = Some(slow_since);
-        if now - slow_since >= CONFIRMATION_DELAY && !server.slowness.is_demoted(now) {
-            confirmed.push((id, delay));
+        server.slowness.slow_since = slow.contains_key(&id).then_some(slow_since);
+        let is_confirmed = stalling.contains(&id)
+            || slow.contains_key(&id) && now - slow_since >= CONFIRMATION_DELAY;
+        if is_confirmed && !server.slowness.is_demoted(now) {
+            confirmed.push((id, server.slowness.delay));
         }
     }
     confirmed.sort_by_key(|&(_, delay)| std::cmp::Reverse(delay));
@@ -95,7 +123,8 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
             false => MIN_DEMOTION_DURATION,
         };
         (slowness.demoted_until, slowness.demotion_duration) = (now + duration, duration);
-        tracing::warn!(server = %id, ?delay, ?duration, "demoting a slow server");
+        let is_stalling = stalling.contains(&id);
+        tracing::warn!(server = %id, ?delay, is_stalling, ?duration, "demoting a slow server");
         handle_demotion();
     }
 }

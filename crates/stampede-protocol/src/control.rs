@@ -27,6 +27,8 @@ pub enum PlannerMessage {
         /// The partitions whose primary it no longer is.
         resigned: Vec<PartitionId>,
     },
+    /// A worker of the server is repeatedly kept from running.
+    Stalling,
 }
 
 /// A message to the agent of a worker.

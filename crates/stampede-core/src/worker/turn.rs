@@ -84,6 +84,12 @@ impl Worker {
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 
+    /// Records that the next turn starts late by `duration`, in which the worker's thread did not run.
+    #[inline]
+    pub fn record_stall(&mut self, duration: Duration) {
+        self.agent.stalls.record_stall(duration);
+    }
+
     /// Dates the input that follows. The driver must read `now` after it has received that input.
     ///
     /// The start of the turn does not suffice: after a stall, it is earlier than the sending of the

@@ -14,6 +14,8 @@ pub(crate) struct Slowness {
     pub slow_since: Option<Timestamp>,
     /// Zero unless it is slow.
     pub delay: Duration,
+    /// The first and the last of its consecutive reports of stalls.
+    pub stall_period: Option<(Timestamp, Timestamp)>,
     pub demoted_until: Timestamp,
     pub demotion_duration: Duration,
     /// How often it was asked to take the role of a demoted server.

@@ -10,6 +10,10 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(200);
 /// A worker that is less busy than this has time to spare, however often it is descheduled.
 const MIN_BUSY_FRACTION: f32 = 0.2;
 
+fn read_cpu_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
 pub(super) struct LoadMeter {
     period_start: Timestamp,
     idle_time: Duration,
@@ -39,12 +43,16 @@ impl LoadMeter {
         self.waiting_fraction / self.busy_fraction.max(MIN_BUSY_FRACTION)
     }
 
+    /// Returns the CPU time of the thread in the current period.
+    pub fn measure_period_cpu_time(&self) -> Duration {
+        read_cpu_time().saturating_sub(self.cpu_time)
+    }
+
     /// Starts a new period. Returns the busy time of the finished one.
     pub fn finish_period(&mut self, now: Timestamp) -> Duration {
         let elapsed = now - std::mem::replace(&mut self.period_start, now);
         let busy_time = elapsed.saturating_sub(std::mem::take(&mut self.idle_time));
-        let cpu_time =
-            Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let cpu_time = read_cpu_time();
         // The clock goes back if the worker has changed threads.
         let used_time = cpu_time.checked_sub(std::mem::replace(&mut self.cpu_time, cpu_time));
         let waiting_time = busy_time.saturating_sub(used_time.unwrap_or(busy_time));

@@ -74,6 +74,7 @@ pub(crate) struct WorkerLoop {
     batching: TurnBatching,
     /// When the next turn is due if no input arrives.
     deadline: Timestamp,
+    last_turn_start: Timestamp,
     /// The end of the last turn, while the worker shares a thread.
     shared_turn_end: Option<Timestamp>,
     next_load_period: Timestamp,
@@ -99,6 +100,7 @@ impl WorkerLoop {
             events: Events::with_capacity(EVENT_CAPACITY),
             gateway,
             deadline: now,
+            last_turn_start: now,
             shared_turn_end: None,
             next_load_period: now,
             next_sweep: now,
@@ -172,6 +174,11 @@ impl WorkerLoop {
 
     /// Returns the deadline of the next turn.
     fn run_turn(&mut self, now: Timestamp) -> Timestamp {
+        let delay = now - self.deadline.max(std::mem::replace(&mut self.last_turn_start, now));
+        if delay >= STALL_THRESHOLD {
+            // A long turn is work, which another server would need as long for.
+            self.core.record_stall(delay.saturating_sub(self.io.load.measure_period_cpu_time()));
+        }
         self.io.now = now;
         let deadline = self.core.run_turn(now, &mut self.io);
         self.io.finish_turn(&self.core);

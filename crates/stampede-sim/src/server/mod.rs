@@ -293,7 +293,10 @@ impl Process {
         let Some(thread) = self.threads.get_mut(usize::from(worker_index)) else { return };
         thread.worker.set_other_log_bytes(server_log_bytes - thread.worker.get_log_bytes());
         thread.log_pressure = self.disk_thread.compute_pressure();
-        if !thread.timer.take_expiry(now) || self.is_paused {
+        if !thread.timer.take_expiry(now) {
+            return;
+        } else if self.is_paused {
+            thread.stalled_since.get_or_insert(now);
             return;
         }
         let mut output = thread.run_turn(self.clock_origin, &options.cpu, io);

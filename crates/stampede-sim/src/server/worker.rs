@@ -49,6 +49,8 @@ pub(super) struct WorkerThread {
     load_period_start: Timestamp,
     busy_time: Duration,
     busy_fraction: f32,
+    /// Since when a pause or a stall has delayed a turn.
+    pub stalled_since: Option<Timestamp>,
 }
 
 impl WorkerThread {
@@ -69,6 +71,7 @@ impl WorkerThread {
             load_period_start: now,
             busy_time: Duration::ZERO,
             busy_fraction: 0.0,
+            stalled_since: None,
         }
     }
 
@@ -103,6 +106,9 @@ impl WorkerThread {
         let skew = cpu.worker_clock_skew * u32::from(self.worker_index);
         let to_process_time = |time: Timestamp| Timestamp(time.0 - origin.0) + skew;
         let start_time = to_process_time(self.interrupted_turn_start.take().unwrap_or(now));
+        if let Some(stalled_since) = self.stalled_since.take() {
+            self.worker.record_stall(now - stalled_since);
+        }
         let mut turn_io = SimulatedIo {
             process_time: to_process_time(now),
             inputs: &mut self.inputs,
@@ -154,6 +160,7 @@ impl WorkerThread {
     /// Runs no turn for `duration`, while the other workers of the server do.
     pub fn stall_turns(&mut self, duration: Duration, io: &mut Io) {
         self.timer = Timer::new(Event::WorkerTurn(self.server, self.worker_index));
+        self.stalled_since.get_or_insert(io.scheduler.now);
         self.busy_until = io.scheduler.now + duration;
         self.schedule_turn(self.busy_until, io);
     }

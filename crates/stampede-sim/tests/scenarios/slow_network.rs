@@ -81,6 +81,45 @@ fn commit_acknowledgement_shares_the_packet_of_the_next_vote_or_leaves_after_a_b
 }
 
 #[test]
+fn server_is_demoted_for_repeated_stalls_but_not_for_one() {
+    let options = Options::new(1, SERVER_COUNT as usize);
+    let mut simulation =
+        Simulation::new(Options { partition_count: 24, network_delay: to_millis(3), ..options });
+    let server = ServerId(2);
+    let primaries = list_primaries(&simulation, server);
+    simulation.stall_worker(server, 0, to_millis(150));
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(list_primaries(&simulation, server), primaries);
+    for _ in 0..8 {
+        simulation.stall_worker(server, 0, to_millis(80));
+        simulation.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(list_primaries(&simulation, server), []);
+    let substitutes: BTreeSet<_> =
+        primaries.iter().map(|&id| simulation.find_primary(id)).collect();
+    assert!(substitutes.len() >= 3, "{} roles went to {substitutes:?}", primaries.len());
+}
+
+#[test]
+fn server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall() {
+    for stalled_count in [1, SERVER_COUNT] {
+        let options = Options { partition_count: 24, ..Options::new(1, SERVER_COUNT as usize) };
+        let mut simulation = Simulation::new(options);
+        simulation.run_for(Duration::from_secs(2));
+        let servers = (1..=stalled_count).map(ServerId);
+        for _ in 0..23 {
+            servers.clone().for_each(|server| simulation.pause_server(server));
+            simulation.run_for(to_millis(40));
+            servers.clone().for_each(|server| simulation.resume_server(server));
+            simulation.run_for(to_millis(3));
+        }
+        let mut demoted = simulation.list_servers();
+        demoted.retain(|&server| list_primaries(&simulation, server).is_empty());
+        assert_eq!(demoted, Vec::from_iter((stalled_count == 1).then_some(ServerId(1))));
+    }
+}
+
+#[test]
 fn roles_of_a_demoted_server_go_to_several_substitutes() {
     let options = Options { partition_count: 24, ..Options::new(1, SERVER_COUNT as usize) };
     let mut simulation = Simulation::new(options);

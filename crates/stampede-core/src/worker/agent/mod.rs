@@ -8,13 +8,16 @@ mod commands;
 mod initialization;
 mod meter;
 mod reporter;
+mod stalls;
 mod table;
 
 use std::sync::Arc;
 
 use stampede_protocol::admin::{ClusterPlan, ServerRequest, ServerResponse};
 use stampede_protocol::client::ResponseBody;
-use stampede_protocol::control::{AgentMessage, PartitionReport, Redundancy, TableUpdate};
+use stampede_protocol::control::{
+    AgentMessage, PartitionReport, PlannerMessage, Redundancy, TableUpdate,
+};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
@@ -23,6 +26,7 @@ use self::commands::CommandLog;
 pub(crate) use self::meter::PartitionMeter;
 use self::meter::{WorkerMeter, WorkerSample};
 use self::reporter::{Reporter, Urgency};
+use self::stalls::StallMeter;
 pub(crate) use self::table::announce_recovered_planner;
 use crate::worker::{LocalEvent, PartitionTable};
 use crate::{ClientHandle, Environment};
@@ -66,6 +70,7 @@ pub(crate) enum ReporterEvent {
 /// The agent of one worker.
 pub(crate) struct Agent {
     meter: WorkerMeter,
+    pub stalls: StallMeter,
     commands: CommandLog,
     /// The suspected servers, as last reported.
     suspected_servers: Vec<ServerId>,
@@ -79,6 +84,7 @@ impl Agent {
     pub fn new(environment: &mut Environment) -> Self {
         Self {
             meter: WorkerMeter::new(environment.turn.now),
+            stalls: StallMeter::default(),
             commands: CommandLog::default(),
             suspected_servers: Vec::new(),
             plan: None,
@@ -177,6 +183,9 @@ impl Agent {
                 context.environment,
                 ReporterEvent::RequestReport(Urgency::Saturation),
             );
+        }
+        if self.stalls.poll_report(&context.environment.turn) {
+            reporter::send_to_planner(context.environment, PlannerMessage::Stalling);
         }
         let deadline = self.commands.report_changes(context);
         match context.environment.turn.worker_index {

@@ -378,7 +378,10 @@ pub(super) fn send_to_agent(
 }
 
 /// Returns the server that `message` went to, if the system partition has a known route.
-fn send_to_planner(environment: &mut Environment, message: PlannerMessage) -> Option<ServerId> {
+pub(super) fn send_to_planner(
+    environment: &mut Environment,
+    message: PlannerMessage,
+) -> Option<ServerId> {
     let server = environment.view.locate_primary(
         PartitionId::SYSTEM,
         &environment.peers,
