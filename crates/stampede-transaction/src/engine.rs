@@ -100,11 +100,12 @@ impl Engine {
             return None;
         }
         let job = self.locks.poll_job().or_else(|| self.policies.budget.poll_job());
-        let clock = &self.policies.client_clock;
-        job.or_else(|| self.coordinator.poll_job(clock, self.turn_start_time)).or_else(|| {
-            self.check_count += 1;
-            self.due_checks.pop_front_if(|_| self.check_count <= MAX_CHECKS_PER_TURN)
-        })
+        job.or_else(|| self.coordinator.poll_job(&self.policies, self.turn_start_time)).or_else(
+            || {
+                self.check_count += 1;
+                self.due_checks.pop_front_if(|_| self.check_count <= MAX_CHECKS_PER_TURN)
+            },
+        )
     }
 
     /// Returns the number of requests in progress that are expected to end soon.

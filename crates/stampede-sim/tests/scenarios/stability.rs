@@ -57,15 +57,11 @@ fn goodput_above_the_capacity_holds_when_rounds_are_slow() {
         let commit_counts = experiment.measure_goodput(2.0 * rate as f64, 8);
         // The transactions of the first seconds create their rows, and so take write locks.
         let goodput = commit_counts[2..].iter().sum::<usize>() / 6;
-        println!("GOODPUT {commit_counts:?}");
         assert!(goodput >= rate, "{commit_counts:?} commits a second of {:?}", experiment.mix);
     }
 }
 
-/// An expected failure: see "Known issues" in the README. The backlog takes about two seconds to
-/// drain. Any of the seeds may show that, so a change of timings does not make the test pass.
 #[test]
-#[should_panic(expected = "the backlog has outlasted the slow server")]
 fn baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second() {
     for seed in 1..=5 {
         let mut experiment = create_experiment(Disturbance::SlowServer);

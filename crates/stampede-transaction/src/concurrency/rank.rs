@@ -10,6 +10,11 @@ const MIN_PERIOD_US: u64 = 1 << 12;
 const MAX_PERIOD_US: u64 = 1 << 19;
 /// The number of intents over which their lifetime is averaged.
 const LIFETIME_SAMPLE_COUNT: u64 = 64;
+/// An intent also lasts while its attempt waits for other rows, which takes about a period. So the period
+/// is at most this multiple of the latency of votes that did not wait, or a long one would sustain itself.
+const MAX_VOTE_LATENCY_FACTOR: u64 = 8;
+/// That limit is at least this.
+const MIN_PERIOD_LIMIT_US: u64 = 1 << 15;
 
 /// The position of an attempt in wait queues. The lower rank is the older one, and goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +55,8 @@ impl Rank {
 pub(crate) struct PeriodEstimator {
     /// The moving average of the lifetime of committed intents, times [`LIFETIME_SAMPLE_COUNT`].
     lifetime_sum_us: u64,
+    /// The same for the latency of votes whose `Prepare` was not queued.
+    vote_latency_sum_us: u64,
 }
 
 impl PeriodEstimator {
@@ -59,24 +66,38 @@ impl PeriodEstimator {
         self.lifetime_sum_us += lifetime_us.min(MAX_PERIOD_US);
     }
 
+    #[inline]
+    pub fn record_vote_latency(&mut self, latency_us: u64) {
+        self.vote_latency_sum_us -= self.vote_latency_sum_us / LIFETIME_SAMPLE_COUNT;
+        self.vote_latency_sum_us += latency_us.min(MAX_PERIOD_US);
+    }
+
     /// Returns the position of a transaction in wait queues.
     #[inline]
     pub fn compute_order(&self, priority: Priority, can_write: bool) -> u64 {
-        let period_us = (2 * self.lifetime_sum_us / LIFETIME_SAMPLE_COUNT).next_power_of_two();
-        encode_order(priority, can_write, period_us)
+        encode_order(priority, can_write, self.compute_period_us())
     }
-}
 
-/// Returns the position of a transaction that has waited in a backlog until `present`.
-///
-/// Its period is the longest that its age allows. That period has ended, so its writers are all known,
-/// and no new one wounds its readers. All homes choose about the same one.
-pub(crate) fn compute_deferred_order(
-    priority: Priority,
-    can_write: bool,
-    present: Priority,
-) -> u64 {
-    encode_order(priority, can_write, 1 << present.0.saturating_sub(priority.0).max(1).ilog2())
+    /// Returns the position of a transaction that has waited in a backlog until `present`.
+    ///
+    /// Its period grows up to its age. Such a period has ended, so its writers are all known, and no new
+    /// one wounds its readers. All homes choose about the same one.
+    pub fn compute_deferred_order(
+        &self,
+        priority: Priority,
+        can_write: bool,
+        present: Priority,
+    ) -> u64 {
+        let age_us = present.0.saturating_sub(priority.0);
+        encode_order(priority, can_write, 1 << age_us.max(self.compute_period_us()).ilog2())
+    }
+
+    #[inline]
+    fn compute_period_us(&self) -> u64 {
+        let limit_us = (MAX_VOTE_LATENCY_FACTOR * self.vote_latency_sum_us / LIFETIME_SAMPLE_COUNT)
+            .max(MIN_PERIOD_LIMIT_US);
+        (2 * self.lifetime_sum_us / LIFETIME_SAMPLE_COUNT).min(limit_us).next_power_of_two()
+    }
 }
 
 /// `period_us` is a power of two.
@@ -96,8 +117,11 @@ mod tests {
     #[test]
     fn writers_precede_readers_within_a_period_that_follows_the_lifetime_of_intents() {
         let mut estimator = PeriodEstimator::default();
-        for (lifetime_ms, period_us) in [(1, MIN_PERIOD_US), (3, 1 << 13), (900, MAX_PERIOD_US)] {
+        let cases =
+            [(1, 1, MIN_PERIOD_US), (3, 1, 1 << 13), (900, 450, MAX_PERIOD_US), (900, 6, 1 << 16)];
+        for (lifetime_ms, vote_ms, period_us) in cases {
             (0..1000).for_each(|_| estimator.record_lifetime(lifetime_ms * 1000));
+            (0..1000).for_each(|_| estimator.record_vote_latency(vote_ms * 1000));
             let orders = [(0, true), (period_us - 1, true), (0, false), (period_us, true)].map(
                 |(priority, can_write)| estimator.compute_order(Priority(priority), can_write),
             );

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::time::Timestamp;
 
-use crate::concurrency::{ClientClock, compute_deferred_order};
+use crate::context::Policies;
 use crate::job::Job;
 use crate::slots::Slot;
 
@@ -44,11 +44,15 @@ impl DeferredQueue {
 
     /// Removes the job of the lowest rank.
     #[inline]
-    pub fn pop_job(&mut self, clock: &ClientClock, now: Timestamp) -> Option<Job> {
+    pub fn pop_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
+        let clock = &policies.client_clock;
         let candidates = self.jobs.iter_mut().zip([false, true]).filter_map(|(jobs, can_write)| {
             let entry = jobs.first_entry()?;
             let priority = clock.get_present(entry.key().0);
-            Some((compute_deferred_order(priority, can_write, clock.get_present(now)), entry))
+            Some((
+                policies.period.compute_deferred_order(priority, can_write, clock.get_present(now)),
+                entry,
+            ))
         });
         Some(candidates.min_by_key(|&(order, _)| order)?.1.remove())
     }
@@ -71,8 +75,7 @@ mod tests {
             queue.insert_job(job, Timestamp(time_us), can_write);
         }
         queue.remove_job(Timestamp(3), Slot(2));
-        let jobs =
-            std::iter::from_fn(|| queue.pop_job(&ClientClock::default(), Timestamp(700_000)));
+        let jobs = std::iter::from_fn(|| queue.pop_job(&Policies::default(), Timestamp(700_000)));
         assert_eq!(Vec::from_iter(jobs.map(|job| job.slot.0)), [1, 3, 0, 4]);
     }
 }

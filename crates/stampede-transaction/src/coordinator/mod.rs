@@ -40,8 +40,8 @@ use self::tokens::TokenTable;
 use self::votes::Votes;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::{ClientClock, LockManager, Requester, compute_deferred_order};
-use crate::context::Context;
+use crate::concurrency::{LockManager, Requester};
+use crate::context::{Context, Policies};
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
 use crate::interactive::Freshness;
@@ -83,8 +83,8 @@ impl Coordinator {
     }
 
     /// Returns the job of the next deferred task that may start.
-    pub fn poll_job(&mut self, clock: &ClientClock, now: Timestamp) -> Option<Job> {
-        self.attempts.window.poll_job(clock, now)
+    pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
+        self.attempts.window.poll_job(policies, now)
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -552,8 +552,11 @@ impl Coordinator {
             // A task that passes the backlog must not fill the window while it waits for that of others.
             let clock = &context.policies.client_clock;
             priority = priority.min(clock.get_present(arrival_time));
-            votes.order =
-                compute_deferred_order(priority, id.is_some(), clock.get_present(context.now));
+            votes.order = context.policies.period.compute_deferred_order(
+                priority,
+                id.is_some(),
+                clock.get_present(context.now),
+            );
         }
         match direct_attempt {
             None => {}

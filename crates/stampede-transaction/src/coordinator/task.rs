@@ -22,7 +22,7 @@ use super::voter::Vote;
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
-use crate::concurrency::{Rank, Requester, WaiterId, compute_deferred_order};
+use crate::concurrency::{Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
@@ -143,8 +143,11 @@ impl Task {
         let clock = &context.policies.client_clock;
         self.priority = clock.get_present(self.start_time);
         let present = clock.get_present(context.now);
-        self.votes.order =
-            compute_deferred_order(self.priority, self.identity.id.is_some(), present);
+        self.votes.order = context.policies.period.compute_deferred_order(
+            self.priority,
+            self.identity.id.is_some(),
+            present,
+        );
         self.phase = Phase::Testing;
         self.start_attempt(context, results)
     }
@@ -418,12 +421,14 @@ impl Task {
         intent_index: LogIndex,
         vote_results: &[u8],
     ) {
+        let was_queued = self.votes.get_voters()[index].vote == Vote::Queued;
         let voter = self.votes.record_prepared(index, intent_index, vote_results);
         voter.server = sender.server;
-        context
-            .policies
-            .timeouts
-            .record_vote_latency(context.now.count_us_since(voter.last_contact));
+        let latency_us = context.now.count_us_since(voter.last_contact);
+        context.policies.timeouts.record_vote_latency(latency_us);
+        if !was_queued {
+            context.policies.period.record_vote_latency(latency_us);
+        }
     }
 
     /// Takes the next step once no vote is outstanding.

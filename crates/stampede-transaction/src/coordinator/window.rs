@@ -16,7 +16,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::deferred::DeferredQueue;
 use super::votes::Votes;
-use crate::concurrency::ClientClock;
+use crate::context::Policies;
 use crate::job::Job;
 
 /// The outstanding `Prepare`s below which no task is deferred.
@@ -114,8 +114,8 @@ impl PrepareWindow {
         self.deferred_jobs.get_job_count() > 0 && !self.is_full()
     }
 
-    pub fn poll_job(&mut self, clock: &ClientClock, now: Timestamp) -> Option<Job> {
-        if self.is_full() { None } else { self.deferred_jobs.pop_job(clock, now) }
+    pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
+        if self.is_full() { None } else { self.deferred_jobs.pop_job(policies, now) }
     }
 
     #[inline]
