@@ -139,3 +139,14 @@ the middle of that. A gap of 0.6 s is possible only once the slow server holds n
 - A voter that had sent its vote unasked refused the repeated pre-vote, from the new epoch. A candidate whose own grant still waited for its disk adopted that epoch and
   stepped down, which cost 180 ms. It now ignores that refusal.
 - Any change of a peer restarted the timer of a voter that had not yet heard from the winner. It now waits for its timer.
+
+## Stalls
+
+A model's check of the test history found that the scenario with repeated stalls had been dropped with the signal. The gain that had never been measured exists:
+a server that runs for 3 ms in every 43 was not demoted in two seconds, and 2,000 contended baskets a second fell to about 300. Its pings are no signal, because a stalled worker sends none.
+
+The driver now reports how late each turn starts, less the thread's CPU time. A worker whose stalls pass a threshold tells the planner, which demotes the server unless over a fifth
+of the servers say the same. In the simulator those baskets are at their full rate after about 0.6 s (four seeds).
+
+Tests: `server_is_demoted_for_repeated_stalls_but_not_for_one`, restored unchanged, and `server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall`.
+The cost is that half a second of heavy stalls takes a server's primaries for 60 s. Clusters of three or four still demote nobody.

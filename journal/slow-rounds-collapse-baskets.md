@@ -33,12 +33,40 @@ Four real servers on a busy machine, one run each, in which the generator lagged
 
 **Without a clear gain:** a minimum window of 4,096 `Prepare`s, and a period of four lifetimes.
 
+## The backlog drained slowly
+
+After that fix, baskets on a network of 3 ms needed two seconds to recover from a slow server, and goodput still fell above the capacity. Simulated traces showed five causes.
+
+| Cause | Fix |
+|---|---|
+| A deferred task got the rank of its start. Readers filled the window, and each one that ended made room for a writer of the same period, which wounded the others | Deferred tasks keep the rank of their arrival and start in that order, with a period that has already ended |
+| The job of a redirected or expired task stayed queued, and started the next task in its slot out of turn | A task's end removes its job |
+| Reservations at the first read are never deferred, so they took the hot rows at the offered rate | A client makes none for a second after a report of overload |
+| The period followed the lifetime of intents, which includes a wait of about one period. A long period sustained itself | It is limited by the latency of votes that did not wait |
+| The stalling server kept its primaries | It is [demoted](slow-peers.md#stalls) |
+
+Commits a second in the simulator, with round trips of 8 ms and half of the baskets reads. Each is the mean of 10 s of one run. The last column has only the first three fixes.
+
+| Rows, interactive share of the checkouts | Offered | Before | After |
+|---|--:|--:|--:|
+| 2 to 200, 2% | 600 | 570 | 610 |
+| | 2,000 | 1,110 | 1,610 |
+| 2 to 60, 2% | 1,200 | 850 | 1,190 |
+| | 4,000 | 1,280 | 2,820 |
+| 2 to 60, none | 4,000 | 2,090 | 4,260 |
+| 2 to 60, 20% | 1,200 | 170 | 880 |
+| 2 to 10, 2% | 8,000 | 2,050 | 5,590 |
+
+**Tests.** `baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second` and `goodput_above_the_capacity_holds_when_rounds_are_slow`.
+
+**Cost.** A multi-partition transaction whose home has no backlog, or a reservation, now waits on a contended row for the older backlog of other homes. Commits
+come in larger groups, so single seconds differ by a factor of five.
+
+**Failed attempts.** Starting writers and readers in alternate halves of a period left the cluster idle, and the backlog never ended. With the client's priority as the rank, a home
+with redirected requests ran alone while all others waited. A fixed period of 512 ms brought the wounds back when the queue was short.
+
 ## What remains
 
-- **The backlog after a slow server** drains only at the spare capacity. With round trips of 3 ms and 800 baskets a second nothing fails, but the latency
-  is normal only after about two seconds. `baskets_on_a_slow_network_recover_from_a_slow_server_within_a_second` is an expected failure.
-- **Goodput above the capacity is not level with slow rounds.** It varies by a factor of three between half seconds. Real servers committed 396 baskets of 2 to 200 rows at
-  600 offered, and 269 at 2,000; 453 without interactive checkouts. A minimum window of 2,048 `Prepare`s gave no clear gain in the simulator. The cause was not traced.
 - The run in which commits took 3.4 s to settle after a kill was not reproduced.
 - **A cutover under contended overload lowers the goodput for about 600 ms.** `goodput_of_contended_transactions_does_not_fall_under_overload` failed for one of 23 seed offsets.
   There the planner moved one primary for its load, and the commits per 200 ms fell from 1,524 to 810, 323 and 498 before they recovered. The run had 356 vote timeouts, and

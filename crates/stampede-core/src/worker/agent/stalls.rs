@@ -18,6 +18,8 @@ const SHORT_WINDOW: Duration = Duration::from_millis(300);
 /// It also reports those that take this share of the long window, and so set the tail latency.
 const MAX_LONG_FRACTION: f32 = 0.02;
 const LONG_WINDOW: Duration = Duration::from_secs(8);
+/// Only stalls of this duration count in the long window.
+const MIN_LONG_STALL_DURATION: Duration = Duration::from_millis(50);
 
 /// The exponential averages of the share of time in stalls.
 #[derive(Default)]
@@ -41,9 +43,12 @@ impl StallMeter {
     pub fn poll_report(&mut self, turn: &Turn) -> bool {
         let Some(duration) = self.pending_duration.take() else { return false };
         let elapsed = turn.now - std::mem::replace(&mut self.last_stall_end, turn.now);
-        for (fraction, window) in
-            [(&mut self.short_fraction, SHORT_WINDOW), (&mut self.long_fraction, LONG_WINDOW)]
-        {
+        let long_duration =
+            if duration >= MIN_LONG_STALL_DURATION { duration } else { Duration::ZERO };
+        for (fraction, window, duration) in [
+            (&mut self.short_fraction, SHORT_WINDOW, duration),
+            (&mut self.long_fraction, LONG_WINDOW, long_duration),
+        ] {
             let compute_decay = |time: Duration| (-time.div_duration_f32(window)).exp();
             let weight = 1.0 - compute_decay(duration.min(MAX_COUNTED_DURATION));
             *fraction = *fraction * compute_decay(elapsed) + weight;
