@@ -38,7 +38,10 @@ impl Recovery {
         servers: &[ServerId],
     ) -> Option<Self> {
         let plan = inspect_partition(simulation, partition, servers)?;
-        let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
+        // Operators that plan in the same instant draw different lineages, as separate processes do.
+        let mix_server = |seed: u64, server: &ServerId| seed.rotate_left(8) ^ u64::from(server.0);
+        let rng =
+            &mut SmallRng::seed_from_u64(servers.iter().fold(simulation.get_digest(), mix_server));
         let election = plan.create_election(get_unix_time(simulation), rng)?;
         Some(Self {
             partition,
