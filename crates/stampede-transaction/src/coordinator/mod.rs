@@ -25,7 +25,7 @@ use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{
-    DeclineReason, DirectPrepare, Execute, Reserve, TransactionResponse,
+    DeclineReason, DirectPrepare, Execute, Priority, Reserve, TransactionResponse,
 };
 use stampede_state::Decision;
 
@@ -494,6 +494,24 @@ impl Coordinator {
         Ok(true)
     }
 
+    /// Gives a task that is not deferred the age of the oldest one that is. It would otherwise fill the
+    /// window while it waits for the backlogs of other homes.
+    #[inline]
+    fn rank_before_backlog(
+        &self,
+        context: &Context,
+        priority: &mut Priority,
+        votes: &mut Votes,
+        can_write: bool,
+    ) {
+        if let Some(arrival_time) = self.attempts.window.deferred_jobs.get_oldest_arrival() {
+            let Policies { client_clock, period, .. } = &*context.policies;
+            *priority = client_clock.get_present(arrival_time).min(*priority);
+            let present = client_clock.get_present(context.now);
+            votes.order = period.compute_deferred_order(*priority, can_write, present);
+        }
+    }
+
     fn start_task(
         &mut self,
         context: &mut Context,
@@ -545,18 +563,8 @@ impl Coordinator {
             }
             context.record_mark(Mark::TaskDeferred);
             phase = Phase::Deferred;
-        } else if let Some(arrival_time) = self.attempts.window.deferred_jobs.get_oldest_arrival()
-            && reservation.is_none()
-            && !votes.get_voters().is_empty()
-        {
-            // A task that passes the backlog must not fill the window while it waits for that of others.
-            let clock = &context.policies.client_clock;
-            priority = priority.min(clock.get_present(arrival_time));
-            votes.order = context.policies.period.compute_deferred_order(
-                priority,
-                id.is_some(),
-                clock.get_present(context.now),
-            );
+        } else if reservation.is_none() && !votes.get_voters().is_empty() {
+            self.rank_before_backlog(context, &mut priority, &mut votes, id.is_some());
         }
         match direct_attempt {
             None => {}
