@@ -8,6 +8,9 @@
 they are refused once the backlog exceeds a reserve. The error names the feed; reading or deleting it frees the memory.
 Deletions that free more than they queue are admitted as before.
 
-**Test.** `full_memory_bounds_the_unread_deletions_of_small_rows` (simulator).
+That refused `archive`, and left no way back but the feed. So up to 16 consecutive deletions of one transaction now share a record, which holds the id and
+the group once. It has the sequence number of the last, so it stays until all are acknowledged, and a lookup probes the following numbers.
 
-**Cost.** Without a consumer, deleting small rows does not end the refusal of writes.
+**Tests.** `full_memory_bounds_the_unread_deletions_of_small_rows`, `batches_of_deletions_free_memory_and_stay_in_the_feed` (simulator).
+
+**Cost.** Without a consumer, deleting small rows one to four at a time is still refused. Reading a packed deletion takes up to 16 lookups. Backups have format 3.

@@ -23,8 +23,9 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::{BackupError, ReportProgress};
 
 const MAGIC: &[u8; 16] = b"STAMPEDE BACKUP\n";
-/// Format 1 has the same layout, but none of the records that carry a `LogRecord`.
-const FORMAT_VERSION: u32 = 2;
+/// Format 1 has the same layout, but none of the records that carry a `LogRecord`. Format 2 has one
+/// record for each queued change.
+const FORMAT_VERSION: u32 = 3;
 const HEADER_BYTES: u64 = 20;
 const CHECKSUM_BYTES: u64 = 8;
 const FOOTER_BYTES: u64 = 8 + CHECKSUM_BYTES;

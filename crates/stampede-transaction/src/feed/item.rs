@@ -4,13 +4,14 @@
 //! followed by the [`QueuedChange`]. The numbers are consecutive, so a queue needs no ordered group, in
 //! which appending and deleting cost twice as much (`journal/change-feed.md`).
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stampede_base::prefetch::Lookups;
 use stampede_protocol::encoding::read_slice;
 use stampede_protocol::feed::{CHANGE_GROUP_PREFIX, ChangePosition, QueuedChange};
-use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::frame::{decode_next, encode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::validate_row;
@@ -19,6 +20,7 @@ use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_elements;
 use stampede_store::{Key, Record};
 
+use super::deletions::{MAX_RUN_LENGTH, is_valid_run, iterate_run};
 use super::queue::REFERENCED_ROW_BYTES;
 use crate::records::{decode_record, to_key};
 
@@ -64,6 +66,8 @@ pub(super) enum RowLocation {
     /// In the change, which a restore has queued. Its position has this sequence number from the source
     /// cluster, whose queue also held changes that the backup lacks.
     Restored(u64),
+    /// Nowhere: the change is a deletion, and its record also holds [earlier ones](super::deletions).
+    DeletionRun,
 }
 
 /// Its encoding is part of the disk format.
@@ -81,14 +85,26 @@ pub(super) struct QueueItem<'a> {
     pub index: LogIndex,
     location: RowLocation,
     /// The encoded [`QueuedChange`].
-    change: &'a [u8],
+    change: Cow<'a, [u8]>,
 }
 
 impl<'a> QueueItem<'a> {
     pub fn find(state: &'a PartitionState, sequence: u64) -> Option<Self> {
-        let record = state.get_store(Space::Metadata).get(to_key(&encode_group(sequence)))?;
+        let (distance, record) = (0..MAX_RUN_LENGTH).find_map(|distance| {
+            let group = encode_group(sequence.checked_add(distance as u64)?);
+            Some((distance, state.get_store(Space::Metadata).get(to_key(&group))?))
+        })?;
         let mut change = record.value;
         let ItemHeader { offset, location } = decode_next(&mut change).ok()?;
+        let (offset, change) = if location == RowLocation::DeletionRun {
+            let last = (offset, decode_next(&mut change).ok()?);
+            let ((offset, deletion), mut bytes) =
+                (iterate_run(last, change).nth(distance)?, Vec::new());
+            encode(&mut bytes, &deletion);
+            (offset, bytes.into())
+        } else {
+            (distance == 0).then_some((offset, change.into()))?
+        };
         let index = if let RowLocation::Moved(index) = location { index } else { record.version };
         Some(Self { point: QueuePoint { sequence, offset }, index, location, change })
     }
@@ -119,7 +135,7 @@ impl<'a> QueueItem<'a> {
     pub fn write_change(&self, state: &PartitionState, page: &mut Vec<u8>) {
         encode(page, &self.get_position());
         let Some(change @ QueuedChange { group, sort_key, .. }) = self.decode_reference() else {
-            return page.extend_from_slice(self.change);
+            return page.extend_from_slice(&self.change);
         };
         let record = state.get_store(Space::Rows).get(Key { group, sort_key });
         let row = record.and_then(|record| self.read_referenced_row(record));
@@ -144,15 +160,15 @@ impl<'a> QueueItem<'a> {
     pub fn prefetch_row(&self, state: &'a PartitionState, lookups: &mut Lookups<'a>) {
         // The group is the first field of a change.
         if self.location == RowLocation::Table
-            && let Some(group) = read_slice(&mut { self.change })
+            && let Some(group) = read_slice(&mut &self.change[..])
         {
             let rows = state.get_store(Space::Rows);
             lookups.add_hash(rows, rows.hash_group(group), true);
         }
     }
 
-    fn decode_reference(&self) -> Option<QueuedChange<'a>> {
-        (self.location == RowLocation::Table).then(|| decode_record(self.change))
+    fn decode_reference(&self) -> Option<QueuedChange<'_>> {
+        (self.location == RowLocation::Table).then(|| decode_record(&self.change))
     }
 
     fn read_referenced_row<'r>(&self, record: Record<'r>) -> Option<&'r [u8]> {
@@ -164,7 +180,7 @@ impl<'a> QueueItem<'a> {
 #[derive(Default)]
 pub(crate) struct ChangeRecord {
     group: [u8; 16],
-    value: Vec<u8>,
+    pub(super) value: Vec<u8>,
 }
 
 impl ChangeRecord {
@@ -200,24 +216,32 @@ impl ChangeRecord {
     }
 }
 
-/// Returns the position and the row key of the change that the log record `record` appends, if it does.
-pub(crate) fn decode_new_change(
+/// Returns the positions and the row keys of the changes that the log record `record` appends, if it does.
+pub(crate) fn decode_new_changes(
     record: VersionedMutation<'_>,
-) -> Option<(ChangePosition, Key<'_>)> {
-    let Mutation { space: Space::Metadata, group, value, .. } = record.mutation else {
+) -> Option<impl Iterator<Item = (ChangePosition, Key<'_>)>> {
+    let Mutation { space: Space::Metadata, group, value: Some(mut value), .. } = record.mutation
+    else {
         return None;
     };
-    let sequence = u64::from_le_bytes(group.strip_prefix(CHANGE_GROUP_PREFIX)?.try_into().ok()?);
-    let (ItemHeader { location, .. }, QueuedChange { group, sort_key, .. }) =
-        decode(value?).ok()?;
-    let position = ChangePosition { index: record.version, sequence };
-    (!matches!(location, RowLocation::Moved(_))).then_some((position, Key { group, sort_key }))
+    let last_sequence =
+        u64::from_le_bytes(group.strip_prefix(CHANGE_GROUP_PREFIX)?.try_into().ok()?);
+    let (ItemHeader { offset, location }, last) = decode_next(&mut value).ok()?;
+    let changes = iterate_run((offset, last), value).zip((0..=last_sequence).rev()).map(
+        move |((_, QueuedChange { group, sort_key, .. }), sequence)| {
+            (ChangePosition { index: record.version, sequence }, Key { group, sort_key })
+        },
+    );
+    (!matches!(location, RowLocation::Moved(_))).then_some(changes)
 }
 
 /// Returns whether `value`, from an untrusted source, is that of a queued change.
-pub(super) fn is_valid_value(value: &[u8]) -> bool {
-    decode::<(ItemHeader, QueuedChange)>(value)
-        .is_ok_and(|(_, change)| change.row.is_none_or(|row| validate_row(row).is_ok()))
+pub(super) fn is_valid_value(mut value: &[u8]) -> bool {
+    decode_next::<(ItemHeader, QueuedChange)>(&mut value).is_ok_and(|(header, change)| {
+        let is_run = header.location == RowLocation::DeletionRun;
+        change.row.is_none_or(|row| validate_row(row).is_ok())
+            && if is_run { is_valid_run(value) } else { value.is_empty() }
+    })
 }
 
 pub(super) fn encode_group(sequence: u64) -> [u8; 16] {

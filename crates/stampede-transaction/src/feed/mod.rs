@@ -6,6 +6,7 @@
 
 mod change;
 mod cursor;
+mod deletions;
 mod item;
 mod lifecycle;
 mod queue;
@@ -18,7 +19,8 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FencingToken, MAX_FEED_COUNT, ReadOptions,
+    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FencingToken, MAX_FEED_COUNT, QueuedChange,
+    ReadOptions,
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::TransactionId;
@@ -32,8 +34,9 @@ use stampede_store::{Key, Record};
 
 use self::change::ChangeReader;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
+use self::deletions::DeletionRun;
 use self::item::QueuePoint;
-pub(crate) use self::item::{ChangeRecord, decode_new_change};
+pub(crate) use self::item::{ChangeRecord, decode_new_changes};
 use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
 use self::queue::{Queue, StepLimit};
 pub(crate) use self::retention::enforce_retention;
@@ -86,6 +89,7 @@ impl Feeds {
     ) -> bool {
         let reader = ChangeReader::new(removal_kind, transaction_id);
         let (entry_index, mut change_count) = (primary.get_next_index(), 0);
+        let mut deletions = DeletionRun::default();
         for key in keys {
             let Some(queue_index) = self.find_group_queue(key.group) else { continue };
             let queue = &mut self.queues[queue_index];
@@ -94,7 +98,6 @@ impl Feeds {
             let change = reader.read_change(primary.get_state(), key);
             let (location, byte_count) =
                 (queue.choose_location(&change, entry_index), queue.append_change(&change));
-            self.record.set_change(queue.end, location, &change);
             change_count += 1;
             let mut has_excess = false;
             for cursor in
@@ -105,9 +108,22 @@ impl Feeds {
             if has_excess {
                 self.retention_limit.extend_for_change(byte_count);
             }
+            if change.row.is_none() {
+                let QueuedChange { kind, version, transaction_id, .. } = change;
+                if !deletions.can_append(queue.end) {
+                    deletions.write_record(primary, &mut self.record);
+                }
+                let Key { group, sort_key } = key;
+                let deletion =
+                    QueuedChange { group, sort_key, kind, version, transaction_id, row: None };
+                deletions.append_deletion(queue.end, deletion);
+                continue;
+            }
+            self.record.set_change(queue.end, location, &change);
             primary.open_entry().write_mutation(self.record.to_mutation());
             self.record.clear_value();
         }
+        deletions.write_record(primary, &mut self.record);
         if change_count > 0 {
             self.move_replaced_rows(primary, change_count);
         }

@@ -154,7 +154,10 @@ impl Queue {
             let group = encode_group(self.deleted_sequence);
             let record = primary.get_state().get_store(Space::Metadata).get(to_key(&group));
             let byte_count = record.map_or(0, |record| record.value.len());
-            delete_record(primary, Space::Metadata, to_key(&group));
+            // The record of a run of deletions goes with its last change.
+            if record.is_some() {
+                delete_record(primary, Space::Metadata, to_key(&group));
+            }
             *work_bytes += RECORD_OVERHEAD_BYTES + byte_count;
             if !limit.charge_change(byte_count as u64) {
                 break;

@@ -8,12 +8,15 @@ use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_value;
 
 use super::Feeds;
+use super::deletions::MAX_RUN_LENGTH;
 use crate::context::Context;
 use crate::execution::Access;
 use crate::service::Timer;
 
 /// By how much the record of a queued deletion exceeds that of an empty row with the same key.
 const QUEUED_DELETION_BYTES: usize = 64;
+/// By how much an empty row exceeds a deletion that shares the record of another.
+const PACKED_DELETION_SAVED_BYTES: usize = 16;
 
 /// The feeds of one primary, behind a filter that spares most writes to other tables a cache miss.
 pub(crate) struct FeedSlot {
@@ -78,9 +81,15 @@ impl FeedSlot {
     ) -> Option<&str> {
         let feeds = self.feeds.as_deref()?;
         let (mut name, mut queued_bytes, mut freed_bytes) = (None, 0, 0);
+        let (mut run_queue_index, mut run_length) = (None, 0);
         let deletions = accesses.iter().filter(|access| access.count_deleted_bytes() > 0);
         for record in deletions.filter_map(|access| state.get_store(Space::Rows).get(access.key)) {
-            let cursor = feeds.find_group_queue(record.key.group).and_then(|index| {
+            let queue_index = feeds.find_group_queue(record.key.group);
+            if let Some(index) = queue_index {
+                let is_same_queue = run_queue_index.replace(index) == queue_index;
+                run_length = if is_same_queue { run_length % MAX_RUN_LENGTH + 1 } else { 1 };
+            }
+            let cursor = queue_index.and_then(|index| {
                 feeds.cursors.iter().find(|cursor| {
                     cursor.backlog_bytes > max_backlog_bytes
                         && cursor.find_point(&feeds.queues[index]).is_some()
@@ -88,7 +97,11 @@ impl FeedSlot {
             });
             if let Some(cursor) = cursor {
                 name = Some(cursor.definition.name.as_str());
-                queued_bytes += QUEUED_DELETION_BYTES;
+                if run_length == 1 {
+                    queued_bytes += QUEUED_DELETION_BYTES;
+                } else {
+                    freed_bytes += PACKED_DELETION_SAVED_BYTES;
+                }
             }
             if cursor.is_none() || feeds.move_row(state, record).is_none() {
                 freed_bytes += record.value.len();

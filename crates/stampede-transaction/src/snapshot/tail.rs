@@ -12,7 +12,7 @@ use stampede_state::{Intent, LogRecord, PartitionState};
 use stampede_store::Key;
 
 use super::copy_key;
-use crate::feed::{decode_new_change, is_cursor_record};
+use crate::feed::{decode_new_changes, is_cursor_record};
 
 /// The distance between the index of a commit in the source and the version of a row that it leaves with
 /// another value in the snapshot. It exceeds what the source can have logged. A restore skips 2^43
@@ -85,11 +85,12 @@ impl Tail {
         if let Some(intent_index) = decode_resolved_index(record) {
             let entry = self.resolution_indexes.entry(intent_index);
             entry.and_modify(|index| *index = Some(record.version));
-        } else if let Some((position, key)) = decode_new_change(record)
-            && let Some(row) = self.rows.get_mut(&copy_key(key))
-        {
-            row.positions.push_back(position);
-            row.is_changed = true;
+        }
+        for (position, key) in decode_new_changes(record).into_iter().flatten() {
+            if let Some(row) = self.rows.get_mut(&copy_key(key)) {
+                row.positions.push_back(position);
+                row.is_changed = true;
+            }
         }
     }
 
