@@ -25,16 +25,24 @@ IMPORTED_ROW_COUNT = 5000
 
 def run_with_interruptions(cluster: Cluster, *arguments: str) -> subprocess.CompletedProcess[str]:
     """Kill a command after increasing timeouts, and repeat it until it exits by itself."""
-    timeout = FIRST_TIMEOUT
+    return run_and_count_kills(cluster, *arguments)[0]
+
+
+def run_and_count_kills(
+    cluster: Cluster, *arguments: str
+) -> tuple[subprocess.CompletedProcess[str], int]:
+    """Like `run_with_interruptions`, but also return the number of attempts that were killed."""
+    timeout, kill_count = FIRST_TIMEOUT, 0
     while timeout < MAX_TIMEOUT:
         try:
             result = cluster.run_command(*arguments, timeout=timeout)
         except subprocess.TimeoutExpired:
             timeout *= 1.5
+            kill_count += 1
             continue
         if result.returncode != 0:
             print(f"          {arguments[0]} failed: {result.stderr.strip()[-300:]}", flush=True)
-        return result
+        return result, kill_count
     raise TimeoutError(f"the command {arguments} took over {MAX_TIMEOUT} s")
 
 

@@ -14,7 +14,7 @@ import stampede
 from audit import state, workload
 from audit.background import run_background_sale
 from audit.baskets import run_basket_sessions
-from audit.commands import run_with_interruptions
+from audit.commands import run_and_count_kills
 from audit.failing_clients import run_failing_clients
 from audit.faults import Injector
 from audit.feeds import consume_feed, observe_feed
@@ -34,7 +34,6 @@ from audit.sessions import (
 )
 
 MAX_PENDING_QUERIES = 1000
-MAX_RESTORE_COUNT = 6
 
 
 @dataclass(frozen=True)
@@ -75,7 +74,7 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
 
     partition_count = len(cluster.get_json("/v1/cluster")["partitions"])
     paths = sorted(options.directory.glob("*.backup"))
-    for path in random.Random(options.seed).sample(paths, min(len(paths), MAX_RESTORE_COUNT)):
+    for path in paths:
         directory = path.with_suffix(".restore")
         arguments = [f"--partitions={partition_count}"]
         with run_local_cluster(cluster.binary, directory, arguments) as (target, _):
@@ -115,9 +114,9 @@ def _run_workload(
 
 
 def _restore_with_interruptions(cluster: Cluster, path: Path, recorder: Recorder) -> None:
-    result = run_with_interruptions(cluster, "restore", "--input", str(path))
+    result, kill_count = run_and_count_kills(cluster, "restore", "--input", str(path))
     # The previous attempt may have been killed after its last write.
-    was_complete = "already been restored" in result.stderr
+    was_complete = kill_count > 0 and "already been restored" in result.stderr
     violation = result.stderr if result.returncode and not was_complete else None
     recorder.write_event(Observation("an interrupted restore continues", violation))
 

@@ -1,6 +1,6 @@
 """After the import of a rewritten export, a key that committed in the source cluster is `aborted`.
 
-The target cluster exists before the commit. The rewrite keeps each row and drops its empty `sort_key` and its `version`.
+The target cluster is in use before the commit. The rewrite keeps each row and drops its empty `sort_key` and its `version`.
 With --control the export is imported unchanged.
 """
 
@@ -12,6 +12,7 @@ from recovery_support import IS_CONTROL, Cluster, run_reproduction
 
 def main() -> tuple[bool, str]:
     source, target = Cluster().create_cluster(), Cluster().create_cluster()
+    target.commit_transaction([{"op": "put", "table": "stock", "key": "lamp", "row": {}}])
     time.sleep(3)
     start_time = time.monotonic()
     source.commit_transaction(

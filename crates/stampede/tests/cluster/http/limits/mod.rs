@@ -101,12 +101,19 @@ async fn stalled_readers_hold_bounded_memory_and_yield_it_to_other_clients() {
 #[tokio::test]
 async fn body_of_many_small_values_takes_little_memory() {
     let (cluster, _directory) = start_small_cluster(&[]).await;
-    let items = r#"{"":0},"#.repeat(1 << 19);
-    let condition = format!(r#"{{"field":"f","eq":[{items}0]}}"#);
-    let body =
-        format!(r#"{{"operations":[{{"op":"check","table":"t","key":"k","if":[{condition}]}}]}}"#);
-    let response = HttpClient::connect(&cluster, 0).await.send("POST", TRANSACTIONS, body).await;
-    assert_error(&response, (409, "condition_failed"), "is false");
+    for (item_count, expected_error, expected_text) in [
+        (2 << 20, (413, "limit_exceeded"), "8388608"),
+        (1 << 19, (409, "condition_failed"), "is false"),
+    ] {
+        let items = r#"{"":0},"#.repeat(item_count);
+        let condition = format!(r#"{{"field":"f","eq":[{items}0]}}"#);
+        let body = format!(
+            r#"{{"operations":[{{"op":"check","table":"t","key":"k","if":[{condition}]}}]}}"#
+        );
+        let response =
+            HttpClient::connect(&cluster, 0).await.send("POST", TRANSACTIONS, body).await;
+        assert_error(&response, expected_error, expected_text);
+    }
     let peak_mib = read_peak_resident_mib(cluster.get_servers()[0].pid);
     assert!(peak_mib < MEMORY_LIMIT_MIB / 2, "resident memory reached {peak_mib} MiB");
 }
