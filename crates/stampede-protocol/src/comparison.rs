@@ -23,8 +23,8 @@ pub struct ComparisonId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ComparisonMessage {
     /// Asks for the digest of the state after the entry with this index. The primary repeats it
-    /// until it has the answer.
-    Start(ComparisonId, LogIndex),
+    /// until it has the answer. The flag tells whether a move or an operator awaits the result.
+    Start(ComparisonId, LogIndex, bool),
     /// The answer, which the follower repeats until it has the result.
     Digest(ComparisonId, Digest),
     /// The sender cannot complete the comparison.

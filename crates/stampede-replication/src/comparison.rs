@@ -35,6 +35,8 @@ pub struct Comparator {
     last_result: Option<Box<ComparisonResult>>,
     /// Whether the replica's state differs from those of the other two members.
     is_diverged: bool,
+    /// Whether a move or an operator awaits the running or next comparison, which is then not paced.
+    is_awaited: bool,
 }
 
 /// A comparison in progress.
@@ -66,6 +68,14 @@ impl Comparator {
             running: None,
             last_result: None,
             is_diverged: false,
+            is_awaited: false,
+        }
+    }
+
+    /// Makes all members run the current comparison, or else the next one, at the rate of an image.
+    pub fn expedite_comparison(&mut self, context: &mut Context<'_>) {
+        if !std::mem::replace(&mut self.is_awaited, true) {
+            self.send_progress(context);
         }
     }
 
@@ -138,14 +148,16 @@ impl Comparator {
         // Only in the primary's epoch does an index name the same entry in both logs.
         let has_current_log = log.has_copy() && log.get_last_position().epoch == epoch;
         match *message {
-            ComparisonMessage::Start(id, _) if id.epoch != epoch || !has_current_log => {}
-            ComparisonMessage::Start(id, index) if id > self.last_id && applied_index <= index => {
+            ComparisonMessage::Start(id, ..) if id.epoch != epoch || !has_current_log => {}
+            ComparisonMessage::Start(id, index, is_awaited)
+                if id > self.last_id && applied_index <= index =>
+            {
                 state.cancel_digest();
-                self.last_id = id;
+                (self.last_id, self.is_awaited) = (id, is_awaited);
                 self.join_comparison(index, sender, &[context.turn.member], context);
                 self.handle_applied_index(applied_index, state);
             }
-            ComparisonMessage::Start(id, _) | ComparisonMessage::Digest(id, _)
+            ComparisonMessage::Start(id, ..) | ComparisonMessage::Digest(id, _)
                 if running_id != Some(id) =>
             {
                 let result = self.last_result.clone().filter(|result| result.id == id);
@@ -153,6 +165,7 @@ impl Comparator {
                     result.map_or(ComparisonMessage::Cancel(id), ComparisonMessage::Finish);
                 self.send_message(sender, answer, context);
             }
+            ComparisonMessage::Start(.., is_awaited) => self.is_awaited = is_awaited,
             ComparisonMessage::Digest(_, digest) => self.record_digest(sender, digest, context),
             ComparisonMessage::Cancel(id) if running_id == Some(id) => {
                 self.cancel_comparison(state)
@@ -186,6 +199,12 @@ impl Comparator {
         {
             self.record_digest(context.turn.member, digest, context);
         }
+        let is_hashing = |running: &Comparison| {
+            running.is_started && running.digests.contains(&(context.turn.member, None))
+        };
+        if self.is_awaited && self.running.as_deref().is_some_and(is_hashing) {
+            context.shared.comparisons.request_step(context.turn.now);
+        }
         if self.running.as_ref().is_some_and(|running| running.resend_time <= context.turn.now) {
             self.send_progress(context);
         }
@@ -193,7 +212,7 @@ impl Comparator {
 
     /// Gives up the running comparison. The other members learn of it when they next ask.
     pub fn cancel_comparison(&mut self, state: &mut PartitionState) {
-        self.running = None;
+        (self.running, self.is_awaited) = (None, false);
         state.cancel_digest();
     }
 
@@ -248,7 +267,7 @@ impl Comparator {
         for (member, digest) in running.digests.clone() {
             match digest {
                 None if member != context.turn.member => {
-                    let message = ComparisonMessage::Start(self.last_id, index);
+                    let message = ComparisonMessage::Start(self.last_id, index, self.is_awaited);
                     self.send_message(member, message, context);
                 }
                 Some(digest) if primary != context.turn.member => {
@@ -283,7 +302,7 @@ impl Comparator {
     }
 
     fn finish_comparison(&mut self, result: ComparisonResult, context: &Context<'_>) {
-        self.running = None;
+        (self.running, self.is_awaited) = (None, false);
         self.is_diverged |=
             result.get_outcome() == ComparisonOutcome::Diverged(context.turn.member);
         if result.get_outcome() != ComparisonOutcome::Equal {

@@ -457,7 +457,7 @@ impl Replica {
 
     /// Answers an operator's request on the primary, and queues a comparison if it needs one.
     pub fn poll_comparison(
-        &self,
+        &mut self,
         minimum: Option<ComparisonId>,
         context: &mut Context<'_>,
     ) -> ComparisonStatus {
@@ -472,6 +472,9 @@ impl Replica {
                 return ComparisonStatus::Degraded;
             }
             context.shared.comparisons.request_comparison(self.get_partition());
+        }
+        if matches!(status, ComparisonStatus::Pending(_)) {
+            self.copy.comparator.expedite_comparison(context);
         }
         status
     }

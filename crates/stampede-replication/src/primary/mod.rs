@@ -618,14 +618,17 @@ impl Primary {
         context: &mut Context<'_>,
     ) {
         match step {
-            MembershipStep::Compare => self.start_comparison(copy, context),
+            MembershipStep::Compare => {
+                copy.comparator.expedite_comparison(context);
+                self.start_comparison(copy, context);
+            }
             MembershipStep::AddLearner => {
                 self.membership.add_learner(copy, context.turn.now);
                 self.update_followers(self.submitted_index, copy, context);
             }
             MembershipStep::VerifyImage(image_count) => {
                 self.membership.start_verification(image_count, copy);
-                self.start_comparison(copy, context);
+                self.take_membership_step(MembershipStep::Compare, copy, context);
             }
             MembershipStep::DiscardLearner => {
                 self.membership.discard_learner(copy);

@@ -68,6 +68,11 @@ impl ComparisonQueue {
         std::mem::take(&mut self.active)
     }
 
+    /// Makes the next turn take a step, without waiting for [`STEP_INTERVAL`].
+    pub fn request_step(&mut self, now: Timestamp) {
+        self.next_step_time = now;
+    }
+
     #[inline]
     pub fn get_deadline(&self) -> Timestamp {
         if self.active.is_empty() && self.requested.is_empty() {

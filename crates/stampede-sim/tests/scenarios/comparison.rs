@@ -12,7 +12,9 @@ use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
-use crate::support::{HOME, assert_commits_continue, create_cluster, create_loaded_cluster};
+use crate::support::{
+    HOME, assert_commits_continue, create_cluster, create_loaded_cluster, intercept,
+};
 
 /// Adds a record that no transaction reads to the copy of [`HOME`] on `server`.
 fn add_record(simulation: &mut Simulation, server: ServerId, number: u32, value: &[u8]) {
@@ -108,16 +110,50 @@ fn comparison_completes_although_the_first_messages_of_each_kind_are_lost() {
     simulation.audit();
 }
 
-#[test]
-fn large_partition_is_hashed_at_the_pace_while_writes_continue() {
-    let mut simulation = create_loaded_cluster(Options::new(5, 3));
+/// Creates a loaded cluster in which [`HOME`] has 8 MB.
+fn create_cluster_with_large_partition(options: Options) -> Simulation {
+    let mut simulation = create_loaded_cluster(options);
     for server in simulation.get_members(HOME) {
         (0..8000).for_each(|number| add_record(&mut simulation, server, number, &[7; 1000]));
     }
-    let start = simulation.get_time();
-    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
-    let duration_ms = (simulation.get_time() - start).as_millis();
+    simulation
+}
+
+#[test]
+fn large_partition_is_hashed_at_the_pace_while_writes_continue() {
+    let mut options = Options::new(5, 3);
+    options.settings.comparison_period = Duration::from_secs(3);
+    let mut simulation = create_cluster_with_large_partition(options);
+    let [start_time, end_time] = [true, false].map(|is_start| {
+        let count = intercept(&mut simulation, Verdict::Deliver, move |message| {
+            let Body::Peer(PeerMessage::Replication(ReplicationMessage::Comparison(step))) =
+                &message.body
+            else {
+                return false;
+            };
+            message.partition == HOME
+                && match step {
+                    ComparisonMessage::Start(..) => is_start,
+                    step => !is_start && matches!(step, ComparisonMessage::Finish(_)),
+                }
+        });
+        assert!(simulation.run_until(Duration::from_secs(4), |_| count.get() > 0));
+        simulation.get_time()
+    });
+    let duration_ms = (end_time - start_time).as_millis();
     assert!((250..400).contains(&duration_ms), "8 MB took {duration_ms} ms");
+    assert_eq!(simulation.count_marks("copies diverged"), 0);
+}
+
+#[test]
+fn comparison_that_an_operator_or_a_move_awaits_is_not_paced() {
+    let mut simulation = create_cluster_with_large_partition(Options::new(5, 4));
+    let start_time = simulation.get_time();
+    assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
+    let move_start_time = simulation.get_time();
+    simulation.migrate(HOME, simulation.find_spare_server(HOME));
+    let durations = [move_start_time - start_time, simulation.get_time() - move_start_time];
+    assert!(durations.iter().all(|duration| duration.as_millis() < 250), "{durations:?}");
 }
 
 #[test]
