@@ -71,6 +71,11 @@ impl StateCursor {
         true
     }
 
+    /// See [`Store::skip_later_appends`].
+    pub fn skip_later_appends(&mut self, stores: &[Store]) {
+        stores[self.space_index].skip_later_appends(&mut self.cursor);
+    }
+
     /// Returns whether the pass is beyond the packed key with `fingerprint`.
     pub fn has_passed_key(&self, fingerprint: Fingerprint) -> bool {
         self.has_passed_keys || Some(fingerprint) <= self.last_key

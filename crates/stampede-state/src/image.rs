@@ -59,7 +59,10 @@ impl ImageReader {
         chunk: &mut Vec<u8>,
         chunk_bytes: usize,
     ) -> bool {
-        self.cursor.visit_records(&state.stores.keys, &state.stores.stores, |space, record| {
+        let (keys, stores) = (&state.stores.keys, &state.stores.stores);
+        // The interleaved entries hold those records.
+        self.cursor.skip_later_appends(stores);
+        self.cursor.visit_records(keys, stores, |space, record| {
             to_versioned_mutation(space, record).write(chunk);
             chunk.len() < chunk_bytes
         })

@@ -198,6 +198,27 @@ fn image_of_a_written_primary_is_its_committed_state() {
 }
 
 #[test]
+fn image_ends_although_appends_outpace_its_pass() {
+    let (mut state, mut image) = (PartitionState::new(1), PartitionState::new(2));
+    let mut reader = ImageReader::default();
+    let is_complete = (1..20_u64).any(|index| {
+        let (mut payload, mut part) = (Vec::new(), Vec::new());
+        EntryWriter::new(&mut state, &mut payload, index, index - 1).write_accesses(|output| {
+            for number in 0..5 {
+                let key = Key { group: b"events", sort_key: &[index as u8, number] };
+                AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
+            }
+        });
+        write_image_changes(index, &payload, &mut part);
+        let is_complete = reader.read_chunk(&state, &mut part, 0);
+        image.apply_image_records(&part).unwrap();
+        is_complete
+    });
+    assert!(is_complete, "the pass has not ended");
+    assert_eq!(read_contents(&image), read_contents(&state));
+}
+
+#[test]
 fn additions_in_place_agree_with_integer_arithmetic() {
     let (mut state, mut rng) = (PartitionState::new(1), SmallRng::seed_from_u64(1));
     let encode_row = |count: i64| {

@@ -56,7 +56,22 @@ pub struct Cursor(Progress);
 impl Cursor {
     /// Returns the cursor of a pass whose last visited key is `key`.
     pub fn from_last_key(key: Key) -> Self {
-        Self(Progress::After { group: key.group.to_vec(), sort_key: key.sort_key.to_vec() })
+        let (group, sort_key) = (key.group.to_vec(), key.sort_key.to_vec());
+        Self(Progress::After { group, sort_key, group_end: None })
+    }
+
+    /// Makes the pass leave its current group after `sort_key`, if there is one.
+    pub fn with_group_end(mut self, sort_key: Option<&[u8]>) -> Self {
+        if let Progress::After { group_end, .. } = &mut self.0 {
+            *group_end = sort_key.map(<[u8]>::to_vec);
+        }
+        self
+    }
+
+    /// Returns the sort key after which the pass leaves its current group, if one is set.
+    pub fn get_group_end(&self) -> Option<&[u8]> {
+        let Progress::After { group_end, .. } = &self.0 else { return None };
+        group_end.as_deref()
     }
 }
 
@@ -78,6 +93,8 @@ enum Progress {
     After {
         group: Vec<u8>,
         sort_key: Vec<u8>,
+        /// The last sort key of `group` that the pass may visit.
+        group_end: Option<Vec<u8>>,
     },
     Complete,
 }
@@ -257,9 +274,11 @@ impl Store {
         is_selected: impl Fn(&[u8]) -> bool,
         mut visitor: impl FnMut(Record) -> ControlFlow<()>,
     ) -> bool {
+        let group_end = cursor.get_group_end();
+        let end = group_end.map_or(Bound::Unbounded, Bound::Included);
         let (hash, group, start) = match &cursor.0 {
             Progress::NotStarted => (0, &[][..], Bound::Unbounded),
-            Progress::After { group, sort_key } => {
+            Progress::After { group, sort_key, .. } => {
                 (self.table.hash_group(group), &group[..], Bound::Excluded(&sort_key[..]))
             }
             Progress::Complete => return true,
@@ -272,19 +291,29 @@ impl Store {
                 let record = Record { key, version: 0, value: &[] };
                 return (!is_resumed && visitor(record).is_break()).then_some(record);
             }
-            let range = if is_resumed { (start, Bound::Unbounded) } else { FULL_RANGE };
+            let range = if is_resumed { (start, end) } else { FULL_RANGE };
             Scan::new(Some(root), range, false).find(|record| visitor(*record).is_break())
         });
-        *cursor = last_record
-            .map_or(Cursor(Progress::Complete), |record| Cursor::from_last_key(record.key));
+        *cursor = last_record.map_or(Cursor(Progress::Complete), |Record { key, .. }| {
+            Cursor::from_last_key(key).with_group_end(group_end.filter(|_| key.group == group))
+        });
         last_record.is_none()
+    }
+
+    /// Makes the pass of `cursor` skip the keys that are appended to its current group from now on.
+    /// Otherwise it never ends if the appends are faster.
+    pub fn skip_later_appends(&self, cursor: &mut Cursor) {
+        if let Progress::After { group, group_end: group_end @ None, .. } = &mut cursor.0 {
+            let last_record = self.scan(group, FULL_RANGE, true).next();
+            *group_end = last_record.map(|record| record.key.sort_key.to_vec());
+        }
     }
 
     /// Returns whether the pass of `cursor` is beyond `key`, and so will not visit it any more.
     pub fn has_passed(&self, cursor: &Cursor, key: Key) -> bool {
         match &cursor.0 {
             Progress::NotStarted => false,
-            Progress::After { group, sort_key } => {
+            Progress::After { group, sort_key, .. } => {
                 let order = self.get_pass_order();
                 order.compute_rank(key) <= order.compute_rank(Key { group, sort_key })
             }
@@ -383,7 +412,7 @@ impl Store {
     ) -> bool {
         let (hash, group, mut last_sort_key) = match &cursor.0 {
             Progress::NotStarted => (0, &[][..], None),
-            Progress::After { group, sort_key } => {
+            Progress::After { group, sort_key, .. } => {
                 (self.table.hash_group(group), &group[..], Some(&sort_key[..]))
             }
             Progress::Complete => return true,
@@ -393,7 +422,7 @@ impl Store {
         let progress = self.table.visit_groups_mut(hash, group, |root| {
             let last_sort_key = last_sort_key.take().filter(|_| root.get_group() == group);
             let sort_key = group::compact_subtree(root, last_sort_key, compaction, byte_budget)?;
-            Some(Progress::After { group: root.get_group().to_vec(), sort_key })
+            Some(Progress::After { group: root.get_group().to_vec(), sort_key, group_end: None })
         });
         let is_complete = progress.is_none();
         cursor.0 = progress.unwrap_or(Progress::Complete);

@@ -9,6 +9,10 @@ use stampede_transport::Destination;
 /// The window shrinks while a part takes longer than this to be acknowledged. A longer queue on the
 /// link would delay replication and pings, which share the connection, into false suspicions.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
+/// On a longer path, the target is this multiple of the round trip without a queue.
+const ROUND_TRIP_FACTOR: f64 = 1.5;
+/// The failure timeout is at least this many round trips. A longer delay therefore includes a queue.
+const MIN_TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 /// The window is at most this size plus what [`TARGET_RATE`] sends in the shortest round trip. The
 /// receiver applies all that has arrived in one turn, so any excess only delays its other work.
 const BASE_BYTES: f64 = 96e3;
@@ -51,7 +55,7 @@ impl StreamWindow {
     /// Records that a part of `size` is sent, and returns its offset.
     pub fn record_part(&mut self, size: u64, now: Timestamp) -> u64 {
         self.sent_offset += size;
-        if !self.has_capacity() {
+        if !self.has_capacity() && self.min_bytes < self.max_bytes {
             self.sample.get_or_insert((self.sent_offset, now));
         }
         self.sent_offset - size
@@ -63,12 +67,18 @@ impl StreamWindow {
         if let Some((_, sent_at)) = self.sample.take_if(|(end, _)| *end <= offset) {
             let delay = turn.now - sent_at;
             self.min_delay = self.min_delay.min(delay);
-            let factor = TARGET_DELAY.div_duration_f64(delay).min(2.0);
+            let path_delay =
+                self.min_delay.min(turn.settings.failure_timeout / MIN_TIMEOUT_ROUND_TRIP_COUNT);
+            let target_delay = TARGET_DELAY.max(path_delay.mul_f64(ROUND_TRIP_FACTOR));
+            let factor = target_delay.div_duration_f64(delay).min(2.0);
             // A backlogged source refills the window only once in each of its long turns.
             let round_trip = self.min_delay.max(turn.pressure.queue_delay.min(delay));
             let useful_bytes = BASE_BYTES + TARGET_RATE * round_trip.as_secs_f64();
             let limit_bytes = useful_bytes.min(self.limit_bytes as f64 * factor) as u64;
-            self.limit_bytes = limit_bytes.clamp(self.min_bytes, self.max_bytes);
+            // On a long path, the entries alone can fill one replication window in each round trip.
+            let path_bytes = (TARGET_RATE * path_delay.as_secs_f64()) as u64;
+            let max_bytes = path_bytes.min(2 * turn.settings.replication_window_bytes);
+            self.limit_bytes = limit_bytes.clamp(self.min_bytes, self.max_bytes.max(max_bytes));
         }
     }
 }

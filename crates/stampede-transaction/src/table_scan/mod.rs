@@ -41,6 +41,8 @@ struct ScanCursor<'a> {
     start_index: LogIndex,
     #[serde(borrow)]
     positions: Vec<Position<'a>>,
+    /// The sort key at which the group of the last position ended when the scan entered it.
+    group_end: Option<&'a [u8]>,
 }
 
 /// The last key that the scan has visited in one [`PassOrder`].
@@ -62,9 +64,13 @@ impl<'a> ScanCursor<'a> {
     /// Empty `bytes` start a scan at `next_index`.
     fn decode(bytes: &'a [u8], next_index: LogIndex) -> Result<Self, Error> {
         if bytes.is_empty() {
-            return Ok(Self { start_index: next_index, positions: Vec::new() });
+            return Ok(Self { start_index: next_index, positions: Vec::new(), group_end: None });
         }
-        let cursor = decode::<Self>(bytes).ok();
+        let cursor = decode::<Self>(bytes).ok().or_else(|| {
+            // A stored cursor of an earlier release ends after its positions.
+            let (start_index, positions) = decode(bytes).ok()?;
+            Some(Self { start_index, positions, group_end: None })
+        });
         cursor.filter(|cursor| cursor.positions.len() <= MAX_ORDER_COUNT).ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "cursor was not returned by a table scan")
         })
@@ -124,12 +130,18 @@ impl<'a> PageReader<'a> {
                 &requester,
             )
         };
-        let Some([group, sort_key]) =
-            &self.read_rows(store, cursor.resolve_positions(&orders)?, is_locked)
+        let (order, mut positions) = (store.get_pass_order(), cursor.resolve_positions(&orders)?);
+        let is_order_unchanged = positions.last().is_some_and(|&(last, _)| last == order);
+        let own_position = positions.extract_if(.., |(other, _)| *other == order).next();
+        let mut pass = own_position
+            .map_or_else(Cursor::default, |(_, key)| Cursor::from_last_key(key))
+            .with_group_end(cursor.group_end.filter(|_| is_order_unchanged));
+        let Some([group, sort_key]) = &self.read_rows(store, &mut pass, &positions, is_locked)
         else {
             return Ok(encode_page(&self.rows, None, false));
         };
-        let order = store.get_pass_order();
+        store.skip_later_appends(&mut pass);
+        cursor.group_end = pass.get_group_end();
         let order_id = orders.register_order(primary, order);
         cursor.positions.retain(|position| position.order_id != order_id);
         cursor.positions.push(Position { order_id, group, sort_key });
@@ -141,20 +153,17 @@ impl<'a> PageReader<'a> {
     fn read_rows(
         &mut self,
         store: &Store,
-        mut positions: Vec<(PassOrder, Key)>,
+        pass: &mut Cursor,
+        positions: &[(PassOrder, Key)],
         is_locked: impl Fn(Key) -> bool,
     ) -> Option<[Vec<u8>; 2]> {
-        let own_position =
-            positions.extract_if(.., |(order, _)| *order == store.get_pass_order()).next();
-        let mut pass =
-            own_position.map_or_else(Cursor::default, |(_, key)| Cursor::from_last_key(key));
         let is_passed = |key: Key| {
             positions
                 .iter()
                 .any(|&(order, last)| order.compute_rank(key) <= order.compute_rank(last))
         };
         let (check, mut last_key) = (self.check, None);
-        store.visit_tables(&[encode_table_prefix(check.table)], &mut pass, |record| {
+        store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
             self.examined_bytes += RECORD_COST_BYTES;
             if let Some((table, key)) = split_group(record.key.group)
                 && table == check.table
