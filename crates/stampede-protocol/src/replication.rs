@@ -68,6 +68,15 @@ pub enum ReplicationMessage {
         /// The lineage of the query.
         lineage: Lineage,
     },
+    /// Asks the primary whether the partition commits without the sender, which is stopping.
+    QueryStop,
+    /// Answers a [`Self::QueryStop`].
+    StopVerdict {
+        /// The epoch of the primary.
+        epoch: Epoch,
+        /// Whether all other members are caught up.
+        is_safe: bool,
+    },
 }
 
 /// A value of the clock that the primary of one epoch runs.

@@ -77,6 +77,11 @@ impl Consensus {
         })
     }
 
+    /// Returns whether the followed primary has confirmed that it commits without this server.
+    pub fn is_stop_safe(&self) -> bool {
+        matches!(&self.role, Role::Follower(follower) if follower.is_stop_safe)
+    }
+
     /// Returns whether the replica is a candidate that has passed the pre-vote.
     pub fn is_collecting_votes(&self) -> bool {
         matches!(&self.role, Role::Candidate(candidate) if candidate.kind != ElectionKind::PreVote)

@@ -25,6 +25,8 @@ const MAX_APPLY_DELAY: Duration = Duration::from_millis(400);
 pub struct Follower {
     /// The primary of the current epoch, if one is known.
     pub primary: Option<Member>,
+    /// Whether that primary has answered the last query that this server may stop.
+    pub is_stop_safe: bool,
     /// When to apply a batch of entries that is not full.
     apply_deadline: Timestamp,
 }

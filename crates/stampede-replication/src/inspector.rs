@@ -139,6 +139,7 @@ impl<'a> ReplicaInspector<'a> {
         }
         let is_covered = replica.copy.log.get_settled_configuration().is_some()
             && self.get_live_primary().is_some()
+            && replica.consensus.is_stop_safe()
             && others.clone().all(|member| peers.is_live(member));
         !replica.is_primary() && (is_covered || !configuration.has_member(turn.member))
     }

@@ -208,6 +208,18 @@ impl Replica {
                 copy.clock.handle_reading(copy.records.get_partition(), reading, context);
             }
             Message::QueryMembership => self.handle_membership_query(sender, context),
+            Message::QueryStop => {
+                if let Some(primary) = consensus.get_primary() {
+                    let is_safe = primary.can_commit_without(sender, &copy.log, context.get_view());
+                    let verdict = Message::StopVerdict { epoch: copy.get_epoch(), is_safe };
+                    context.send_message(sender.server, copy.get_partition(), verdict);
+                }
+            }
+            Message::StopVerdict { epoch, is_safe } => {
+                if let Some(follower) = consensus.get_follower_mut() {
+                    follower.is_stop_safe = is_safe && epoch == copy.get_epoch();
+                }
+            }
             // The rejection fences the sender, whose configuration is obsolete (R19).
             Message::Removed { position, .. }
                 if position.epoch.get_lineage() < copy.get_epoch().get_lineage() =>
@@ -421,6 +433,13 @@ impl Replica {
     pub fn hand_over_to_any_member(&mut self, context: &mut Context<'_>) {
         if let Some(primary) = self.consensus.get_primary_mut() {
             primary.hand_over_to_any_member(&self.copy.log, context.get_view());
+        }
+    }
+
+    /// Asks the primary whether this server may stop. Only the primary knows which members lag.
+    pub fn send_stop_query(&self, context: &mut Context<'_>) {
+        if let Some(Member { server, .. }) = self.consensus.get_followed_primary() {
+            context.send_message(server, self.get_partition(), ReplicationMessage::QueryStop);
         }
     }
 

@@ -173,6 +173,7 @@ impl Worker {
                 );
             }
             replica.hand_over_to_any_member(&mut environment.borrow_context());
+            replica.send_stop_query(&mut environment.borrow_context());
         });
     }
 }

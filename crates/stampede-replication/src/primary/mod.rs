@@ -130,6 +130,19 @@ impl Primary {
         (is_current && self.is_serving()).then_some(configuration.voters)
     }
 
+    /// Returns whether the caught-up members other than `excluded` form a quorum.
+    pub fn can_commit_without(
+        &self,
+        excluded: Member,
+        log: &ReplicatedLog,
+        view: View<'_>,
+    ) -> bool {
+        log.expect_configuration().has_quorum(|member| {
+            member != excluded
+                && self.tracker.iterate_current_members(log, view).any(|other| other == member)
+        })
+    }
+
     /// Starts a comparison, if there are three current copies and none is running.
     pub fn start_comparison(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let LocalCopy { comparator, hard_state, log, state, .. } = copy;
