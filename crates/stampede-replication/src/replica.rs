@@ -125,6 +125,12 @@ impl Replica {
         self.consensus.get_primary().map_or(0, Primary::count_outputs_in_flight)
     }
 
+    /// Returns whether the replica is a stalled primary that has no room for more held outputs.
+    #[inline]
+    pub fn is_gate_full(&self) -> bool {
+        self.consensus.get_primary().is_some_and(Primary::is_gate_full)
+    }
+
     /// Returns when [`Self::handle_timeout`] and [`Self::finish_turn`] are due.
     #[inline]
     pub fn get_deadline(&self) -> Timestamp {

@@ -54,8 +54,8 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
         ),
         None => {
             "No primary has a quorum, although every server runs. If this outlasts an election, \
-                 check the network between the servers. If one has lost or damaged data, run \
-                 `stampede recover`, which shows whether --trust-disks is needed."
+                 check the network between the servers, and their disks. If one has lost or \
+                 damaged data, run `stampede recover`, which shows whether --trust-disks is needed."
                 .to_owned()
         }
     };

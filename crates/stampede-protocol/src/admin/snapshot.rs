@@ -196,6 +196,11 @@ impl PartitionSnapshot {
         let (state, reason) = if self.report.is_none() {
             let reason: Vec<_> = std::iter::once(self.describe_outage()).chain(causes).collect();
             (PartitionState::Unavailable, Some(reason.join("; ")))
+        } else if replicas.is_empty() {
+            let down = self.route.replicas.iter().filter(|server| is_down(server));
+            let reason = std::iter::once("no quorum of its copies syncs the log".to_owned());
+            let reason = Vec::from_iter(reason.chain(down.filter_map(describe_member)));
+            (PartitionState::Unavailable, Some(reason.join("; ")))
         } else if replicas.len() < REPLICA_COUNT {
             (
                 PartitionState::Degraded,

@@ -143,6 +143,10 @@ impl OutputGate {
         self.outputs.get_length().saturating_sub(self.next_round_output_count)
     }
 
+    pub fn get_oldest_condition(&self) -> Option<Quorum> {
+        self.outputs.iterate().next().map(|(output, _)| output.condition)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.outputs.is_empty()
     }

@@ -141,6 +141,12 @@ impl<'a> PrimaryHandle<'a> {
         self.primary.is_congested
     }
 
+    /// Returns whether no quorum has synced for so long that the partition counts as unavailable.
+    #[inline]
+    pub fn is_stalled(&self) -> bool {
+        self.primary.is_stalled
+    }
+
     /// Returns whether the uncommitted entries have at least `byte_count` bytes.
     pub fn has_uncommitted_bytes(&self, byte_count: u64) -> bool {
         self.copy.log.has_bytes_after(self.get_commit_index(), byte_count)

@@ -8,6 +8,7 @@ mod membership;
 mod progress;
 mod report;
 mod schedule;
+mod stall;
 mod tracker;
 
 use std::cmp::Reverse;
@@ -36,6 +37,7 @@ use self::membership::{MembershipChange, MembershipStep};
 use self::progress::Progress;
 pub use self::report::{PrimaryReport, ReplacementReport, ReplacementStage};
 use self::schedule::RoundSchedule;
+use self::stall::StallDetector;
 use self::tracker::{ProgressTracker, Quorum};
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
@@ -53,6 +55,8 @@ pub struct Primary {
     /// everything.
     is_steady: bool,
     is_congested: bool,
+    /// Whether the held outputs have long made no progress, although a quorum answers pings.
+    is_stalled: bool,
     /// Whether this turn sends the partition's clock to the followers.
     is_clock_due: bool,
     /// The last entry that was handed to the disk and the followers. Later ones await a round.
@@ -65,6 +69,7 @@ pub struct Primary {
     barrier_index: LogIndex,
     handover: Option<Handover>,
     membership: MembershipChange,
+    stall_detector: StallDetector,
 }
 
 impl Primary {
@@ -78,6 +83,7 @@ impl Primary {
             schedule: RoundSchedule::new(context.turn),
             is_steady: false,
             is_congested: false,
+            is_stalled: false,
             is_clock_due: false,
             barrier_index: LogIndex::MAX,
             submitted_index: copy.log.get_last_index(),
@@ -86,6 +92,7 @@ impl Primary {
             tracker: ProgressTracker::default(),
             handover: None,
             membership: MembershipChange::default(),
+            stall_detector: StallDetector::default(),
         }
     }
 
@@ -161,9 +168,16 @@ impl Primary {
         }
     }
 
+    /// The outputs of a stalled primary do not count, or they would block its worker's other partitions.
     #[inline]
     pub fn count_outputs_in_flight(&self) -> usize {
-        self.gate.count_in_flight()
+        if self.is_stalled { 0 } else { self.gate.count_in_flight() }
+    }
+
+    /// Returns whether the primary is stalled, and has no room for more held outputs.
+    #[inline]
+    pub fn is_gate_full(&self) -> bool {
+        self.is_stalled && self.is_congested
     }
 
     #[inline]
@@ -393,6 +407,7 @@ impl Primary {
             self.finish_round(copy, context);
         }
         self.update_congestion(&copy.log, context.turn);
+        self.handle_stalls(copy, context);
         self.is_steady = self.check_steadiness(&copy.log, context.turn.member)
             && (self.tracker.followers.iter()).all(|follower| {
                 context.peers.is_suspected(follower.server) == follower.has_backlog()
@@ -524,6 +539,7 @@ impl Primary {
                 .all(|follower| follower.is_steady(self.submitted_index) || follower.has_backlog())
             && self.handover.is_none()
             && !self.is_congested
+            && !self.is_stalled
     }
 
     /// Returns what a quorum must acknowledge before an output that depends on the present state
@@ -620,6 +636,23 @@ impl Primary {
             for follower in &mut self.tracker.followers {
                 self.is_congested |= follower.update_back_pressure(log, turn);
             }
+        }
+    }
+
+    fn handle_stalls(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
+        let (detector, log) = (&mut self.stall_detector, &copy.log);
+        let condition = self.gate.get_oldest_condition();
+        let is_stalled = detector.check_quorum_stall(condition, self.completed, context.turn);
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+            context.shared.changed_routes.push(copy.get_partition());
+        }
+        // Writes would soon wait for the backlog of this disk, although the followers' disks keep up.
+        if detector.check_disk_lag(self.tracker.durable_index, self.completed.index, context.turn)
+            && context.turn.pressure.log.is_congested
+            && self.handover.is_none()
+            && self.get_complete_membership(log, context.get_view()).is_some()
+        {
+            self.hand_over_to_any_member(log, context.get_view());
         }
     }
 

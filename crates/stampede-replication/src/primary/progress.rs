@@ -13,7 +13,7 @@ use crate::{Context, LocalCopy, View};
 
 /// How many failure timeouts a follower may stall, or slow the partition down, before the primary
 /// stops waiting for it.
-const STALL_TIMEOUT_FACTOR: u32 = 5;
+pub const STALL_TIMEOUT_FACTOR: u32 = 5;
 
 /// How a follower gets the log.
 #[derive(Clone, Copy, PartialEq, Eq)]

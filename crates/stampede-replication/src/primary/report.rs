@@ -14,7 +14,8 @@ use crate::{LocalCopy, View};
 pub struct PrimaryReport {
     /// The primary and the servers of the newest configuration.
     pub route: Route,
-    /// The servers of the members that are responsive and caught up, the primary included.
+    /// The servers of the members that are responsive and caught up, the primary included. It is
+    /// empty while the primary is stalled.
     pub current_members: SmallVec<[ServerId; 4]>,
     /// The servers of the configuration that are responsive but still catching up or rejoining.
     pub joining_members: SmallVec<[ServerId; 4]>,
@@ -54,9 +55,15 @@ impl PrimaryReport {
     pub(crate) fn new(primary: &Primary, copy: &LocalCopy, view: View<'_>) -> Self {
         let Primary { tracker, membership, handover, .. } = primary;
         let configuration = copy.log.expect_configuration();
-        let current_members: SmallVec<_> =
-            tracker.iterate_current_members(&copy.log, view).map(|member| member.server).collect();
-        let responsive = tracker.followers.iter().filter(|follower| follower.is_responsive(view));
+        let current_members: SmallVec<_> = (tracker.iterate_current_members(&copy.log, view))
+            .filter(|_| !primary.is_stalled)
+            .map(|member| member.server)
+            .collect();
+        // A stalled primary cannot commit a replacement, so it reports no live member as lost.
+        let responsive = tracker.followers.iter().filter(|follower| {
+            follower.is_responsive(view)
+                || primary.is_stalled && !view.peers.is_suspected(follower.server)
+        });
         let joining_members = responsive
             .map(|follower| follower.server)
             .filter(|server| configuration.has_server(*server) && !current_members.contains(server))

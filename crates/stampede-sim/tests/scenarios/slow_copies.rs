@@ -1,5 +1,9 @@
 //! Any two copies commit, so one that stalls delays nothing, long before it is suspected.
 
+mod disks;
+mod graceful_stop;
+mod rebuild;
+
 use std::time::Duration;
 
 use stampede_sim::{DiskCondition, Options, Simulation};

@@ -47,6 +47,10 @@ pub(crate) fn check_queue(context: &mut Context, is_stalled: bool) -> Result<(),
 /// Rejects new work while replication is behind.
 #[inline]
 pub(crate) fn check_congestion(context: &mut Context) -> Result<(), Error> {
+    if context.primary.is_stalled() {
+        let message = "the partition cannot commit: no quorum of its copies syncs the log";
+        return Err(Error::new(ErrorCode::Unavailable, message));
+    }
     if context.primary.is_congested() || context.messenger.turn.is_fault_injected(Mark::RequestShed)
     {
         return Err(create_overload_error(context, "the partition's backups are too far behind"));

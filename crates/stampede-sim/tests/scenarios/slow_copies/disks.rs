@@ -1,0 +1,63 @@
+//! Disks that stall or fall behind while their servers stay responsive.
+
+use std::time::Duration;
+
+use stampede_protocol::admin::status::PartitionState;
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_sim::{DiskCondition, Options, Simulation};
+
+use crate::support::*;
+
+fn fetch_partition_state(simulation: &mut Simulation) -> PartitionState {
+    let partitions = simulation.fetch_cluster_status().partitions;
+    partitions.iter().find(|partition| partition.id == HOME).unwrap().state
+}
+
+#[test]
+fn partition_that_cannot_commit_is_unavailable_and_blocks_no_other() {
+    for stalled_servers in [[2, 3], [1, 2]] {
+        let options = Options { worker_counts: vec![1; 5], ..Options::new(1, 5) };
+        let mut simulation = create_cluster(options);
+        simulation.move_copies(HOME, &[2, 3, 1].map(ServerId));
+        simulation.move_copies(PARTICIPANT, &[4, 5, 1].map(ServerId));
+        simulation.move_copies(PartitionId::SYSTEM, &[3, 4, 5].map(ServerId));
+        for server in stalled_servers {
+            simulation.set_disk_condition(ServerId(server), DiskCondition::Stalled);
+        }
+        let deposits = [HOME, PARTICIPANT].map(|id| create_deposit(&simulation, &[id]));
+        for _ in 0..7500 {
+            simulation.start_transaction(1, &deposits[0]);
+            simulation.run_for(Duration::from_micros(200));
+        }
+        let start_time = simulation.get_time();
+        (0..10).for_each(|_| drop(simulation.execute(0, &deposits[1]).unwrap()));
+        assert!(simulation.get_time() - start_time < to_millis(100));
+        let failure = simulation.execute(0, &deposits[0]).unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::Unavailable, "{}", failure.error);
+        assert_eq!(fetch_partition_state(&mut simulation), PartitionState::Unavailable);
+
+        simulation.repair_all_faults();
+        simulation.run_for(to_millis(2000));
+        simulation.execute(0, &deposits[0]).unwrap();
+        assert_eq!(fetch_partition_state(&mut simulation), PartitionState::Healthy);
+        simulation.audit();
+    }
+}
+
+#[test]
+fn primary_hands_over_before_the_backlog_of_its_disk_delays_writes() {
+    let mut options = Options::new(1, 3);
+    options.log.max_backlog_bytes = 4 << 20;
+    let mut simulation = create_cluster(options);
+    let primary = simulation.get_members(HOME)[0];
+    // The simulator limits the backlog of a stalled disk as a server limits that of a slow one.
+    simulation.set_disk_condition(primary, DiskCondition::Stalled);
+    for _ in 0..600 {
+        let start_time = simulation.get_time();
+        simulation.load_rows(HOME, 1, 10_000);
+        assert!(simulation.get_time() - start_time < to_millis(50));
+        simulation.run_for(to_millis(5));
+    }
+    simulation.audit();
+}
