@@ -13,6 +13,10 @@ const TARGET_DELAY: Duration = Duration::from_millis(50);
 const ROUND_TRIP_FACTOR: f64 = 1.5;
 /// The failure timeout is at least this many round trips. A longer delay therefore includes a queue.
 const MIN_TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
+/// From this round trip on, the largest window grows in proportion, up to [`MAX_WINDOW_SCALE`]. It must
+/// exceed the replication window, because the stream also carries every entry.
+const LONG_PATH_DELAY: Duration = Duration::from_millis(10);
+const MAX_WINDOW_SCALE: f64 = 4.0;
 /// The window is at most this size plus what [`TARGET_RATE`] sends in the shortest round trip. The
 /// receiver applies all that has arrived in one turn, so any excess only delays its other work.
 const BASE_BYTES: f64 = 96e3;
@@ -75,10 +79,9 @@ impl StreamWindow {
             let round_trip = self.min_delay.max(turn.pressure.queue_delay.min(delay));
             let useful_bytes = BASE_BYTES + TARGET_RATE * round_trip.as_secs_f64();
             let limit_bytes = useful_bytes.min(self.limit_bytes as f64 * factor) as u64;
-            // On a long path, the entries alone can fill one replication window in each round trip.
-            let path_bytes = (TARGET_RATE * path_delay.as_secs_f64()) as u64;
-            let max_bytes = path_bytes.min(2 * turn.settings.replication_window_bytes);
-            self.limit_bytes = limit_bytes.clamp(self.min_bytes, self.max_bytes.max(max_bytes));
+            let scale = path_delay.div_duration_f64(LONG_PATH_DELAY).clamp(1.0, MAX_WINDOW_SCALE);
+            let max_bytes = (self.max_bytes as f64 * scale) as u64;
+            self.limit_bytes = limit_bytes.clamp(self.min_bytes, max_bytes);
         }
     }
 }

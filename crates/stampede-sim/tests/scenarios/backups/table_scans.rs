@@ -80,6 +80,31 @@ fn create_large_puts(simulation: &Simulation, sort_keys: &[&str], ttl_ms: u64) -
 }
 
 #[test]
+fn scan_ends_although_appends_outpace_it() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "c"], 60_000)).unwrap();
+    let (mut cursor, mut sort_keys) = (Vec::new(), Vec::new());
+    let is_complete = ["d", "e", "f", "g", "h", "i"].into_iter().any(|sort_key| {
+        sort_keys.extend(read_page(&mut simulation, PARTICIPANT, &mut cursor));
+        simulation.execute(1, &create_large_puts(&simulation, &[sort_key], 60_000)).unwrap();
+        cursor.is_empty()
+    });
+    assert!(is_complete, "the scan has not ended");
+    assert_eq!(sort_keys, [b"a", b"b", b"c"]);
+}
+
+#[test]
+fn cursor_without_a_group_end_continues_its_scan() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "b"], 60_000)).unwrap();
+    let (mut cursor, mut group_end) = (Vec::new(), Vec::new());
+    read_page(&mut simulation, PARTICIPANT, &mut cursor);
+    encode(&mut group_end, &Some(&b"b"[..]));
+    let mut cursor = cursor.strip_suffix(&group_end[..]).unwrap().to_vec();
+    assert_eq!(read_page(&mut simulation, PARTICIPANT, &mut cursor), [b"b"]);
+}
+
+#[test]
 fn scan_and_export_have_a_row_whose_renewal_is_prepared_at_its_expiry_time() {
     let mut simulation = create_cluster(Options::new(1, 5));
     simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "c"], 1000)).unwrap();

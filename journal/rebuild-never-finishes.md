@@ -1,0 +1,11 @@
+# A lost copy was never rebuilt under writes that its link carried easily
+
+**Found by** a model tester of the core. An erased backup was not ready after 40 s, at 2 MB/s and a round trip of 70 ms, or at 20 ms under 30 MB/s of appends to one key.
+
+**Causes.** The window of an image stream shrank whenever a round trip exceeded 50 ms, even without a queue. And the pass visited the rows that were appended to its current group, although the interleaved entries held them. Checkpoints, backups, exports and table scans did the same.
+
+**Fix.** The target delay is at least 1.5 times the stream's shortest round trip. That counts up to a quarter of the failure timeout, because a stream that starts behind others measures their queue. From 10 ms on, the largest window grows to 4 MiB, twice that of replication. A pass that pauses in a group records the group's last sort key, and leaves the group there. A table scan keeps that key in its cursor; older cursors still work.
+
+**Tests.** `backup_is_rebuilt_at_a_long_round_trip`, `backup_is_rebuilt_although_writes_fill_most_of_the_replication_window`, `image_ends_although_appends_outpace_its_pass` and `scan_ends_although_appends_outpace_it`.
+
+**Cost.** Images may queue 75 ms instead of 50 ms on a saturated link. Ascending inserts below an existing higher sort key of the same group are still visited, so a pass must be faster than those.
