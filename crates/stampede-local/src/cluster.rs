@@ -39,9 +39,9 @@ impl LocalCluster {
     /// and writes `cluster.json`.
     pub async fn start(options: LocalOptions) -> Result<Self, LocalError> {
         let mut cluster = Self::launch(options).await?;
-        cluster.wait_until_ready(START_TIMEOUT).await?;
-        cluster.write_cluster_file()?;
-        Ok(cluster)
+        let result = cluster.wait_until_ready(START_TIMEOUT).await;
+        let result = result.and_then(|()| cluster.write_cluster_file());
+        cluster.shut_down_on_error(result).await
     }
 
     /// Starts the processes and, in a directory without a cluster, creates one.
@@ -60,15 +60,31 @@ impl LocalCluster {
         let mut layout = Layout { options, servers, ports: Default::default() };
         layout.reserve_saved_addresses()?;
         let mut cluster = Self { layout, processes: Vec::new(), credentials, _lock: lock };
-        cluster.spawn_missing_servers()?;
+        let result = cluster.start_servers(is_new).await;
+        cluster.shut_down_on_error(result).await
+    }
+
+    async fn start_servers(&mut self, is_new: bool) -> Result<(), LocalError> {
+        self.spawn_missing_servers()?;
         if is_new {
-            for index in 0..cluster.processes.len() {
-                cluster.wait_for_probe(index, "/healthz", START_TIMEOUT).await?;
+            for index in 0..self.processes.len() {
+                self.wait_for_probe(index, "/healthz", START_TIMEOUT).await?;
             }
-            cluster.create_cluster().await?;
+            self.create_cluster().await?;
         }
-        cluster.layout.save()?;
-        Ok(cluster)
+        self.layout.save()
+    }
+
+    /// Stops the servers gracefully if `result` is an error. With memory durability a started server has
+    /// consumed its checkpoint, so dropping the cluster would lose its rows.
+    async fn shut_down_on_error(
+        mut self,
+        result: Result<(), LocalError>,
+    ) -> Result<Self, LocalError> {
+        if result.is_err() {
+            self.shut_down().await;
+        }
+        result.map(|()| self)
     }
 
     async fn create_cluster(&self) -> Result<(), LocalError> {

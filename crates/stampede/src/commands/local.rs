@@ -1,5 +1,6 @@
 //! `stampede local`: runs a cluster of server processes on this machine until it is interrupted.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -92,8 +93,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 /// Announces the cluster once it is ready, and then reports each server that exits.
 async fn serve_cluster(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     match cluster.wait_until_ready(READY_TIMEOUT).await {
-        // The other partitions serve, and `stampede recover` needs the running servers.
-        Err(error @ LocalError::NotReady { .. }) => eprintln!("warning: {error}"),
+        // The other partitions serve, and `stampede recover` needs the running servers. They would be
+        // killed if `eprintln!` panicked on a closed standard error.
+        Err(error @ LocalError::NotReady { .. }) => _ = writeln!(io::stderr(), "warning: {error}"),
         result => result?,
     }
     cluster.write_cluster_file()?;

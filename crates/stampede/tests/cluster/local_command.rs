@@ -1,5 +1,6 @@
 //! `stampede local` as another program sees it.
 
+mod failed_reopening;
 mod process;
 
 use std::path::Path;
