@@ -14,4 +14,6 @@
 
 That order removed a live copy beside a dead one, as a model tester of the fix showed. A copy that is not current now goes first again
 (`move_replaces_a_dead_copy_before_one_in_a_zone_above_the_limit`).
-With that order, `pin_return_breaks_zone_rule.py` failed again in one run of a debug build, although its scenario passes. That is not traced, so it stays open.
+With that order, `pin_return_breaks_zone_rule.py` failed again in one run of a debug build, although its scenario passed.
+The return to a pin replaced a copy that was only briefly not current, even the only one of its zone. It now waits for three current copies
+(`return_to_a_pin_waits_for_the_restart_of_the_only_copy_in_a_zone`, which failed before), so a pin returns later while another member is down.

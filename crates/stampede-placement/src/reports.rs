@@ -85,6 +85,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.failover_count = report.failover_count;
     let workers = || report.workers.iter();
     server.workers = workers().map(|worker| worker.load).collect();
+    server.update_relief_target();
     server.hot_rows = workers().flat_map(|worker| worker.hot_rows.clone()).collect();
     keep_hottest_rows(&mut server.hot_rows);
     server.in_doubt_rows = workers().flat_map(|worker| worker.in_doubt_rows.clone()).collect();

@@ -232,14 +232,16 @@ fn plan_pinned_copy(members: Members) -> Option<PlannedMove> {
     let pinned = partition.placement.preferred_primary.filter(|_| partition.placement.is_pinned)?;
     let target = cluster.servers.get(&pinned)?;
     let removed = members.choose_removed_member(target)?;
-    let is_ready = partition.cooldown_until <= cluster.now
+    // A member that is not current would be replaced first, even if it is the only one in its zone.
+    let is_ready = partition.get_report(cluster.now)?.current.len() == REPLICA_COUNT
+        && partition.cooldown_until <= cluster.now
         && cluster.now - target.up_since >= STABLE_UPTIME
         && members.can_replace(removed, target);
     is_ready.then(|| create_replacement(MoveReason::Rebalance, removed, pinned))
 }
 
 fn plan_memory_relief(members: Members) -> Option<PlannedMove> {
-    let source = members.iterate_movable().find(|member| member.is_out_of_memory())?;
+    let source = members.iterate_movable().find(|member| member.needs_relief())?;
     let byte_count = members.partition.weight - BASE_WEIGHT;
     if byte_count == 0 || byte_count * source.totals.replica_count < source.count_intended_bytes() {
         return None;

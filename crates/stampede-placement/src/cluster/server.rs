@@ -39,6 +39,8 @@ pub(crate) struct Server {
     pub up_since: Timestamp,
     /// [`ServerReport::capacity`](stampede_protocol::control::ServerReport::capacity), once known.
     pub capacity: Option<(u64, GrowthLimit)>,
+    /// At its limit, it gives copies away down to this size of its data before its next report.
+    pub relief_target_bytes: i64,
     pub workers: Vec<WorkerLoad>,
     pub hot_rows: Vec<HotRow>,
     pub in_doubt_rows: Vec<InDoubtRow>,
@@ -93,6 +95,21 @@ impl Server {
 
     pub fn is_out_of_memory(&self) -> bool {
         self.workers.iter().any(|worker| worker.is_out_of_memory)
+    }
+
+    /// Returns whether it is at its limit, and the moves since its last report do not relieve it.
+    pub fn needs_relief(&self) -> bool {
+        self.is_out_of_memory() && self.count_intended_bytes() > self.relief_target_bytes
+    }
+
+    /// Sets `relief_target_bytes` to the size up to which evenness would fill it again. It scales the
+    /// intended size, because the primaries measure that, and their copies may be smaller than its own.
+    pub fn update_relief_target(&mut self) {
+        let data_bytes: u64 = self.workers.iter().map(|worker| worker.byte_count).sum();
+        let max_bytes =
+            self.capacity.map_or(data_bytes, |(max_bytes, _)| max_bytes.min(data_bytes));
+        let retained_share = MAX_DATA_SHARE * max_bytes as f64 / data_bytes.max(1) as f64;
+        self.relief_target_bytes = (retained_share * self.count_intended_bytes() as f64) as i64;
     }
 
     /// Returns whether an automatic move may give it a primary role.

@@ -52,3 +52,53 @@ fn small_partitions_count_toward_the_capacity_of_a_new_server() {
     let (_, copy_count) = count_replicas(&simulation, server);
     assert!((1..=8).contains(&copy_count), "{copy_count} copies");
 }
+
+#[test]
+fn full_server_gives_away_no_copies_that_balancing_returns() {
+    let (mut simulation, server) = (create_filled_cluster(4, 100_000), ServerId(4));
+    let count_bytes = |simulation: &Simulation| -> u64 {
+        let workers = simulation.iterate_workers(server);
+        let replicas = workers.flat_map(|worker| worker.iterate_replicas());
+        replicas.map(|replica| replica.get_state().get_byte_count()).sum()
+    };
+    let max_disk_data_bytes = count_bytes(&simulation) * 95 / 100;
+    simulation.set_resources(server, Resources { max_disk_data_bytes, ..Resources::default() });
+    let mut copy_counts = Vec::new();
+    for _ in 0..400 {
+        simulation.set_out_of_memory(server, count_bytes(&simulation) > max_disk_data_bytes);
+        copy_counts.push(count_replicas(&simulation, server).1);
+        simulation.run_for(Duration::from_millis(50));
+    }
+    copy_counts.dedup();
+    assert!(count_bytes(&simulation) < max_disk_data_bytes);
+    assert!(copy_counts.iter().rev().is_sorted(), "{copy_counts:?}");
+}
+
+#[test]
+fn repair_of_a_zone_stops_only_for_lack_of_space_and_resumes_with_more() {
+    let options = Options { partition_count: 128, zone_count: 3, ..Options::new(1, 12) };
+    let mut simulation = Simulation::new(options);
+    for partition in simulation.list_partitions() {
+        simulation.load_rows(partition, 1, 20_000);
+    }
+    simulation.run_for(Duration::from_secs(2));
+    let servers = simulation.fetch_cluster_status().servers;
+    let mean_bytes = servers.iter().map(|server| server.byte_count).sum::<u64>() / 12;
+    let (lost, remaining): (Vec<_>, Vec<_>) =
+        servers.iter().partition(|server| server.zone == servers[0].zone);
+    lost.iter().for_each(|server| simulation.kill_server(server.id));
+    // The remaining servers need 150% of their data, and are filled to 85% of their capacity.
+    for (capacity_percent, is_sufficient) in [(160, false), (190, true)] {
+        let max_disk_data_bytes = mean_bytes * capacity_percent / 100;
+        for server in &remaining {
+            let resources = Resources { max_disk_data_bytes, ..Resources::default() };
+            simulation.set_resources(server.id, resources);
+        }
+        simulation.run_for(Duration::from_secs(15));
+        let status = simulation.fetch_cluster_status();
+        let repaired = status.partitions.iter().filter(|partition| partition.replicas.len() == 3);
+        assert_eq!(repaired.count() == 128, is_sufficient, "{capacity_percent}%");
+        let is_blocked = status.problems.iter().any(|problem| problem.advice.contains("blocked"));
+        assert_eq!(is_blocked, !is_sufficient, "{:?}", status.problems);
+    }
+}

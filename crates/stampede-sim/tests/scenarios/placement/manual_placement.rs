@@ -94,3 +94,21 @@ fn move_replaces_a_dead_copy_before_one_in_a_zone_above_the_limit() {
     members.sort();
     assert_eq!(members, [1, 3, 4].map(ServerId));
 }
+
+#[test]
+fn return_to_a_pin_waits_for_the_restart_of_the_only_copy_in_a_zone() {
+    let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 4) });
+    let (restarted, pinned) = (ServerId(2), ServerId(3));
+    simulation.migrate(HOME, pinned);
+    simulation.call_planner(PlannerRequest::SetPinned(HOME, true)).unwrap();
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    simulation.kill_server(pinned);
+    simulation.run_for(Duration::from_secs(20));
+    simulation.kill_server(restarted);
+    simulation.start_server(pinned);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.start_server(restarted);
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(simulation.find_primary(HOME), Some(pinned));
+    assert_eq!(count_zones(&simulation, HOME), 3);
+}
