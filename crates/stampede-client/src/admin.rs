@@ -267,7 +267,16 @@ impl Client {
     }
 
     async fn collect_snapshot(&self) -> Result<ClusterSnapshot, Error> {
-        let routing = self.get_routing().await?;
+        let listed = match self.call(Target::AnyServer, &RequestBody::GetRouting).await?.decode() {
+            ResponseBody::Routing(table, _) => table.servers,
+            body => return Err(create_transport_error(format!("unexpected response {body:?}"))),
+        };
+        // The client's own table keeps the servers that an operator has removed.
+        let mut routing = self.get_routing().await?;
+        routing.servers.retain(|id, _| {
+            listed.contains_key(id)
+                || routing.routes.iter().any(|route| route.replicas.contains(id))
+        });
         let mut tasks = JoinSet::new();
         for &server in routing.servers.keys() {
             let client = self.clone();

@@ -12,6 +12,9 @@ const POLL_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 10_000;
 /** The page is marked as outdated once a request has been unanswered for this long. */
 const STALE_DELAY_MS = 1000;
+/** The same without a planner, when a status takes up to 3 s longer. Probes then detect a frozen server. */
+const NO_PLANNER_STALE_DELAY_MS = 4000;
+const PROBE_INTERVAL_MS = 500;
 const MAX_MIGRATION_COUNT = 10;
 /** Above this number, a server's tile shows only its id. */
 const MAX_DETAILED_SERVER_COUNT = 24;
@@ -27,6 +30,11 @@ const countState = (items, state) => items.filter((item) => item.state === state
 
 async function fetchJson(path) {
   const token = sessionStorage.getItem("token");
+  // `fetch` rejects such a header without a request, so no status 401 would show the form.
+  if (token && /[^ -~]/.test(token)) {
+    getElement("login").hidden = false;
+    throw new Error("the token has a character outside printable ASCII, such as a curly quote");
+  }
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
   getElement("login").hidden = response.status !== 401;
@@ -164,10 +172,23 @@ function markStale(severity, text) {
   renderHealth(severity, text);
 }
 
+function markOutdated() {
+  markStale("warning", "outdated: waiting for the server");
+}
+
+async function probeServer() {
+  const status = latestStatus;
+  if (status?.planner !== null) return;
+  try {
+    await (await fetch("healthz", { cache: "no-store", signal: AbortSignal.timeout(STALE_DELAY_MS) })).text();
+  } catch (error) {
+    if (error.name === "TimeoutError" && latestStatus === status) markOutdated();
+  }
+}
+
 async function refreshStatus() {
-  // Without a planner every status takes several seconds, and the page already shows an outage.
-  const staleDelayMs = latestStatus?.planner === null ? REQUEST_TIMEOUT_MS : STALE_DELAY_MS;
-  const staleTimer = setTimeout(() => markStale("warning", "outdated: waiting for the server"), staleDelayMs);
+  const staleDelayMs = latestStatus?.planner === null ? NO_PLANNER_STALE_DELAY_MS : STALE_DELAY_MS;
+  const staleTimer = setTimeout(markOutdated, staleDelayMs);
   try {
     renderStatus(await fetchJson("v1/cluster"));
     document.querySelector("main").classList.remove("stale");
@@ -191,6 +212,7 @@ for (const type of ["pointermove", "pointerdown"]) {
 }
 document.querySelector(".scale").style.background = HEAT_GRADIENT;
 
+setInterval(probeServer, PROBE_INTERVAL_MS);
 for (const start = performance.now(); ; ) {
   await refreshStatus();
   await sleep(POLL_INTERVAL_MS - ((performance.now() - start) % POLL_INTERVAL_MS));

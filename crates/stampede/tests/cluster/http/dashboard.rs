@@ -99,6 +99,9 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     browser.send_command("/url", json!({"url": url})).await;
     browser.wait_for_text("error", "Bearer").await;
     let token = &cluster.get_credentials().unwrap().get_token(AccessLevel::ReadOnly);
+    browser.type_text("#token", &format!("\u{201c}{token}\u{201d}\n")).await;
+    browser.send_command("/refresh", json!({})).await;
+    browser.wait_for_text("error", "curly quote").await;
     browser.type_text("#token", &format!("{token}\n")).await;
 
     browser.wait_for_text("partition-count", "16 / 16").await;
@@ -126,4 +129,30 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     browser.wait_for_text("health", "outdated").await;
     cluster.kill_server(0);
     browser.wait_for_text("health", "disconnected").await;
+}
+
+#[tokio::test]
+#[ignore = "requires chromium and chromedriver"]
+async fn dashboard_without_a_planner_detects_a_frozen_server() {
+    let mut cluster = TestCluster::start().await;
+    [1, 2].into_iter().for_each(|index| cluster.kill_server(index));
+    let browser = Browser::start().await;
+    let url = format!("http://{}/", cluster.get_servers()[0].http_address);
+    browser.send_command("/url", json!({"url": url})).await;
+    // Timers above the documented 2 s never fire, so the test needs no limit on real time.
+    let script = "(() => {
+        const [startTimer, createSignal] = [setTimeout, AbortSignal.timeout.bind(AbortSignal)];
+        const extendDelay = (delayMs) => (delayMs > 2000 ? 1e9 : delayMs);
+        window.setTimeout = (callback, delayMs) => startTimer(callback, extendDelay(delayMs));
+        AbortSignal.timeout = (delayMs) => {
+            window.hasExtendedTimeout ||= delayMs > 2000;
+            return createSignal(extendDelay(delayMs));
+        };
+    })()";
+    browser.evaluate_script(script).await;
+    let has_polled = async || browser.evaluate_script("window.hasExtendedTimeout").await == true;
+    wait_until("the page has sent its next request", has_polled).await;
+    browser.wait_for_text("health", "unavailable").await;
+    cluster.pause_server(0);
+    browser.wait_for_text("health", "outdated").await;
 }

@@ -1,6 +1,9 @@
 //! Readiness, and servers that take the address or the id of another.
 
-use crate::harness::{TEST_TIMEOUT, TestCluster, assert_command_fails, wait_until};
+use stampede_client::{ClientOptions, Connection, PartitionId};
+use stampede_protocol::client::{RequestBody, ResponseBody};
+
+use crate::harness::{TEST_TIMEOUT, TestCluster, assert_command_fails, run_on_cluster, wait_until};
 use crate::load::CounterLoad;
 
 /// Starts a cluster in which no repair begins by a timeout.
@@ -77,4 +80,26 @@ async fn process_with_the_id_of_a_running_server_is_refused() {
     }
     load.stop_and_audit().await;
     cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
+}
+
+#[tokio::test]
+async fn status_without_a_planner_omits_a_removed_server() {
+    let mut cluster = start_cluster(4).await;
+    let client = cluster.connect().await;
+    run_on_cluster(&cluster, &["drain", "4"]).await;
+    cluster.kill_server(3);
+    let removed = cluster.get_servers()[3].id;
+    wait_until("the server is removed", async || client.remove_server(removed).await.is_ok()).await;
+    wait_until("server 1 has learned of the removal", async || {
+        let address = &cluster.get_servers()[0].address;
+        let options = ClientOptions::new([address]);
+        let mut connection = Connection::connect(address, &options).await.unwrap();
+        let response = connection.call(PartitionId::NONE, RequestBody::GetRouting).await.unwrap();
+        matches!(response.decode(), ResponseBody::Routing(table, _) if table.servers.len() == 3)
+    })
+    .await;
+    [1, 2].into_iter().for_each(|index| cluster.kill_server(index));
+    let status = client.get_cluster_status().await.unwrap();
+    assert_eq!(status.planner, None);
+    assert_eq!(Vec::from_iter(status.servers.iter().map(|server| server.id.0)), [1, 2, 3]);
 }
