@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
 use stampede_protocol::id::ServerId;
 use stampede_sim::{DiskCondition, FAILOVER_LIMIT, Options, Simulation, Verdict};
@@ -62,19 +64,35 @@ fn failover_keeps_the_commits_that_one_backup_lacks() {
     assert_eq!(read_balances(&mut simulation)[0], DEPOSIT_COUNT as i64);
 }
 
-/// Runs 48 probes of one to three rows, each every 25 ms. Server `slow` gets up to 150 ms of jitter,
-/// and `crashed` loses power `delay` later. Returns the longest time between two commits of a probe.
+/// Returns the commit gap if `crashed` loses power `delay` after `slow` got up to 150 ms of jitter.
 ///
 /// A connection keeps its order, so under this load nearly every packet gets the full jitter.
 fn measure_gap_beside_jitter(slow: ServerId, crashed: ServerId, delay: Duration) -> Duration {
-    let mut simulation = Simulation::new(Options { partition_count: 40, ..Options::new(1, 5) });
+    let mut simulation = start_loaded_cluster(Options::new(1, 5));
+    simulation.add_jitter(slow, Duration::from_millis(150));
+    measure_probe_gap(simulation, crashed, delay, |_| {})
+}
+
+fn start_loaded_cluster(options: Options) -> Simulation {
+    let mut simulation = Simulation::new(Options { partition_count: 40, ..options });
     simulation.start_workload(Default::default());
     simulation.run_for(Duration::from_millis(500));
-    simulation.add_jitter(slow, Duration::from_millis(150));
+    simulation
+}
+
+/// Runs 48 probes of one to three rows, each every 25 ms, and `apply_disturbance` every millisecond.
+/// `crashed` loses power after `delay`. Returns the longest time between two commits of a probe.
+fn measure_probe_gap(
+    mut simulation: Simulation,
+    crashed: ServerId,
+    delay: Duration,
+    mut apply_disturbance: impl FnMut(&mut Simulation),
+) -> Duration {
     let crash_time = simulation.get_time() + delay;
     let mut probes = [(simulation.get_time(), None); 48];
     let mut max_gap = Duration::ZERO;
     while simulation.get_time() < crash_time + FAILOVER_LIMIT * 3 / 2 {
+        apply_disturbance(&mut simulation);
         simulation.run_for(Duration::from_millis(1));
         let now = simulation.get_time();
         if now >= crash_time && simulation.is_running(crashed) {
@@ -109,4 +127,74 @@ fn commits_resume_in_time_after_a_failure_beside_a_newly_slow_server() {
             "server {crashed} failed {delay:?} after {slow} became slow: {gap:?}"
         );
     }
+}
+
+/// Any of several seeds may show a long gap, so a change of timings does not make a test pass.
+fn assert_gaps_within_limit(measure_gap: impl Fn(Options) -> Duration) {
+    for seed in 1..=10 {
+        let gap = measure_gap(Options::new(seed, 5));
+        assert!(
+            gap <= FAILOVER_LIMIT,
+            "commits have paused for too long: {gap:?} with seed {seed}"
+        );
+    }
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "commits have paused for too long")]
+fn commits_resume_in_time_beside_jitter_just_below_the_failure_timeout() {
+    assert_gaps_within_limit(|options| {
+        let mut simulation = start_loaded_cluster(options);
+        simulation.add_jitter(ServerId(1), to_millis(180));
+        measure_probe_gap(simulation, ServerId(2), to_millis(1000), |_| {})
+    });
+}
+
+/// Server 1 loses a fifth of its packets. Each further loss of one doubles the retransmission timeout.
+fn measure_gap_beside_packet_loss(options: Options, retransmission_timeout: Duration) -> Duration {
+    let mut rng = StdRng::seed_from_u64(options.seed);
+    measure_probe_gap(start_loaded_cluster(options), ServerId(2), to_millis(1000), |simulation| {
+        for peer in simulation.list_servers() {
+            let loss_count = (0..3).take_while(|_| rng.random_bool(0.2)).count();
+            let delay = retransmission_timeout * ((1 << loss_count) - 1);
+            simulation.delay_link(ServerId(1), peer, delay);
+        }
+    })
+}
+
+#[test]
+fn commits_resume_in_time_beside_packet_loss() {
+    assert_gaps_within_limit(|options| measure_gap_beside_packet_loss(options, to_millis(20)));
+}
+
+/// An expected failure: see "Known issues" in the README. Linux before 6.15 waits for 200 ms.
+#[test]
+#[should_panic(expected = "commits have paused for too long")]
+fn commits_resume_in_time_beside_packet_loss_with_slow_retransmissions() {
+    assert_gaps_within_limit(|options| measure_gap_beside_packet_loss(options, to_millis(200)));
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "commits have paused for too long")]
+fn commits_resume_in_time_during_an_overload() {
+    assert_gaps_within_limit(|options| {
+        let mut options = Options { worker_counts: vec![1; 5], ..options };
+        options.cpu.commit_cost = to_millis(2);
+        let mut row_index = 0;
+        measure_probe_gap(
+            start_loaded_cluster(options),
+            ServerId(2),
+            to_millis(1000),
+            |simulation| {
+                for client_index in [1, 2].repeat(4) {
+                    let mut transaction = Transaction::new();
+                    row_index += 1;
+                    transaction.update(("load", &row_index.to_string())).add(FIELD, 1);
+                    simulation.start_transaction(client_index, &transaction);
+                }
+            },
+        )
+    });
 }
