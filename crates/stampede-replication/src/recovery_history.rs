@@ -96,6 +96,13 @@ impl Replica {
         self.observe_epoch(route.version.epoch, context);
     }
 
+    /// Gives up the primary role or a candidacy. The pre-votes that follow ask every member for its epoch.
+    pub fn resign_after_pause(&mut self, context: &mut Context<'_>) {
+        if self.consensus.get_follower_mut().is_none() {
+            self.consensus.restart_campaign(&mut self.copy, context);
+        }
+    }
+
     /// Returns whether a message of `server` in `epoch` may change the log. Otherwise it only fences it.
     #[cold]
     pub(crate) fn admit_epoch(

@@ -27,6 +27,8 @@ pub struct ClusterView {
     pub client_generation: Option<ClientGeneration>,
     /// The host's wall clock. It only measures the age of the cluster, which includes downtime.
     pub read_unix_time: Option<fn() -> Duration>,
+    /// Until this time a replica lacks its own pre-vote, because the worker may have missed a recovery.
+    pub voting_resumes_at: Timestamp,
     /// Whether the log has segments of directory format 3, which did not record lost idempotency keys.
     pub has_format_3_segments: bool,
     /// The peers that are at their memory or disk limit.
@@ -44,6 +46,7 @@ impl ClusterView {
             cluster: None,
             client_generation: None,
             read_unix_time: None,
+            voting_resumes_at: Timestamp::default(),
             has_format_3_segments: false,
             limits: PeerLimits::default(),
             published_routes: Vec::new(),

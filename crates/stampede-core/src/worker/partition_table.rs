@@ -1,5 +1,7 @@
 //! The partitions that one worker owns, their timers, and which of them this turn has touched.
 
+use std::time::Duration;
+
 use rand::Rng;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::routing::{ClusterInfo, Route};
@@ -13,6 +15,10 @@ use stampede_transaction::Engine;
 
 /// How many partitions a pass over the table prefetches ahead.
 const PREFETCH_DISTANCE: usize = 24;
+/// `recover` waits for longer than this before it leaves a silent server out.
+const MIN_PAUSE: Duration = Duration::from_secs(4);
+/// The time after such a pause in which a worker connects to its peers again.
+const VOTING_DELAY: Duration = Duration::from_millis(400);
 
 /// The partitions of one worker. Both vectors are indexed by [`PartitionId::to_index`].
 #[derive(Default)]
@@ -192,6 +198,26 @@ impl PartitionTable {
         partition.is_dirty = true;
         self.slots[id.to_index()] = Some(partition);
         self.dirty.push(id);
+    }
+
+    /// Handles the `pause` between the starts of two turns, before any input of the second.
+    ///
+    /// An operator may have recovered a partition without its two paused members. They would still be a
+    /// quorum, so they first give the other servers time to fence them (R19).
+    #[inline]
+    pub(super) fn handle_pause(&mut self, pause: Duration, environment: &mut Environment) {
+        if pause < MIN_PAUSE {
+            return;
+        }
+        for id in (0..self.slots.len()).map(PartitionId::from_index) {
+            // A worker without a copy has no timer, and may only have been idle.
+            if self.get(id).is_some_and(|partition| partition.replica.has_copy())
+                && let Some(partition) = self.get_and_mark_dirty(id)
+            {
+                environment.view.voting_resumes_at = environment.turn.now + VOTING_DELAY;
+                partition.replica.resign_after_pause(&mut environment.borrow_context());
+            }
+        }
     }
 
     pub(super) fn handle_peer_change(&mut self, environment: &mut Environment) {

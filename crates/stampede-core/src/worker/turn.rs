@@ -107,6 +107,7 @@ impl Worker {
     fn begin_turn(&mut self, now: Timestamp, pressure: Pressure) {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
+        let pause = now - self.environment.turn.start_time;
         (self.environment.turn.start_time, self.environment.turn.now) = (now, now);
         let network_delay = self.get_network_delay().max(pressure.network_delay);
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
@@ -115,6 +116,8 @@ impl Worker {
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();
+        } else {
+            self.partitions.handle_pause(pause, &mut self.environment);
         }
     }
 

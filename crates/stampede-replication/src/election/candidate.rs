@@ -58,7 +58,12 @@ impl Candidate {
         let is_slow = context.peers.is_worker_slow(context.turn.now);
         let request =
             VoteRequest { epoch: self.epoch, last: self.last, kind: self.kind.clone(), is_slow };
-        for server in self.configuration.iterate_servers() {
+        // After a long pause it needs both other members, one of which may know of a recovery (R19).
+        let is_abstaining = self.kind == ElectionKind::PreVote
+            && context.turn.now < context.cluster.voting_resumes_at;
+        let skipped_server = is_abstaining.then_some(context.turn.member.server);
+        for server in self.configuration.iterate_servers().filter(|&id| Some(id) != skipped_server)
+        {
             context.send_message(
                 server,
                 partition,

@@ -1,6 +1,7 @@
 //! What `--accept-data-loss` does to the servers that it leaves out, and they to later commits.
 
-use stampede_client::{Status, StatusQuery};
+use stampede_client::machine::Reply;
+use stampede_client::{OperationResult, Status, StatusQuery, Transaction};
 use stampede_protocol::id::Lineage;
 
 use super::*;
@@ -166,5 +167,39 @@ fn excluded_quorum_is_fenced_by_any_server_that_knows_of_the_recovery() {
                 && simulation.find_primary(HOME).is_none()
         };
         assert!(simulation.run_until(FAILOVER_LIMIT, is_fenced), "seed {seed}");
+    }
+}
+
+#[test]
+fn paused_quorum_answers_no_queued_read_when_it_resumes_after_a_recovery() {
+    for seed in 0..6 {
+        let mut simulation = create_cluster(Options::new(seed, 4));
+        let [excluded @ .., survivor] = simulation.get_members(HOME);
+        let recovered = [survivor, simulation.find_spare_server(HOME)];
+        let mut read = Transaction::new();
+        read.get((TABLE, &simulation.find_key(HOME)));
+        let reader_index = simulation.add_client(&excluded[..1]);
+        simulation.execute(reader_index, &read).unwrap();
+        excluded.into_iter().for_each(|server| simulation.pause_server(server));
+        // What the recovered servers send to the others arrives 100 ms after those resume.
+        intercept(&mut simulation, Verdict::Hold, move |message| {
+            recovered.map(Node::Server).contains(&message.source)
+                && (excluded.map(Node::Server).contains(&message.destination)
+                    || message.destination == Node::Client(reader_index))
+        });
+        simulation.run_for(5 * FAILOVER_LIMIT);
+        recover_partition(&mut simulation, HOME, &recovered, Remedy::AcceptDataLoss);
+        let expected_version = commit_deposit(&mut simulation);
+        let ticket = simulation.start_transaction(reader_index, &read);
+        excluded.into_iter().for_each(|server| simulation.resume_server(server));
+        simulation.run_for(to_millis(100));
+        simulation.clear_filter();
+        simulation.release_held_messages();
+        let Reply::Transaction(Ok(commit)) = simulation.wait_for_reply(ticket) else {
+            panic!("seed {seed}: the read failed");
+        };
+        let results = commit.decode_results(&read).unwrap();
+        let is_current = matches!(results[0], OperationResult::Get { version, .. } if version == expected_version);
+        assert!(is_current, "seed {seed}: {results:?}");
     }
 }
