@@ -9,5 +9,5 @@ into one record per 64 sequence numbers, with a bitmap for each distinct cause. 
 A resend that repeated its key's recorded failure also had no transaction id. It now has its own. `already_committed` and an unsettled key
 still have none, because the status of that id would be `aborted` beside a commit under the key.
 
-Tests: `cause_of_an_abort_outlasts_the_later_writes_of_its_client` and `keyed_failure_has_an_id_unless_its_key_has_committed`.
+Tests: `cause_of_an_abort_outlasts_the_later_writes_of_its_client` and `keyed_failure_has_an_id_unless_its_key_was_used`.
 The confirmation of a failure logs one more small record, which stays as long as the outcomes.

@@ -15,12 +15,9 @@ Test: `query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborte
 
 ## Longer delays
 
-A pause of 71 s outlasted that minute. One constant, `MAX_REQUEST_DELAY` of 30 minutes, is now both the shortest lifetime of a key and the
-time for which its expired row stays. That covers TCP, which retransmits for 15 minutes. A pause has no such bound, but the gateway can measure
-it: after one of over 5 minutes it refuses writes and queries for four ticks of its timer, in which it empties its sockets.
+A pause of 71 s outlasted that minute. Keeping expired keys for 30 minutes [filled the memory](late-write-overwrites-its-successor.md#keys-with-a-short-retention).
+The gateway now bounds the delay by its connection's idle time and its own pause, and withholds `aborted` if a commit could have been forgotten within it.
+Adding that time to `age_ms` was rejected: pooled connections would get `expired` after every import.
+A proxy that holds a query is invisible to a server, so the caller's comparison with `retention_ms` remains for that case.
 
-Adding the idle time of a connection to `age_ms` was rejected: pooled connections would get `expired` after every import.
-A proxy that holds a query for longer is invisible to a server, so the caller's comparison with `retention_ms` remains for that case.
-
-Tests: `retransmitted_request_and_query_find_a_commit_with_the_shortest_retention` and
-`requests_are_refused_from_a_long_stall_until_the_sockets_are_drained`. A key with the default retention stays 2% longer.
+Tests: `aborted_is_refused_only_if_the_delay_could_hide_an_expired_commit` and `stall_is_reported_until_the_sockets_are_drained`.

@@ -24,8 +24,12 @@ have a budget of 32,768 rows each, at which new ones of that size wait, and quer
 ## Keys with a short retention
 
 A model tester of this fix repeated the overwrite over HTTP, under a key with a retention of 5 s: the kernel retransmitted the first
-request after the key had expired. Servers now keep every key, of every client version, for at least 30 minutes.
+request after the key had expired.
 
-A delayed copy and a deliberate reuse of an expired key are the same bytes. The idle time of the connection would tell most of them apart, but
-not behind a proxy. So a program can no longer reuse a key within 30 minutes, and each key takes its 35 bytes for at least an hour.
-Test: `retransmitted_request_and_query_find_a_commit_with_the_shortest_retention`.
+The first fix kept every key for at least 30 minutes, and its row for 30 more. A model tester showed that this was worse: the short retention that
+the released manual recommends filled 128 MiB in 110 s, and a key that was reused after its retention was `committed` without effect. It was undone.
+
+The gateway now bounds a request's delay by the time since the previous response on its connection, plus its own pause. If that exceeds the retention,
+it inspects the key, and answers `outcome_unknown` if the key was used or the delay exceeds the minute for which that is known. A caller that still
+waits resends. This costs one round trip for such a write, and a resend for a key that is reused on an idle connection. A delay before a proxy stays invisible.
+Test: `expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused`.

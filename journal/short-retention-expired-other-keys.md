@@ -13,5 +13,5 @@ from unused ones takes memory for each of them for 24 hours, which is what a sho
 Tests: `short_retention_of_one_key_expires_no_other_key` and `incomplete_list_of_short_keys_limits_the_period_of_every_key`. Each of the
 first 64 keys logs up to 350 more bytes.
 
-Since servers keep every key for 30 minutes, no number of short retentions reduces the covered period below that
-(`many_short_retentions_expire_no_recent_key`). Only an older key needs its retention in the query.
+A minimum retention of 30 minutes hid the remainder, but [was undone](late-write-overwrites-its-successor.md#keys-with-a-short-retention). Telling all expired
+keys from unused ones takes their memory for a day, which a short retention is meant to free. `many_short_retentions_expire_no_recent_key` is the expected failure.

@@ -40,7 +40,6 @@ class BaseClient:
             ca_file: Enables TLS with this certificate authority. Defaults to $STAMPEDE_CA_FILE.
             timeout: The default timeout of a request in seconds, retries included. Defaults to 5.
             key_retention: How long idempotency keys are kept, in seconds. Defaults to 24 hours.
-                Servers keep each for at least 30 minutes.
         """
         if cluster is None:
             cluster = os.environ.get("STAMPEDE_CLUSTER", "")

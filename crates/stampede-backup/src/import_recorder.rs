@@ -17,6 +17,8 @@ use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, query_primary, record_
 pub struct ImportRecorder {
     has_checked_keys: bool,
     has_recorded_loss: bool,
+    /// Whether the cluster had no committed key.
+    is_unused: bool,
 }
 
 impl ImportRecorder {
@@ -30,17 +32,21 @@ impl ImportRecorder {
         if self.has_recorded_loss || self.has_checked_keys && !is_export {
             return Ok(());
         }
-        if !has_changed_rows(client, puts).await {
+        let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+        if !is_export && !self.is_unused {
+            self.has_checked_keys = has_committed_keys(client, partitions.clone()).await?;
+            self.is_unused = !self.has_checked_keys;
+        }
+        if self.has_checked_keys && !is_export || !has_changed_rows(client, puts).await {
             return Ok(());
         }
-        let partitions = (0..client.get_partition_count().await?).map(PartitionId);
         if is_export {
             record_key_loss(client, partitions).await?;
-        } else if !has_committed_keys(client, partitions.clone()).await? {
+        } else {
             // An application that has committed no key here may have sent its requests elsewhere.
             call_primaries(client, partitions, TransactionRequest::RecordImport).await?;
         }
-        *self = Self { has_checked_keys: true, has_recorded_loss: is_export };
+        *self = Self { has_checked_keys: true, has_recorded_loss: is_export, ..*self };
         Ok(())
     }
 }

@@ -2,6 +2,8 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use stampede_protocol::RowKey;
+use stampede_protocol::idempotency::KEY_TABLE;
 use uuid::fmt::Hyphenated;
 use uuid::{Uuid, Variant, Version};
 
@@ -18,6 +20,14 @@ pub struct IdempotencyKey {
 }
 
 impl IdempotencyKey {
+    /// Returns the address of the key's row in the reserved table.
+    pub fn get_row_key(&self) -> RowKey<'_> {
+        match &self.scope {
+            Some(scope) => (KEY_TABLE, scope, &self.name).into(),
+            None => (KEY_TABLE, &self.name).into(),
+        }
+    }
+
     /// Creates the key `name`, of 1 to 1,024 bytes.
     pub fn new(name: impl Into<Vec<u8>>) -> Self {
         Self { name: name.into(), scope: None, retention: None }

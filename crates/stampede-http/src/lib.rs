@@ -11,6 +11,7 @@ mod bulk_reads;
 mod cluster;
 mod connections;
 mod dashboard;
+mod delayed_requests;
 mod event_loop;
 mod host;
 mod latency;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::budget::MemoryBudget;
 use crate::connections::ConnectionTable;
-use crate::stall_detector::StallDetector;
+use crate::stall_detector::{StallDetector, TICK_INTERVAL};
 use crate::thread::{AcceptedSocket, GatewayThread};
 
 /// The longest wait for a client to read a response and send the next headers. It exceeds the usual
@@ -19,7 +19,6 @@ use crate::thread::{AcceptedSocket, GatewayThread};
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The same for a client that holds memory which another request was refused.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The descriptors of connections that are closing, or that exist only to receive a refusal.
 const SPARE_DESCRIPTOR_COUNT: usize = 16;
@@ -76,7 +75,7 @@ pub(crate) async fn enforce_timeouts(
     stall_detector: &StallDetector,
 ) -> Infallible {
     loop {
-        sleep(TIMEOUT_CHECK_INTERVAL).await;
+        sleep(TICK_INTERVAL).await;
         stall_detector.record_tick(Instant::now());
         table.evict_waiting(Instant::now(), CLIENT_TIMEOUT, 0);
         if budget.take_refusal() {

@@ -168,7 +168,7 @@ impl Session {
             }
             account.connection.end_wait();
             let response = dispatcher.handle_request(request, account).await;
-            account.connection.begin_wait();
+            account.connection.record_response();
             Ok(response)
         };
         let connection = http1::Builder::new()

@@ -1,7 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -14,6 +14,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
+use crate::delayed_requests::{check_status, check_write, compute_max_delay};
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -45,12 +46,12 @@ pub(crate) async fn execute_transaction(
     let ((transaction, options), charge) = body.parse_with(parse_transaction).await?;
     if transaction.can_write() {
         access.require_level(AccessLevel::ReadWrite)?;
-        if options.idempotency_key.is_none() {
+        let Some(key) = &options.idempotency_key else {
             let message = "a transaction that could write requires an `idempotency_key`, with which \
                            its outcome can be queried if the response is lost";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
-        }
-        gateway.stall_detector.check_request(Instant::now())?;
+        };
+        check_write(&gateway, key, compute_max_delay(&gateway, &account), options.timeout).await?;
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
@@ -119,14 +120,17 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), E
 pub(crate) async fn query_status(
     State(gateway): State<Arc<Gateway>>,
     caller: Result<Caller, ApiError>,
+    account: Account,
     request: Request,
 ) -> Result<Response, ApiError> {
     let run_query = async {
         caller?.0.require_level(AccessLevel::ReadWrite)?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-        gateway.stall_detector.check_request(Instant::now())?;
+        let age = Duration::from_millis(query.age_ms.unwrap_or_default());
+        let arrival_delay = compute_max_delay(&gateway, &account);
         let status = query.query_status(&gateway.client).await?;
+        check_status(&status, age, arrival_delay.max(compute_max_delay(&gateway, &account)))?;
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };
     run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))

@@ -22,7 +22,7 @@ pub struct TransactionRequest {
     /// Stores the key with the rows of this partition key, which makes their transactions cheaper.
     /// Every resend and status query must repeat it.
     pub key_scope: Option<String>,
-    /// How long the key is kept, which servers raise to 30 minutes. The default is 24 hours.
+    /// How long the key is kept. The default is 24 hours.
     #[schema(minimum = 1000)]
     pub key_retention_ms: Option<u64>,
     /// The time after which the request is answered, whatever is known of its outcome.

@@ -13,9 +13,8 @@ use crate::{RowRef, ValueRef};
 pub const KEY_TABLE: &str = "$keys";
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
-/// The delay of a request or status query that servers allow for: twice the time for which Linux
-/// retransmits a TCP segment. No key lives shorter, and an expired commit is known for as long again.
-pub const MAX_REQUEST_DELAY: Duration = Duration::from_secs(30 * 60);
+/// How long an expired key stays known, for a request or status query that was sent in time but delayed.
+pub const KEY_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 /// Returns whether `group` belongs to [`KEY_TABLE`].
 #[inline]

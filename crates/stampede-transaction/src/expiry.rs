@@ -5,7 +5,7 @@ pub(crate) mod key_lifetimes;
 use std::time::Duration;
 
 use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::idempotency::{MAX_REQUEST_DELAY, is_key_group};
+use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::PackedKey;
 use stampede_store::{Key, Record};
@@ -41,9 +41,7 @@ const WORK_BYTES_PER_DELETION: usize = 1 << 10;
 const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
 const KEY_SWEEP_PERIOD: Duration = Duration::from_secs(4);
 const CANCELLATION_SWEEP_PERIOD: Duration = Duration::from_secs(60);
-/// An overdue key stays this long, for a status query that was sent in time but delayed. The age that
-/// such a query states omits the delay.
-const KEY_GRACE_PERIOD_MS: u64 = MAX_REQUEST_DELAY.as_millis() as u64;
+const KEY_GRACE_PERIOD_MS: u64 = KEY_GRACE_PERIOD.as_millis() as u64;
 
 /// Logs the clock if that is due for a row that expires at `expiry_ms`, and sets the timer for that row.
 pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KEY_TABLE, KeyHorizon};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyHorizon};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
@@ -67,10 +67,7 @@ impl KeyClaim {
     }
 
     pub fn get_row_key(&self) -> RowKey<'_> {
-        match &self.key.scope {
-            Some(scope) => (KEY_TABLE, scope, &self.key.name).into(),
-            None => (KEY_TABLE, &self.key.name).into(),
-        }
+        self.key.get_row_key()
     }
 
     /// Appends the insertion of the key's row, which records a commit unless there is an `error`.
@@ -259,10 +256,9 @@ impl Settlement {
             Verdict::Unchanged => (self.is_inserting, self.failure),
             Verdict::Aborted(error) => {
                 let label = self.failure.label.filter(|_| error.operation_index.is_some());
-                // The status of this request's id would be `aborted` although the key has committed.
-                let is_uncommitted = error.code != ErrorCode::AlreadyCommitted;
-                let transaction_id = self.failure.transaction_id.filter(|_| is_uncommitted);
-                (true, Failure { label, transaction_id, ..error.into() })
+                // The status of this request's id would be `aborted` although the key may have committed,
+                // and would have another cause than the recorded one.
+                (true, Failure { label, ..error.into() })
             }
             Verdict::Unknown(error) => (false, error.into()),
         };

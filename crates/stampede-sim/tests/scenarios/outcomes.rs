@@ -9,10 +9,8 @@ use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
-use stampede_protocol::idempotency::MAX_REQUEST_DELAY;
 use stampede_sim::{Body, Node, Options, Simulation, Verdict};
 
-use self::delayed_requests::skip_time;
 use crate::support::*;
 
 /// Asks for the status now, after a move of the home and after its failover.
@@ -174,8 +172,8 @@ fn committed_keys_are_packed_survive_a_failover_and_are_freed_after_their_retent
     simulation.wait_until_healthy();
     assert_eq!(count_replays(&mut simulation), KEY_COUNT);
     assert_eq!(count_keys(&simulation), [KEY_COUNT; 3]);
-    // A key outlasts delayed requests, and then stays for delayed status queries.
-    skip_time(&mut simulation, 2 * MAX_REQUEST_DELAY + to_millis(10_000));
+    // An overdue key stays for another minute, for delayed status queries.
+    simulation.run_for(to_millis(70_000 + 60_000));
     assert_eq!(count_keys(&simulation), [0; 3]);
     assert_eq!(read_balances(&mut simulation)[0], KEY_COUNT as i64);
 }

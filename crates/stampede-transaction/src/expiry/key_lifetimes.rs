@@ -5,7 +5,7 @@
 //! deleted only to keep a memory budget.
 
 use stampede_protocol::RowRef;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, MAX_REQUEST_DELAY, is_cancellation};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_cancellation};
 use stampede_protocol::limits::MAX_TTL_MS;
 use stampede_state::PartitionState;
 use stampede_store::Key;
@@ -24,7 +24,7 @@ pub(crate) fn compute_key_ttl_ms(row: RowRef, ttl_ms: u64) -> u64 {
     if is_cancellation(row) {
         ttl_ms.max(DEFAULT_KEY_RETENTION.as_millis() as u64) + CANCELLATION_OFFSET_MS
     } else {
-        ttl_ms.max(MAX_REQUEST_DELAY.as_millis() as u64)
+        ttl_ms
     }
 }
 

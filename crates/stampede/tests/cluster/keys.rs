@@ -1,6 +1,6 @@
 //! What a client is told about an idempotency key.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use stampede_client::{
     Client, Error, ErrorCode, Failure, IdempotencyKey, Status, StatusQuery, TransactionOptions,
@@ -186,4 +186,24 @@ async fn error_of_a_function_closes_its_key_unless_it_is_transient() {
         assert_eq!(transact(key, Some(code)).await, Some(code));
         assert_eq!(transact(key, None).await, expected_retry_code);
     }
+}
+
+#[tokio::test]
+async fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
+    let cluster = TestCluster::start().await;
+    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
+    let retention = Duration::from_secs(1);
+    let options = create_options(IdempotencyKey::new("payment").with_retention(retention));
+    client.execute_with(&create_increment("charged"), &options).await.unwrap();
+    let has_expired = async || get_status(&client, "payment", sent_at).await != Status::Committed;
+    wait_until("the key has expired", has_expired).await;
+    // The queries do not know the retention, and meet the row that the first of them wrote.
+    for sent_at in [sent_at, None] {
+        let expected = Status::Expired { covered_period: Some(retention) };
+        assert_eq!(get_status(&client, "payment", sent_at).await, expected);
+    }
+    let dated_key = IdempotencyKey::new(IdempotencyKey::generate_name());
+    let status =
+        get_status(&client, dated_key.with_retention(Duration::from_secs(3600)), None).await;
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }

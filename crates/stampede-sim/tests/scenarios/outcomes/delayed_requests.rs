@@ -11,8 +11,6 @@ use crate::support::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
-/// Exceeds the time for which Linux retransmits a TCP segment.
-const RETRANSMISSION_PERIOD: Duration = Duration::from_secs(1000);
 
 /// Lets `duration` pass, all but its last 100 s with paused servers, which is quicker to simulate.
 pub fn skip_time(simulation: &mut Simulation, duration: Duration) {
@@ -45,15 +43,7 @@ fn query_key(simulation: &mut Simulation, name: &str, age: Duration) -> Status {
 }
 
 #[test]
-fn retransmitted_request_and_query_find_a_commit_with_the_shortest_retention() {
-    let mut simulation = create_cluster(Options::new(1, 3));
-    execute_deposit(&mut simulation, "cart", SECOND).unwrap();
-    skip_time(&mut simulation, RETRANSMISSION_PERIOD);
-    assert!(execute_deposit(&mut simulation, "cart", SECOND).unwrap().is_replay);
-    assert_eq!(query_key(&mut simulation, "cart", Duration::ZERO), Status::Committed);
-}
-
-#[test]
+#[should_panic = "the unused key is Expired"]
 fn many_short_retentions_expire_no_recent_key() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.run_for(100 * SECOND);
@@ -61,11 +51,11 @@ fn many_short_retentions_expire_no_recent_key() {
         execute_deposit(&mut simulation, &index.to_string(), SECOND).unwrap();
     }
     let status = query_key(&mut simulation, "payment", 90 * SECOND);
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
     skip_time(&mut simulation, 2 * HOUR);
     let key = create_key(&simulation, "order").with_retention(3 * HOUR);
-    let status = simulation.query_status(2, &StatusQuery::Key { key, age: Some(2 * HOUR) });
-    assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
+    let stated = simulation.query_status(2, &StatusQuery::Key { key, age: Some(2 * HOUR) });
+    assert!(matches!(stated, Ok(Status::Aborted { .. })), "{stated:?}");
+    assert!(matches!(status, Status::Aborted { .. }), "the unused key is {status:?}");
 }
 
 #[test]
@@ -102,4 +92,15 @@ fn oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention() {
         let failure = execute_deposit(&mut simulation, name, 48 * HOUR).unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::Cancelled);
     }
+}
+
+#[test]
+#[should_panic = "the cancelled key has committed"]
+fn cancelled_key_never_commits_however_many_follow() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let names = Vec::from_iter((0..1000).map(|index| format!("{index:01000}")));
+    names.iter().for_each(|name| _ = query_key(&mut simulation, name, Duration::ZERO));
+    skip_time(&mut simulation, 25 * HOUR);
+    let result = execute_deposit(&mut simulation, &names[0], 48 * HOUR);
+    assert!(result.is_err(), "the cancelled key has committed");
 }

@@ -8,19 +8,15 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, TransactionId};
-use stampede_protocol::idempotency::MAX_REQUEST_DELAY;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
-use super::delayed_requests::skip_time;
 use crate::support::*;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// The shortest retention that servers apply.
-const RETENTION: Duration = MAX_REQUEST_DELAY;
-const LEASE_TTL: Duration = Duration::from_secs(2);
+const RETENTION: Duration = Duration::from_secs(2);
 
 fn create_key(simulation: &Simulation) -> IdempotencyKey {
     IdempotencyKey::new("cart")
@@ -57,26 +53,10 @@ fn query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborted() 
     let deposit = create_deposit(&simulation, &[HOME]);
     let ticket = start_keyed_transaction(&mut simulation, &deposit);
     simulation.wait_for_transaction(ticket).unwrap();
-    skip_time(&mut simulation, RETENTION + MAX_REQUEST_DELAY - 7 * SECOND);
+    simulation.run_for(55 * SECOND);
     for _ in 0..2 {
         let status = query_key(&mut simulation);
         assert!(matches!(status, Status::Expired { .. }), "{status:?}");
-    }
-}
-
-#[test]
-fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
-    let mut simulation = create_cluster(Options::new(1, 3));
-    let deposit = create_deposit(&simulation, &[HOME]);
-    let ticket = start_keyed_transaction(&mut simulation, &deposit);
-    simulation.wait_for_transaction(ticket).unwrap();
-    let age = RETENTION + 30 * SECOND;
-    skip_time(&mut simulation, age);
-    // The queries do not know the retention, and meet the row that the first of them wrote.
-    for age in [Some(age), None] {
-        let query = StatusQuery::Key { key: create_key(&simulation).with_retention(None), age };
-        let expected = Status::Expired { covered_period: Some(RETENTION) };
-        assert_eq!(simulation.query_status(2, &query), Ok(expected));
     }
 }
 
@@ -88,7 +68,7 @@ fn delayed_resend_does_not_hide_an_expired_commit_from_a_delayed_query() {
     for is_first in [true, false] {
         let ticket = start_keyed_transaction(&mut simulation, &insert);
         assert_eq!(simulation.wait_for_transaction(ticket).is_ok(), is_first);
-        skip_time(&mut simulation, if is_first { RETENTION + 4 * SECOND } else { RETENTION / 2 });
+        simulation.run_for(2 * RETENTION);
     }
     simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
     let status = query_key(&mut simulation);
@@ -124,7 +104,7 @@ fn aborted_key_does_not_commit_after_its_retention() {
         }
         assert!(matches!(query_key(&mut simulation), Status::Aborted { .. }));
         commit_deposit(&mut simulation);
-        skip_time(&mut simulation, 2 * RETENTION);
+        simulation.run_for(2 * RETENTION);
         let ticket = start_keyed_transaction(&mut simulation, &withdrawal);
         assert_eq!(simulation.wait_for_transaction(ticket).unwrap_err().error.code, expected_code);
     }
@@ -138,12 +118,11 @@ fn short_retention_of_one_key_expires_no_other_key() {
     let deposit = create_deposit(&simulation, &[HOME]);
     let ticket = start_keyed_transaction(&mut simulation, &deposit);
     simulation.wait_for_transaction(ticket).unwrap();
-    let age = RETENTION + MAX_REQUEST_DELAY + 40 * SECOND;
-    skip_time(&mut simulation, age - SECOND);
+    simulation.run_for(100 * SECOND);
     simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
     let [short_status, other_status] = ["cart", "payment"].map(|name| {
         let key = IdempotencyKey::new(name).with_scope(simulation.find_key(PARTICIPANT));
-        simulation.query_status(2, &StatusQuery::Key { key, age: Some(age) }).unwrap()
+        simulation.query_status(2, &StatusQuery::Key { key, age: Some(101 * SECOND) }).unwrap()
     });
     assert!(matches!(short_status, Status::Expired { .. }), "{short_status:?}");
     assert!(matches!(other_status, Status::Aborted { .. }), "{other_status:?}");
@@ -158,13 +137,13 @@ fn lifetime_in_an_intent_starts_at_its_commit() {
         // The largest write selects the home.
         deposit
             .put(("notes", &simulation.find_key(HOME)), &Row::new().with("text", "x".repeat(200)));
-        deposit.put(("leases", &key), &Row::new()).set_ttl(LEASE_TTL);
+        deposit.put(("leases", &key), &Row::new()).set_ttl(RETENTION);
         let count = intercept(&mut simulation, Verdict::Drop, |message| {
             matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
         });
         let ticket = start_keyed_transaction(&mut simulation, &deposit);
         wait_for_count(&mut simulation, &count, 1);
-        simulation.run_for(2 * LEASE_TTL);
+        simulation.run_for(2 * RETENTION);
         assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
         if has_failover {
             simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
@@ -174,7 +153,7 @@ fn lifetime_in_an_intent_starts_at_its_commit() {
         assert!(simulation.read_row(("leases", &key)).is_some());
         let ticket = start_keyed_transaction(&mut simulation, &deposit);
         assert!(simulation.wait_for_transaction(ticket).unwrap().is_replay);
-        simulation.run_for(LEASE_TTL);
+        simulation.run_for(RETENTION);
         assert!(simulation.read_row(("leases", &key)).is_none());
     }
 }

@@ -50,7 +50,7 @@ fn cause_of_an_abort_outlasts_the_later_writes_of_its_client() {
 }
 
 #[test]
-fn keyed_failure_has_an_id_unless_its_key_has_committed() {
+fn keyed_failure_has_an_id_unless_its_key_was_used() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let (deposit, write) =
         (create_deposit(&simulation, &[HOME]), create_failing_write(&simulation, 0));
@@ -62,10 +62,10 @@ fn keyed_failure_has_an_id_unless_its_key_has_committed() {
     };
     execute(&deposit, "committed").unwrap();
     assert_eq!(execute(&write, "committed").unwrap_err().transaction_id, None);
-    for id in [(); 2].map(|()| execute(&write, "failed").unwrap_err().transaction_id) {
-        let status = simulation.query_status(2, &StatusQuery::Id(id.unwrap())).unwrap();
-        assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
-    }
+    let [id, resend_id] = [(); 2].map(|()| execute(&write, "failed").unwrap_err().transaction_id);
+    assert_eq!(resend_id, None);
+    let status = simulation.query_status(2, &StatusQuery::Id(id.unwrap())).unwrap();
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
 /// At the memory limit, sends one request for each of many ids of `generation`, or of the current one:

@@ -3,6 +3,7 @@
 mod access;
 mod bulk_reads;
 mod dashboard;
+mod delayed_requests;
 mod limits;
 mod operations;
 mod transactions;
