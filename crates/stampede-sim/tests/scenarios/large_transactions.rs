@@ -1,6 +1,7 @@
 //! Small requests that would keep a worker busy for longer than the failure timeout.
 
 mod mass_expiry;
+mod read_bursts;
 
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;

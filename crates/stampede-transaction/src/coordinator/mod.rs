@@ -8,6 +8,7 @@ mod decision;
 mod deferred;
 mod early;
 mod plan;
+mod result_budget;
 mod table;
 mod task;
 mod tokens;
@@ -79,12 +80,13 @@ impl Coordinator {
 
     #[inline]
     pub fn has_jobs(&self) -> bool {
-        self.attempts.window.has_jobs()
+        self.attempts.window.has_jobs() || self.attempts.result_budget.has_jobs()
     }
 
     /// Returns the job of the next deferred task that may start.
     pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
-        self.attempts.window.poll_job(policies, now)
+        (self.attempts.result_budget.poll_job())
+            .or_else(|| self.attempts.window.poll_job(policies, now))
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -244,9 +246,19 @@ impl Coordinator {
                 if task.stalled_participant.is_none() {
                     self.attempts.window.record_message(sender.partition, body, context.now);
                 }
-                return self.attempts.advance_task(context, slot, |task, context| {
-                    task.handle_message(context, &mut self.results, sender, index, body)
-                });
+                return self.attempts.advance_task_with_budget(
+                    context,
+                    slot,
+                    |task, context, budget| {
+                        if let CommitBody::Oversized { result_bytes } = *body
+                            && task.votes.get_voters()[index].is_awaited()
+                            && budget.try_defer(context, task, result_bytes as usize)
+                        {
+                            return Progress::Running;
+                        }
+                        task.handle_message(context, &mut self.results, sender, index, body)
+                    },
+                );
             }
             Some((slot, Attempt::Decided(pending))) if matches!(body, CommitBody::Acknowledge) => {
                 if pending.record_acknowledgement(sender.partition) {

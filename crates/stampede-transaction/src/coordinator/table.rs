@@ -7,6 +7,7 @@ use stampede_protocol::transaction::Execute;
 use super::decision::PendingDecision;
 use super::early::EarlyMessages;
 use super::plan::SpareBuffers;
+use super::result_budget::ResultBudget;
 use super::task::{Phase, Progress, Task};
 use super::voter::Vote;
 use super::window::PrepareWindow;
@@ -52,6 +53,7 @@ pub(crate) struct AttemptTable {
     /// The tasks that [are not blocked](Task::is_blocked).
     active_task_count: usize,
     pub(super) window: PrepareWindow,
+    pub(super) result_budget: ResultBudget,
     pub(super) spare_buffers: SpareBuffers,
 }
 
@@ -200,11 +202,25 @@ impl AttemptTable {
         slot: Slot,
         step: impl FnOnce(&mut Task, &mut Context) -> Progress,
     ) {
+        self.advance_task_with_budget(context, slot, |task, context, _| step(task, context));
+    }
+
+    /// Like [`Self::advance_task`], for a `step` that may ask for room for results.
+    #[inline(always)]
+    pub(super) fn advance_task_with_budget(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        step: impl FnOnce(&mut Task, &mut Context, &mut ResultBudget) -> Progress,
+    ) {
         let Attempt::Running(task) = &mut self.slots[slot] else { return };
         self.active_task_count -= usize::from(!task.is_blocked);
         self.window.prepare_count -= task.count_window_prepares();
         let attempt = task.votes.attempt;
-        let progress = step(task, context);
+        let granted_bytes = task.count_granted_bytes();
+        let progress = step(task, context, &mut self.result_budget);
+        self.result_budget.granted_bytes += task.count_granted_bytes();
+        self.result_budget.granted_bytes -= granted_bytes;
         if task.votes.attempt != attempt {
             let home = context.service.partition;
             self.index.remove_value(hash_attempt(home, attempt), slot);
@@ -248,7 +264,9 @@ impl AttemptTable {
         locks.remove_waiter(&mut task.waiter);
         if task.phase == Phase::Deferred {
             self.window.deferred_jobs.remove_job(task.start_time, slot);
+            self.result_budget.remove_task(task);
         }
+        self.result_budget.granted_bytes -= task.count_granted_bytes();
         service.load.remove_request(task.plan.get_request_length());
         self.active_task_count -= usize::from(!task.is_blocked);
         self.window.prepare_count -= task.count_window_prepares();

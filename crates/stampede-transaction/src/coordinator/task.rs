@@ -46,7 +46,7 @@ pub(super) const CONTENTION_MESSAGE: &str = "too many transactions wait for the 
 /// What a task does when it next runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// Waits for room in the [window](super::window).
+    /// Waits for room in the [window](super::window), or in the [budget for results](super::result_budget).
     Deferred,
     /// Tests the home's operations, so that a transaction that will fail takes no intents.
     Testing,
@@ -128,6 +128,20 @@ impl Task {
         if self.stalled_participant.is_some() { 0 } else { self.votes.count_prepares() }
     }
 
+    /// Returns the room that the task takes in the [budget for results](super::result_budget).
+    #[inline]
+    pub fn count_granted_bytes(&self) -> usize {
+        let is_waiting = self.stalled_participant.is_some() || self.phase == Phase::Deferred;
+        if is_waiting { 0 } else { self.votes.get_granted_bytes() }
+    }
+
+    /// Aborts the attempt. The next one starts once there is room for results of `expected_bytes`.
+    pub fn defer_attempt(&mut self, context: &mut Context, expected_bytes: usize) {
+        self.abort_attempt(context);
+        self.votes.expected_bytes = expected_bytes as u32;
+        (self.phase, self.is_blocked, self.stalled_participant) = (Phase::Deferred, true, None);
+    }
+
     /// Returns whether the task is deferred with so little of its timeout left that its work may be wasted.
     pub fn has_outlasted_deferral(&self, now: Timestamp) -> bool {
         self.phase == Phase::Deferred
@@ -137,7 +151,11 @@ impl Task {
     /// Starts a deferred task, or refuses it.
     pub fn end_deferral(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
         if self.has_outlasted_deferral(context.now) {
-            let error = create_overload_error(context, CONTENTION_MESSAGE);
+            let message = match self.votes.expected_bytes {
+                0 => CONTENTION_MESSAGE,
+                _ => "too many transactions with large results are in progress",
+            };
+            let error = create_overload_error(context, message);
             return self.abort_transaction(context, error);
         }
         let clock = &context.policies.client_clock;
@@ -530,11 +548,15 @@ impl Task {
         Progress::Running
     }
 
-    fn restart_attempt(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+    fn abort_attempt(&mut self, context: &mut Context) {
         context.statistics.counters.restart_count += 1;
         context.locks.remove_waiter(&mut self.waiter);
         self.votes.send_aborts(&mut context.messenger, context.service);
         self.votes.replace_attempt(context.service.issue_attempt_id());
+    }
+
+    fn restart_attempt(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+        self.abort_attempt(context);
         self.phase = Phase::Testing;
         self.run_phase(context, results)
     }

@@ -17,8 +17,9 @@ use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::{Messenger, PartitionService};
 
 /// The participants share this much room for results. One that needs more announces its size first, so
-/// a transaction whose results exceed the limit fails before they are sent.
-const SHARED_RESULT_BYTES: u32 = 2 * MAX_TRANSACTION_BYTES as u32;
+/// that the home can test the limit and its [budget](super::result_budget) before they are sent.
+const SHARED_RESULT_BYTES: u32 = 64 << 10;
+const MIN_RESULT_SHARE_BYTES: u32 = 2 << 10;
 
 pub(super) struct Votes {
     /// The current attempt.
@@ -37,6 +38,8 @@ pub(super) struct Votes {
     result_bytes: u32,
     /// The sum of [`Voter::announced_bytes`].
     announced_bytes: u32,
+    /// The room for results that the attempt had to wait for, or 0.
+    pub expected_bytes: u32,
 }
 
 impl Votes {
@@ -53,6 +56,7 @@ impl Votes {
             has_wounds: false,
             result_bytes: 0,
             announced_bytes: 0,
+            expected_bytes: 0,
         }
     }
 
@@ -85,6 +89,26 @@ impl Votes {
     #[inline]
     pub fn get_result_bytes(&self) -> usize {
         self.result_bytes as usize
+    }
+
+    pub fn get_announced_bytes(&self) -> usize {
+        self.announced_bytes as usize
+    }
+
+    /// Returns the room that the attempt has for results above their shares.
+    #[inline]
+    pub fn get_granted_bytes(&self) -> usize {
+        self.announced_bytes.max(self.expected_bytes) as usize
+    }
+
+    /// Returns the room that another attempt needs if each silent voter announces `result_bytes`. It
+    /// doubles an estimate that was too low, so that a task waits only a few times.
+    pub fn estimate_result_bytes(&self, result_bytes: usize) -> usize {
+        let is_silent = |voter: &&Voter| voter.vote != Vote::Prepared && voter.announced_bytes == 0;
+        let silent_count = self.voters.iter().filter(is_silent).count().max(1);
+        (self.get_announced_bytes() + silent_count * result_bytes)
+            .max(2 * self.expected_bytes as usize)
+            .min(MAX_TRANSACTION_BYTES)
     }
 
     /// Makes the voters for which `is_suspect` is true the suspect ones. Returns whether there are any.
@@ -141,7 +165,8 @@ impl Votes {
 
     pub fn send_prepare(&mut self, context: &mut Context, plan: &Plan, index: usize) {
         self.set_vote(index, Vote::Awaited);
-        let share_bytes = SHARED_RESULT_BYTES / self.voters.len() as u32;
+        let share_bytes =
+            MIN_RESULT_SHARE_BYTES.max(SHARED_RESULT_BYTES / self.voters.len() as u32);
         let voter = &mut self.voters[index];
         let address = context.messenger.locate_primary(voter.share.partition, self.attempt);
         voter.server = address.server;
@@ -277,6 +302,7 @@ impl Votes {
         self.counts[Vote::Unsent as usize] = self.voters.len() as u16;
         self.result_bytes = 0;
         self.announced_bytes = 0;
+        self.expected_bytes = 0;
     }
 
     #[inline]

@@ -9,7 +9,7 @@ use stampede_protocol::transaction::DirectPrepare;
 use crate::concurrency::PeriodEstimator;
 
 /// For larger results the participant asks the home, which bounds those of all participants together.
-const MAX_RESULT_BYTES: u32 = 64 << 10;
+const MAX_RESULT_BYTES: u32 = 16 << 10;
 
 /// Returns the `Prepare` that the home would have sent to `partition` in place of the client's `request`.
 #[inline]

@@ -1,0 +1,39 @@
+//! Many reads with large results from several partitions, at once.
+
+use stampede_client::TransactionOptions;
+
+use super::*;
+
+const READ_COUNT: usize = 120;
+
+/// One participant returns 1 MB at once. The other examines 9 MB, so it votes on one read per tick.
+#[test]
+fn home_holds_a_bounded_size_of_results_while_it_awaits_other_votes() {
+    let (mut simulation, keys) = create_large_rows();
+    let partitions = simulation.list_partitions().into_iter();
+    let home = partitions.max().filter(|home| ![HOME, PARTICIPANT].contains(home)).unwrap();
+    for (partition, server) in [HOME, PARTICIPANT, home].into_iter().zip(simulation.list_servers())
+    {
+        simulation.migrate(partition, server);
+    }
+    let mut read = create_deposit(&simulation, &[home]);
+    read.get((TABLE, &keys[0]));
+    (0..9).for_each(|_| _ = read.check((TABLE, &keys[1])).if_field(FIELD, Comparison::Gte, 0));
+    let large_vote_count = intercept(
+        &mut simulation,
+        Verdict::Deliver,
+        |message| matches!(get_commit_body(message), Some(CommitBody::Prepared { results, .. }) if !results.is_empty()),
+    );
+    let options = TransactionOptions::default().with_timeout(to_millis(20_000));
+    let tickets = Vec::from_iter((0..READ_COUNT).map(|_| {
+        simulation.start_request(1, |machine, token| machine.execute(&read, &options, token))
+    }));
+    let mut max_held_count = 0;
+    simulation.run_until(to_millis(20_000), |simulation| {
+        let reply_count = tickets.iter().filter(|&&ticket| simulation.has_reply(ticket)).count();
+        max_held_count = max_held_count.max(large_vote_count.get().saturating_sub(reply_count));
+        reply_count == READ_COUNT
+    });
+    tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
+    assert!(max_held_count <= 40, "the home held {max_held_count} results of 1 MB");
+}
