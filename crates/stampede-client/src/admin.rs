@@ -208,6 +208,18 @@ impl Client {
             .map(drop)
     }
 
+    /// Like [`Self::migrate_partition`]. The planner pins the partition once the move has succeeded,
+    /// even if this call has ended by then.
+    pub async fn migrate_and_pin_partition(
+        &self,
+        partition: PartitionId,
+        target: ServerId,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let request = PlannerRequest::MigrateAndPin { partition, target };
+        self.call_planner(request, Some(timeout)).await.map(drop)
+    }
+
     /// Abandons the move of `partition`, if any. A move that has reached its cutover completes.
     pub async fn cancel_migration(&self, partition: PartitionId) -> Result<(), Error> {
         self.change_placement(PlannerRequest::CancelMigration(partition)).await

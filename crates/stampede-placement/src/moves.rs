@@ -118,7 +118,8 @@ impl MoveDriver {
         tracing::debug!(partition = %id, %reason, ?removed, %target, "move started");
         cluster.update_record(|record| record.last_move_id += 1);
         let move_id = cluster.record.last_move_id;
-        let active_move = Move { id: move_id, reason, removed, target, cancellation: None };
+        let active_move =
+            Move { id: move_id, reason, removed, target, cancellation: None, is_pinning: false };
         cluster.update_partition(id, |partition| {
             partition.placement.active_move = Some(active_move);
         });
@@ -221,6 +222,7 @@ impl MoveDriver {
             if ended.is_moving_primary() && result.is_ok() {
                 partition.placement.preferred_primary = Some(ended.target);
                 partition.placement.is_manual = ended.reason == MoveReason::Operator;
+                partition.placement.is_pinned |= ended.is_pinning;
             }
         });
         cluster.adopt_primary_if_needed(id);
@@ -268,7 +270,14 @@ mod tests {
     use super::*;
 
     fn create_move(reason: MoveReason) -> Move {
-        Move { id: 5, reason, removed: Some(ServerId(1)), target: ServerId(4), cancellation: None }
+        Move {
+            id: 5,
+            reason,
+            removed: Some(ServerId(1)),
+            target: ServerId(4),
+            cancellation: None,
+            is_pinning: false,
+        }
     }
 
     fn create_report(primary: u32, replicas: &[u32]) -> PartitionReport {

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_protocol::admin::status::MoveReason;
+use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{Route, ServerInfo};
 
@@ -74,6 +75,9 @@ pub(crate) struct Move {
     pub target: ServerId,
     /// Why the move is being rolled back.
     pub cancellation: Option<String>,
+    /// Whether its success pins the partition. It ends the encoding of its [`Record`].
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_pinning: bool,
 }
 
 impl Move {

@@ -103,17 +103,23 @@ impl OperatorRequests {
     ) {
         let is_affected = |waiter: &mut Waiter| match waiter.request {
             PlannerRequest::Migrate { partition, .. }
+            | PlannerRequest::MigrateAndPin { partition, .. }
             | PlannerRequest::CancelMigration(partition) => partition == id,
             _ => false,
         };
         for waiter in Vec::from_iter(self.waiters.extract_if(.., is_affected)) {
-            match (&waiter.request, &result) {
-                (PlannerRequest::Migrate { target, .. }, _)
-                    if *target != ended.target || ended.reason != MoveReason::Operator =>
+            let target = match waiter.request {
+                PlannerRequest::Migrate { target, .. }
+                | PlannerRequest::MigrateAndPin { target, .. } => Some(target),
+                _ => None,
+            };
+            match (target, &result) {
+                (Some(target), _)
+                    if target != ended.target || ended.reason != MoveReason::Operator =>
                 {
                     self.process_request(cluster, moves, waiter);
                 }
-                (PlannerRequest::Migrate { target, .. }, Err(cause)) => {
+                (Some(target), Err(cause)) => {
                     let message =
                         format!("partition {id} did not move to server {target}: {cause}");
                     let is_cancelled = cause == OPERATOR_CANCELLATION;
@@ -138,6 +144,17 @@ impl OperatorRequests {
             )))),
             PlannerRequest::Migrate { partition, target } => {
                 migrate_partition(cluster, moves, partition, target)
+            }
+            PlannerRequest::MigrateAndPin { partition, target } => {
+                let response = migrate_partition(cluster, moves, partition, target)?;
+                cluster.update_partition(partition, |Partition { placement, .. }| {
+                    match &mut placement.active_move {
+                        // After a move for any other reason, the request is executed again.
+                        Some(active) => active.is_pinning = active.reason == MoveReason::Operator,
+                        None => placement.is_pinned = true,
+                    }
+                });
+                Ok(response)
             }
             PlannerRequest::CancelMigration(id) => {
                 find_partition(cluster, id)?;

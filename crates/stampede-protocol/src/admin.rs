@@ -78,6 +78,13 @@ pub enum PlannerRequest {
     SetBalancingPaused(bool),
     /// Raises the client generation to at least this value, after a restore.
     AdvanceClientGeneration(ClientGeneration),
+    /// Like [`Self::Migrate`], and pins the partition if the move succeeds.
+    MigrateAndPin {
+        /// The partition to move.
+        partition: PartitionId,
+        /// The new primary.
+        target: ServerId,
+    },
 }
 
 /// The answer to a [`PlannerRequest`].

@@ -57,8 +57,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 _ = watch_move(&client, partition).await;
             }
         };
+        let migration = async {
+            if arguments.pin {
+                client.migrate_and_pin_partition(partition, target, timeout).await
+            } else {
+                client.migrate_partition(partition, target, timeout).await
+            }
+        };
         let result = tokio::select! {
-            result = client.migrate_partition(partition, target, timeout) => result,
+            result = migration => result,
             result = show_progress => result,
         };
         match result {
@@ -66,9 +73,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 Err(error).context("the move may still be running; follow it with --watch")?;
             }
             result => result?,
-        }
-        if arguments.pin {
-            client.set_partition_pinned(partition, true).await?;
         }
     } else if arguments.cancel {
         client.cancel_migration(partition).await?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
-use stampede_protocol::id::ServerId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::Options;
 
 use super::count_zones;
@@ -111,4 +111,37 @@ fn return_to_a_pin_waits_for_the_restart_of_the_only_copy_in_a_zone() {
     simulation.run_for(Duration::from_secs(10));
     assert_eq!(simulation.find_primary(HOME), Some(pinned));
     assert_eq!(count_zones(&simulation, HOME), 3);
+}
+
+#[test]
+fn move_pins_without_its_client_and_its_planner_unless_it_is_cancelled() {
+    for is_cancelled in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 5));
+        simulation.load_rows(HOME, 20, 100_000);
+        let (source, target) =
+            (simulation.get_members(HOME)[0], simulation.find_spare_server(HOME));
+        simulation.delay_link(source, target, Duration::from_millis(80));
+        let request = PlannerRequest::MigrateAndPin { partition: HOME, target };
+        simulation.start_planner_request(1, request);
+        simulation.run_for(Duration::from_millis(20));
+        simulation.restart_client(1, 0);
+        let [_, backups @ ..] = simulation.get_members(PartitionId::SYSTEM);
+        simulation.migrate(PartitionId::SYSTEM, *backups.iter().find(|&&id| id != target).unwrap());
+        assert_eq!(simulation.find_primary(HOME), Some(source));
+        if is_cancelled {
+            simulation.call_planner(PlannerRequest::CancelMigration(HOME)).unwrap();
+        }
+        simulation.run_for(Duration::from_secs(10));
+        let partition = &simulation.fetch_cluster_status().partitions[0];
+        let expected = (Some(if is_cancelled { source } else { target }), !is_cancelled);
+        assert_eq!((partition.primary, partition.is_pinned), expected);
+    }
+}
+
+#[test]
+fn move_to_the_current_primary_pins_at_once() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let target = simulation.find_primary(HOME).unwrap();
+    simulation.call_planner(PlannerRequest::MigrateAndPin { partition: HOME, target }).unwrap();
+    assert!(simulation.fetch_cluster_status().partitions[0].is_pinned);
 }
