@@ -81,7 +81,7 @@ impl LogPressure {
     }
 }
 
-/// The room that a server has for data, as the driver measures it.
+/// The room that a server has for data and its reachability, as the driver measures them.
 #[derive(Clone, Copy, Debug)]
 pub struct Resources {
     /// The resident memory of the process.
@@ -90,10 +90,17 @@ pub struct Resources {
     pub max_disk_data_bytes: u64,
     /// Whether the server is far above its memory limit, with memory that a compaction has yet to free.
     pub is_compaction_behind: bool,
+    /// Whether peers have failed to connect to the advertised address.
+    pub is_unreachable: bool,
 }
 
 impl Default for Resources {
     fn default() -> Self {
-        Self { resident_bytes: 0, max_disk_data_bytes: u64::MAX, is_compaction_behind: false }
+        Self {
+            resident_bytes: 0,
+            max_disk_data_bytes: u64::MAX,
+            is_compaction_behind: false,
+            is_unreachable: false,
+        }
     }
 }

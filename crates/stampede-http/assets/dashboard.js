@@ -84,7 +84,7 @@ function renderSummary({ servers, partitions, transactions }) {
     "partition-count": `${countState(partitions, "healthy")} / ${partitions.length}`,
     "row-count-title": countState(partitions, "unavailable") ? "Rows, as last known" : "Rows",
     "row-count": describeRowCount(partitions),
-    memory: formatBytes(sumField(servers, "byte_count")),
+    memory: formatBytes(sumField(servers, "resident_bytes")),
   };
   Object.entries(figures).forEach(([id, text]) => (getElement(id).textContent = text));
 }
@@ -95,7 +95,7 @@ function describeServer(server) {
   return [
     ["span", `Server ${server.id} · ${server.zone}`],
     ["strong", server.state === "up" ? load : server.state],
-    ["small", `${formatCompact(server.committed_per_s)} tx/s · ${formatBytes(server.byte_count)}`],
+    ["small", `${formatCompact(server.committed_per_s)} tx/s · ${formatBytes(server.resident_bytes)}`],
     ["small", `primary of ${server.primary_count} / ${server.replica_count}`],
   ];
 }

@@ -83,6 +83,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.capacity = Some(report.capacity);
     server.activity.clone_from(&report.activity);
     server.failover_count = report.failover_count;
+    server.diagnostics.clone_from(&report.diagnostics);
     let workers = || report.workers.iter();
     server.workers = workers().map(|worker| worker.load).collect();
     server.update_relief_target();

@@ -1,7 +1,8 @@
 //! The planner's view of the cluster, for a status.
 
 use stampede_protocol::admin::snapshot::{
-    BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot, ServerSnapshot,
+    AWAITED_RESTORE_MOVE_ID, BLOCKED_REPAIR_MOVE_ID, ClusterSnapshot, PartitionSnapshot,
+    ServerSnapshot,
 };
 use stampede_protocol::control::PartitionReport;
 use stampede_protocol::id::ServerId;
@@ -33,6 +34,7 @@ pub(crate) fn take_snapshot(
             workers.clone_from(&server.workers);
             snapshot.activity.merge_activity(&server.activity);
             snapshot.failover_counts.insert(info.id, server.failover_count);
+            snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
             snapshot.hot_rows.extend_from_slice(&server.hot_rows);
             snapshot.in_doubt_rows.extend_from_slice(&server.in_doubt_rows);
         }
@@ -60,7 +62,9 @@ fn add_blocked_repairs(cluster: &Cluster, snapshots: &mut [PartitionSnapshot]) {
         Some((members, lost?, snapshot.report.as_mut()?))
     });
     for (members, lost, report) in waiting.take(MAX_EXAMINED_REPAIR_COUNT) {
-        if let Some(cause) = members.describe_blocked_repair(lost) {
+        if let Some(cause) = members.describe_blocked_repair(lost)
+            && !matches!(report.failure, Some((AWAITED_RESTORE_MOVE_ID, _)))
+        {
             report.failure = Some((BLOCKED_REPAIR_MOVE_ID, cause.to_owned()));
         }
     }

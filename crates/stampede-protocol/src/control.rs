@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::admin::activity::Activity;
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
+use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, ServerInfo};
@@ -154,6 +155,20 @@ pub struct ServerReport {
     pub activity: Activity,
     /// How often the process has taken a primary role that was not handed over.
     pub failover_count: u64,
+    /// What only a status needs.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub diagnostics: ServerDiagnostics,
+}
+
+/// The observations of a server that affect no decision of the planner.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ServerDiagnostics {
+    /// The resident memory of the process, or 0 if it is unknown.
+    pub resident_bytes: u64,
+    /// Whether its peers have failed to connect to its advertised address.
+    pub is_unreachable: bool,
+    /// The part of each [`PartitionLoad::request_rate`] that is `Schedule` requests, unless it is 0.
+    pub schedule_rates: Vec<(PartitionId, f32)>,
 }
 
 /// The load and the primaries of one worker.

@@ -89,6 +89,11 @@ pub(crate) fn set_awaiting_restore(
     Ok(())
 }
 
+/// Returns whether the partition of `state` refuses requests until it is restored.
+pub fn is_awaiting_restore(state: &PartitionState) -> bool {
+    read_metadata(state, AWAITING_RESTORE_GROUP).unwrap_or_default()
+}
+
 /// Returns whether the restore `restore_id` may replace the empty `state`. A command may have stalled
 /// while another completed the restore, so a partition that was restored before must await this one.
 pub fn is_open_to_restore(state: &PartitionState, restore_id: u64) -> bool {

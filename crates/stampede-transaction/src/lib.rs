@@ -45,7 +45,7 @@ mod work_budget;
 
 use std::time::Duration;
 
-pub use bulk_requests::is_open_to_restore;
+pub use bulk_requests::{is_awaiting_restore, is_open_to_restore};
 pub use caller::Caller;
 pub use engine::{Engine, ServingPartition};
 pub use job::Job;

@@ -90,6 +90,13 @@ impl Partition {
         if let Some(partition) = self.borrow_serving(environment, engine) {
             engine.handle_request(partition, Caller { client, request_id }, request);
             self.request_count += 1;
+            match request {
+                TransactionRequest::Schedule(_) => self.meter.schedule_count += 1,
+                TransactionRequest::SetAwaitingRestore { .. } => {
+                    environment.replication.changed_routes.push(frame.partition);
+                }
+                _ => {}
+            }
             return;
         }
         if let TransactionRequest::Prepare(prepare) = request {

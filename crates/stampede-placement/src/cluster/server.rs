@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::{HotRow, InDoubtRow, MigrationStatus, ServerState};
-use stampede_protocol::control::{Redundancy, WorkerLoad};
+use stampede_protocol::control::{Redundancy, ServerDiagnostics, WorkerLoad};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::ServerInfo;
@@ -46,6 +46,7 @@ pub(crate) struct Server {
     pub in_doubt_rows: Vec<InDoubtRow>,
     pub activity: Activity,
     pub failover_count: u64,
+    pub diagnostics: ServerDiagnostics,
     pub totals: Totals,
     /// Whether it fell well below its share of the copies and has not reached that share since.
     pub is_filling: bool,

@@ -1,11 +1,14 @@
 //! Derives from the figures of a status what is wrong, and what to do about it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use super::latency::Stage;
-use super::snapshot::BLOCKED_REPAIR_PREFIX;
+use super::snapshot::{AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX};
 use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
+use crate::control::ServerDiagnostics;
 use crate::error::ErrorCode;
+use crate::id::ServerId;
 
 /// A kind of transaction is slow if its 99th percentile reaches this, and critically so if its median does.
 const SLOW_LATENCY_MS: f64 = 100.0;
@@ -13,11 +16,15 @@ const SLOW_LATENCY_MS: f64 = 100.0;
 const MAX_FAILURE_SHARE: f32 = 0.01;
 const MAX_LISTED_SERVER_COUNT: usize = 8;
 
-pub(super) fn find_problems(status: &ClusterStatus) -> Vec<Problem> {
+pub(super) fn find_problems(
+    status: &ClusterStatus,
+    diagnostics: &BTreeMap<ServerId, ServerDiagnostics>,
+) -> Vec<Problem> {
     let checks =
         [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     problems.extend(check_failures(status));
+    problems.extend(check_reachability(status, diagnostics));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
 }
@@ -31,7 +38,10 @@ fn summarize_partitions(status: &ClusterStatus, state: PartitionState) -> Option
 }
 
 /// Names the servers that satisfy `predicate`, unless there are none.
-fn list_servers(status: &ClusterStatus, predicate: fn(&&ServerStatus) -> bool) -> Option<String> {
+fn list_servers(
+    status: &ClusterStatus,
+    predicate: impl Fn(&&ServerStatus) -> bool,
+) -> Option<String> {
     let servers = status.servers.iter().filter(predicate);
     let mut names: Vec<_> =
         servers.map(|server| format!("server {} ({})", server.id, server.address)).collect();
@@ -47,7 +57,16 @@ fn list_missing_servers(status: &ClusterStatus) -> Option<String> {
 
 fn check_availability(status: &ClusterStatus) -> Option<Problem> {
     let summary = summarize_partitions(status, PartitionState::Unavailable)?;
+    let is_awaiting_restore = (status.iterate_partitions())
+        .filter(|partition| partition.state == PartitionState::Unavailable)
+        .filter_map(|partition| partition.reason.as_ref())
+        .all(|reason| reason.starts_with(AWAITED_RESTORE_REASON));
     let advice = match list_missing_servers(status) {
+        _ if is_awaiting_restore => {
+            "They refuse requests until their restore ends. If `stampede restore` was interrupted, \
+             repeat it."
+                .to_owned()
+        }
         Some(servers) => format!(
             "No primary has a quorum, so requests are refused. Start {servers}. Only if a disk \
              is lost, run `stampede recover`."
@@ -86,6 +105,20 @@ fn check_capacity(status: &ClusterStatus) -> Option<Problem> {
             "The memory or disk limit is reached on {servers}. Delete rows, raise the limit or add \
              servers."
         ),
+    })
+}
+
+fn check_reachability(
+    status: &ClusterStatus,
+    diagnostics: &BTreeMap<ServerId, ServerDiagnostics>,
+) -> Option<Problem> {
+    let servers = list_servers(status, |server| {
+        diagnostics.get(&server.id).is_some_and(|known| known.is_unreachable)
+    })?;
+    Some(Problem {
+        severity: Severity::Warning,
+        summary: "a server accepts no connections".to_owned(),
+        advice: format!("Peers cannot connect to {servers}. Check --advertise-host and firewalls."),
     })
 }
 

@@ -14,7 +14,8 @@ use super::status::{
     ClusterStatus, HotRow, InDoubtRow, MigrationStatus, PartitionState, PartitionStatus,
     ServerState, ServerStatus,
 };
-use crate::control::{PartitionLoad, PartitionReport, ServerReport, WorkerLoad};
+use crate::control::{PartitionLoad, PartitionReport, ServerDiagnostics, ServerReport, WorkerLoad};
+use crate::frame::read_trailing_field;
 use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::routing::{Route, RoutingTable, ServerInfo};
@@ -24,6 +25,11 @@ use crate::routing::{Route, RoutingTable, ServerInfo};
 pub const BLOCKED_REPAIR_MOVE_ID: u64 = 0;
 /// Precedes that cause at the end of [`PartitionStatus::reason`].
 pub(super) const BLOCKED_REPAIR_PREFIX: &str = "the repair is blocked: ";
+/// A [`PartitionReport::failure`] with this id, which no move has, says that the partition refuses
+/// requests until it is restored.
+pub const AWAITED_RESTORE_MOVE_ID: u64 = u64::MAX;
+/// Starts the [`PartitionStatus::reason`] of such a partition.
+pub(super) const AWAITED_RESTORE_REASON: &str = "it awaits its restore";
 
 /// The number of hot rows that a server reports and that a status lists.
 pub const HOT_ROW_COUNT: usize = 10;
@@ -49,6 +55,9 @@ pub struct ClusterSnapshot {
     pub activity: Activity,
     /// The [`ServerReport::failover_count`] of each running server.
     pub failover_counts: BTreeMap<ServerId, u64>,
+    /// The [`ServerReport::diagnostics`] of each running server.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub diagnostics: BTreeMap<ServerId, ServerDiagnostics>,
 }
 
 /// What is known of one server.
@@ -84,7 +93,8 @@ impl ClusterSnapshot {
         let to_server = |info| ServerSnapshot { info, state: ServerState::Down, workers: vec![] };
         let mut servers: BTreeMap<_, _> =
             routing.servers.into_iter().map(|(id, info)| (id, to_server(info))).collect();
-        for ServerReport { info, workers, activity, failover_count, .. } in reports {
+        for ServerReport { info, workers, activity, failover_count, diagnostics, .. } in reports {
+            snapshot.diagnostics.insert(info.id, diagnostics);
             snapshot.activity.merge_activity(&activity);
             snapshot.failover_counts.insert(info.id, failover_count);
             let loads = workers.iter().map(|worker| worker.load).collect();
@@ -110,9 +120,17 @@ impl ClusterSnapshot {
     pub fn into_status(mut self) -> ClusterStatus {
         let to_entry = |server: ServerSnapshot| {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
-            (server.info.id, server.into_status(failover_count.unwrap_or(0)))
+            let resident_bytes =
+                self.diagnostics.get(&server.info.id).map_or(0, |known| known.resident_bytes);
+            (server.info.id, server.into_status(failover_count.unwrap_or(0), resident_bytes))
         };
         let mut servers: BTreeMap<_, _> = self.servers.into_iter().map(to_entry).collect();
+        // These requests concern the rows of other partitions.
+        for (id, rate) in self.diagnostics.values().flat_map(|known| &known.schedule_rates) {
+            if let Some(PartitionSnapshot { load, .. }) = self.partitions.get_mut(id.to_index()) {
+                load.request_rate = (load.request_rate - rate).max(0.0);
+            }
+        }
         let system_partition = self.partitions.first().cloned().unwrap_or_default();
         let system_partition = system_partition.to_status(PartitionId::SYSTEM, &servers);
         let mut partitions = Vec::new();
@@ -139,7 +157,7 @@ impl ClusterSnapshot {
             transactions: self.activity.into_summary(),
             problems: Vec::new(),
         };
-        ClusterStatus { problems: find_problems(&status), ..status }
+        ClusterStatus { problems: find_problems(&status, &self.diagnostics), ..status }
     }
 }
 
@@ -150,8 +168,9 @@ pub fn keep_hottest_rows(rows: &mut Vec<HotRow>) {
 }
 
 impl ServerSnapshot {
-    fn into_status(self, failover_count: u64) -> ServerStatus {
+    fn into_status(self, failover_count: u64, resident_bytes: u64) -> ServerStatus {
         let workers = || self.workers.iter();
+        let byte_count = workers().map(|worker| worker.byte_count).sum();
         ServerStatus {
             id: self.info.id,
             zone: self.info.zone,
@@ -165,7 +184,8 @@ impl ServerSnapshot {
             busy_fraction: workers().map(|worker| worker.busy_fraction).fold(0.0, f32::max),
             requests_per_s: workers().map(|worker| worker.request_rate as u64).sum(),
             committed_per_s: workers().map(|worker| worker.commit_rate as u64).sum(),
-            byte_count: workers().map(|worker| worker.byte_count).sum(),
+            byte_count,
+            resident_bytes: if resident_bytes == 0 { byte_count } else { resident_bytes },
             is_out_of_memory: workers().any(|worker| worker.is_out_of_memory),
         }
     }
@@ -201,6 +221,9 @@ impl PartitionSnapshot {
             let reason = std::iter::once("no quorum of its copies syncs the log".to_owned());
             let reason = Vec::from_iter(reason.chain(down.filter_map(describe_member)));
             (PartitionState::Unavailable, Some(reason.join("; ")))
+        } else if failure.is_some_and(|(move_id, _)| *move_id == AWAITED_RESTORE_MOVE_ID) {
+            let reason = std::iter::once(AWAITED_RESTORE_REASON.to_owned()).chain(causes);
+            (PartitionState::Unavailable, Some(Vec::from_iter(reason).join("; ")))
         } else if replicas.len() < REPLICA_COUNT {
             (
                 PartitionState::Degraded,

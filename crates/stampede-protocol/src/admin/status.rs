@@ -107,6 +107,10 @@ pub struct ServerStatus {
     pub committed_per_s: u64,
     /// The memory that its replicas occupy.
     pub byte_count: u64,
+    /// The memory that its limit counts: that of the whole process. It is `byte_count` if the server
+    /// does not report that.
+    #[serde(default)]
+    pub resident_bytes: u64,
     /// Whether the server refuses growth, because it is at its memory or disk limit.
     pub is_out_of_memory: bool,
     /// How often its process has taken a primary role that was not handed over.
@@ -134,7 +138,7 @@ pub enum ServerState {
 pub struct PartitionStatus {
     /// The id of the partition.
     pub id: PartitionId,
-    /// The serving primary, or `None` if the partition is unavailable.
+    /// The primary, or `None` if none reports.
     pub primary: Option<ServerId>,
     /// The servers of the caught-up members.
     pub replicas: Vec<ServerId>,
@@ -148,7 +152,7 @@ pub struct PartitionStatus {
     pub row_count: u64,
     /// The memory that one copy occupies.
     pub byte_count: u64,
-    /// The requests and commit messages that the primary handles per second.
+    /// The requests and commit messages that the primary handles per second, without `schedule` requests.
     pub requests_per_s: u64,
 }
 
@@ -161,7 +165,7 @@ pub enum PartitionState {
     Healthy,
     /// It serves with fewer than three caught-up members.
     Degraded,
-    /// It has no primary with a quorum, and refuses work.
+    /// It refuses work, because it has no primary with a quorum or awaits its restore.
     Unavailable,
 }
 

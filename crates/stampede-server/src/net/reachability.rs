@@ -31,6 +31,7 @@ pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
         let probe = Probe::CheckAddress(state.get_identity());
         let Err(error) = send_probe(&state, &address, probe, HANDSHAKE_TIMEOUT).await else {
             state.is_reachable.store(true, Ordering::Relaxed);
+            state.lock_resources().is_unreachable = false;
             (failure_count, refusal_count) = (0, 0);
             sleep(CHECK_INTERVAL).await;
             continue;
@@ -39,6 +40,7 @@ pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
             refusal_count += 1;
             if refusal_count == MIN_REFUSAL_COUNT {
                 state.is_reachable.store(false, Ordering::Relaxed);
+                state.lock_resources().is_unreachable = true;
                 tracing::warn!(%error, "peers cannot connect; check --advertise-host and firewalls");
             }
         }

@@ -51,7 +51,9 @@ pub(super) fn handle_schedule(
         // The other half is for the answer, by which the client tells a queue from an outage.
         let deadline = now + Duration::from_millis(timeout_ms.into()) / 2;
         let turn = &mut *context.messenger.turn;
-        let mut trace = turn.metrics.start_trace(now, turn.pressure.queue_delay);
+        let mut trace = scheduler
+            .take_overdue_trace(reservation)
+            .unwrap_or_else(|| turn.metrics.start_trace(now, turn.pressure.queue_delay));
         trace.set_row(|| {
             iterate_keys(operations)
                 .next()
@@ -73,6 +75,12 @@ pub(super) fn remove_overdue(scheduler: &mut Scheduler, context: &mut Context) {
         context.record_mark(Mark::ScheduleRequestTimedOut);
         let error = Error::new(ErrorCode::Conflict, "other transactions hold the rows");
         context.send_response(caller, ImmediateResponse::Scheduled(Err(error)));
+    }
+    let (partition, metrics) =
+        (context.primary.get_partition(), &mut context.messenger.turn.metrics);
+    for (trace, end_time) in scheduler.drain_abandoned_waits(context.now) {
+        metrics.finish_trace(trace, TransactionKind::Schedule, partition, end_time);
+        metrics.record_failure(ErrorCode::Conflict);
     }
     let (clock, now) = (&context.policies.client_clock, context.now);
     scheduler.correct_priorities(now, |priority| clock.correct_future_priority(priority, now));

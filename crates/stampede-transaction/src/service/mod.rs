@@ -107,8 +107,7 @@ impl PartitionService {
     pub fn new(primary: &mut PrimaryHandle, now: Timestamp) -> Self {
         Self {
             partition: primary.get_partition(),
-            is_awaiting_restore: read_metadata(primary.get_state(), AWAITING_RESTORE_GROUP)
-                .unwrap_or_default(),
+            is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
             feeds: FeedSlot::new(Feeds::load(primary.get_state())),
             epoch: primary.get_epoch(),
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),

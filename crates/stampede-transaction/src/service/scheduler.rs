@@ -27,6 +27,8 @@ const MAX_TESTED_WAITER_COUNT: usize = 128;
 /// Bounds the rows of those waiters that are tested for one request's rows together. A waiter that is
 /// left out is granted when another of its rows becomes free, or when it is the oldest.
 const MAX_TESTED_ROW_COUNT: u64 = 1 << 15;
+/// A client that has not repeated an overdue request after this long has given up its transaction.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The hash of a row's key. A collision only serializes two transactions.
 type RowHash = u64;
@@ -66,6 +68,9 @@ pub(crate) struct Scheduler {
     pub granted_callers: Vec<Caller>,
     /// The traces of the waits that have just ended.
     pub ended_traces: Vec<Trace>,
+    /// By reservation, the trace of each overdue wait and the time of its end. A repeated request
+    /// continues the trace, so that it measures the transaction's whole wait.
+    overdue_waits: FxHashMap<u64, (Trace, Timestamp)>,
 }
 
 impl Scheduler {
@@ -190,11 +195,31 @@ impl Scheduler {
                 break;
             }
             // An earlier removal may have granted the request.
-            if is_overdue(&self.requests[&reservation]) {
+            let request = self.requests.get_mut(&reservation).expect("only this loop removes it");
+            if is_overdue(request) {
+                if request.caller.is_some() {
+                    self.overdue_waits
+                        .insert(reservation, (std::mem::take(&mut request.trace), now));
+                }
                 callers.extend(self.remove(reservation, now));
             }
         }
         callers
+    }
+
+    /// Takes the trace of `reservation`, if its previous request became overdue while it waited.
+    pub fn take_overdue_trace(&mut self, reservation: u64) -> Option<Trace> {
+        self.overdue_waits.remove(&reservation).map(|(trace, _)| trace)
+    }
+
+    /// Removes the overdue waits that no request has continued. Yields each trace with its end time.
+    pub fn drain_abandoned_waits(
+        &mut self,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (Trace, Timestamp)> {
+        self.overdue_waits
+            .extract_if(move |_, (_, end_time)| now - *end_time >= RENEWAL_TIMEOUT)
+            .map(|(_, wait)| wait)
     }
 
     /// Updates the scheduler's share of `budget`.
@@ -204,7 +229,7 @@ impl Scheduler {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.requests.is_empty() && self.overdue_waits.is_empty()
     }
 
     /// Iterates over the callers that wait for a grant.

@@ -141,7 +141,7 @@ fn format_servers(status: &ClusterStatus) -> Option<String> {
             server.replica_count.to_string(),
             format!(
                 "{}{}",
-                HumanBytes(server.byte_count),
+                HumanBytes(server.resident_bytes),
                 if server.is_out_of_memory { " (full)" } else { "" }
             ),
             format!("{:.0}%", server.busy_fraction * 100.0),

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stampede_protocol::admin::snapshot::AWAITED_RESTORE_MOVE_ID;
 use stampede_protocol::admin::status::MovePhase;
 use stampede_protocol::control::{Command, CommandAction, PartitionReport, ReplacementReport};
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::time::Timestamp;
+use stampede_transaction::is_awaiting_restore;
 
 use super::{AgentContext, ReporterEvent, send_to_reporter};
 use crate::replication::{self, ReplacementStage};
@@ -98,6 +100,10 @@ impl CommandLog {
         let failure = commanded.and_then(|commanded| {
             let cause = report.failure.or_else(|| commanded.is_cancelled.then(String::new))?;
             Some((commanded.move_id, cause))
+        });
+        let failure = failure.or_else(|| {
+            is_awaiting_restore(replica.get_state())
+                .then(|| (AWAITED_RESTORE_MOVE_ID, String::new()))
         });
         Some(PartitionReport {
             partition,

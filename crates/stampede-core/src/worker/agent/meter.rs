@@ -6,7 +6,7 @@ use stampede_base::Turn;
 use stampede_placement::{BUSY_FRACTION, is_hot, is_slow_under_load};
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::control::{PartitionLoad, WorkerLoad, WorkerReport};
-use stampede_protocol::id::LogIndex;
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
 
@@ -41,6 +41,10 @@ pub(crate) struct PartitionMeter {
     /// The applied index, if the replica was a backup with a copy.
     backup_index: Option<LogIndex>,
     request_rate: f32,
+    /// The `Schedule` requests since the sample.
+    pub schedule_count: u64,
+    /// The part of `request_rate` that is `Schedule` requests.
+    schedule_rate: f32,
     entry_rate: f32,
     last_hot_at: Timestamp,
 }
@@ -58,6 +62,7 @@ fn sample_partition(partition: &mut Partition, work_rate: f32, now: Timestamp) {
         backup_index.zip(meter.backup_index).map_or(0, |(new, old)| new.saturating_sub(old));
     let handled_count = if replica.is_primary() { *request_count - meter.request_count } else { 0 };
     meter.request_rate = handled_count as f32 / window.as_secs_f32();
+    meter.schedule_rate = std::mem::take(&mut meter.schedule_count) as f32 / window.as_secs_f32();
     meter.entry_rate = entry_count as f32 / window.as_secs_f32();
     (meter.sampled_at, meter.request_count, meter.backup_index) =
         (now, *request_count, backup_index);
@@ -72,6 +77,7 @@ pub(crate) struct WorkerSample {
     pub report: WorkerReport,
     pub activity: Activity,
     pub failover_count: u64,
+    pub schedule_rates: Vec<(PartitionId, f32)>,
 }
 
 /// The saturation of one worker.
@@ -192,7 +198,7 @@ impl WorkerMeter {
             ..WorkerReport::default()
         };
         self.sample_partitions(partitions, busy_fraction, now);
-        let mut returning = Vec::new();
+        let (mut returning, mut schedule_rates) = (Vec::new(), Vec::new());
         for partition in partitions.iterate_without_flush() {
             let Partition { meter, replica, .. } = &*partition;
             let (byte_count, request_rate) =
@@ -201,6 +207,9 @@ impl WorkerMeter {
             report.load.request_rate += request_rate;
             report.load.work_rate += request_rate + BACKUP_ENTRY_COST * meter.entry_rate;
             if let Some(state) = commands.describe_primary(replica, environment) {
+                if meter.schedule_rate > 0.0 {
+                    schedule_rates.push((state.partition, meter.schedule_rate));
+                }
                 let row_count = replica.get_store(Space::Rows).get_record_count() as u64;
                 report
                     .partitions
@@ -233,6 +242,11 @@ impl WorkerMeter {
         }
         let activity = environment.turn.metrics.take_activity(window);
         let failover_count = environment.turn.marks.get_counts().get("failover").copied();
-        WorkerSample { report, activity, failover_count: failover_count.unwrap_or(0) }
+        WorkerSample {
+            report,
+            activity,
+            failover_count: failover_count.unwrap_or(0),
+            schedule_rates,
+        }
     }
 }

@@ -12,8 +12,8 @@ use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::SlowTransaction;
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::control::{
-    AgentMessage, PartitionReport, PlannerMessage, Redundancy, ServerReport, TableUpdate,
-    TableVersion, WorkerReport,
+    AgentMessage, PartitionReport, PlannerMessage, Redundancy, ServerDiagnostics, ServerReport,
+    TableUpdate, TableVersion, WorkerReport,
 };
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
@@ -60,6 +60,7 @@ pub(crate) enum Urgency {
 /// The collection of one report.
 struct Collection {
     workers: Vec<WorkerReport>,
+    schedule_rates: Vec<(PartitionId, f32)>,
     deadline: Timestamp,
 }
 
@@ -157,7 +158,7 @@ impl Reporter {
     pub fn add_load(
         &mut self,
         collection_number: u64,
-        WorkerSample { report, activity, failover_count }: WorkerSample,
+        WorkerSample { report, activity, failover_count, schedule_rates }: WorkerSample,
         environment: &mut Environment,
     ) {
         self.activity.merge_activity(&activity);
@@ -166,6 +167,7 @@ impl Reporter {
             && collection_number == self.collection_number
         {
             collection.workers.push(report);
+            collection.schedule_rates.extend(schedule_rates);
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);
             }
@@ -271,8 +273,11 @@ impl Reporter {
     fn start_collection(&mut self, environment: &mut Environment) {
         let now = environment.turn.now;
         self.collection_number += 1;
-        self.collection =
-            Some(Collection { workers: Vec::new(), deadline: now + COLLECTION_TIMEOUT });
+        self.collection = Some(Collection {
+            workers: Vec::new(),
+            schedule_rates: Vec::new(),
+            deadline: now + COLLECTION_TIMEOUT,
+        });
         self.last_report_at = now;
         // A starting server retries sooner, because it is not ready until it has a table.
         let retry_delay = MIN_REPORT_INTERVAL * self.collection_number.min(10) as u32;
@@ -285,7 +290,9 @@ impl Reporter {
 
     #[cold]
     fn send_report(&mut self, environment: &mut Environment) {
-        let Some(Collection { mut workers, .. }) = self.collection.take() else { return };
+        let Some(Collection { mut workers, schedule_rates, .. }) = self.collection.take() else {
+            return;
+        };
         let now = environment.turn.now;
         workers.sort_by_key(|worker| worker.worker_index);
         for step in self.spreader.plan_moves(&mut workers, now) {
@@ -308,6 +315,11 @@ impl Reporter {
             redundancy: self.redundancy,
             activity: std::mem::take(&mut self.activity),
             failover_count: self.failover_counts.values().sum(),
+            diagnostics: ServerDiagnostics {
+                resident_bytes: environment.turn.resources.resident_bytes,
+                is_unreachable: environment.turn.resources.is_unreachable,
+                schedule_rates,
+            },
         });
         for (client, request_id) in self.readers.drain(..) {
             let body = ResponseBody::Server(ServerResponse::Report(report.clone()));

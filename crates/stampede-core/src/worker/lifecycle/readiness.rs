@@ -2,6 +2,7 @@
 
 use stampede_protocol::control::Redundancy;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_transaction::is_awaiting_restore;
 
 use super::Worker;
 use super::isolation::is_isolated;
@@ -36,6 +37,9 @@ pub enum NotReady {
     /// A partition has no responsive primary.
     #[error("partition {0} has no primary")]
     NoPrimary(PartitionId),
+    /// A partition that it holds refuses requests until it is restored.
+    #[error("partition {0} awaits its restore; if that was interrupted, repeat it")]
+    AwaitingRestore(PartitionId),
     /// Its routing table names no primary for a partition.
     #[error("the server does not know the primary of partition {0}")]
     NoRoute(PartitionId),
@@ -74,6 +78,9 @@ impl Worker {
             }
             if replica.has_copy() && environment.inspect(replica).get_live_primary().is_none() {
                 return Err(NotReady::NoPrimary(replica.get_partition()));
+            }
+            if is_awaiting_restore(replica.get_state()) {
+                return Err(NotReady::AwaitingRestore(replica.get_partition()));
             }
         }
         // The worker learns of a peer's failure sooner than the planner does.

@@ -39,6 +39,11 @@ async fn primary_that_accepts_no_connection_commits_and_is_not_ready() {
     let partition = PartitionId::from_key(b"counter", PARTITION_COUNT).to_string();
     crate::harness::run_on_cluster(&cluster, &["migrate", &partition, "--to", "3"]).await;
     client.execute(&create_increment("counter")).await.unwrap();
+    wait_until("the status names the server", async || {
+        let problems = client.get_cluster_status().await.unwrap().problems;
+        problems.iter().any(|problem| problem.advice.contains("cannot connect to server 3"))
+    })
+    .await;
 }
 
 #[tokio::test]
