@@ -17,4 +17,17 @@ Requests now wait for that check instead of failing during it, so a client that 
 **Cost.** A client must be restarted for a replacement that takes fewer of its addresses, or that an earlier release has restored.
 
 **Remains.** A cluster that is entirely down, while a restored copy answers at most of the addresses that the client knows, cannot be told
-from a lost one. A new client whose seeds belong to two clusters uses the first that answers.
+from a lost one.
+
+## A new client with the seeds of two clusters
+
+It used the first that answered: 15 of 60 confirmed orders went to staging. Before its first request it now asks up to 16 other seeds, unless that cluster lists them as its servers, and fails with `invalid_request` if
+one belongs to another cluster.
+
+**Tests.** `seeds_of_two_clusters_are_refused_in_any_order`, which failed before, and `failed_seeds_delay_the_first_request_briefly`.
+
+**Cost.** One handshake with each unlisted seed. A silent one delays the first request by 25 ms if most seeds agree, and else
+by 120 ms, each plus two response times.
+
+**No fix is possible** while all seeds of the intended cluster are silent. The client then sees what it sees when those addresses are retired and the other cluster is the
+intended one, and a dead seed must not stop it.

@@ -4,6 +4,8 @@
 //! then fail with `cluster_changed` until every partition of the new cluster has been restored from a
 //! backup of the own one. Before that, reads would find nothing, and a write would make the restore fail.
 
+mod seed_check;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +16,7 @@ use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::time::Timestamp;
 
+use self::seed_check::SeedCheck;
 use super::continuation::Continuation;
 use super::executor::{Answer, Submission};
 use super::known_cluster::{ClusterBinding, KnownCluster};
@@ -39,6 +42,8 @@ pub(super) struct ClusterChange {
 enum Phase {
     #[default]
     Unchanged,
+    /// The client has not used any cluster yet.
+    Choosing(SeedCheck),
     Probing(AddressProbe),
     Checking(RestoreCheck),
 }
@@ -108,12 +113,20 @@ impl<T> ClientMachine<T> {
         match change.phase {
             Phase::Checking(_) => return,
             _ if router.get_cluster().is_none_or(|id| id == cluster.id) => {
-                change.phase = Phase::Unchanged;
+                if router.get_cluster().is_none()
+                    && let Some(check) = SeedCheck::new(link, links, self.executor.now)
+                {
+                    change.phase = Phase::Choosing(check);
+                    self.executor.is_checking_cluster = true;
+                } else if matches!(change.phase, Phase::Probing(_)) {
+                    change.phase = Phase::Unchanged;
+                }
                 if links.get_server(link).is_none() {
                     change.known.seed_targets.insert(address, identity.info.address.clone());
                 }
                 return;
             }
+            Phase::Choosing(ref mut check) => return check.record_conflict(link, links),
             Phase::Unchanged => {
                 let direct_links =
                     (0..links.get_link_count()).filter(|&link| links.get_direct(link) == link);
@@ -138,6 +151,7 @@ impl<T> ClientMachine<T> {
     pub(super) fn check_new_cluster(&mut self) {
         let change = &self.cluster_change;
         match change.phase {
+            Phase::Choosing(_) => self.continue_seed_check(),
             Phase::Probing(_) => self.continue_probe(),
             Phase::Unchanged
                 if change.binding.is_some()
@@ -156,6 +170,22 @@ impl<T> ClientMachine<T> {
         change.next_publication_at = self.executor.now + PUBLICATION_INTERVAL;
         if let Some(binding) = &change.binding {
             binding.0.store(Some(Arc::new(change.known.clone())));
+        }
+    }
+
+    #[cold]
+    fn continue_seed_check(&mut self) {
+        let Self { cluster_change: change, executor, settings, .. } = self;
+        let Phase::Choosing(check) = &mut change.phase else { return };
+        let Some(result) = check.poll_result(&mut executor.router, settings, executor.now) else {
+            return;
+        };
+        change.phase = Phase::Unchanged;
+        executor.is_checking_cluster = false;
+        if let Err(error) = result {
+            change.known = KnownCluster::default();
+            executor.forget_cluster(&error);
+            executor.rejection = Some((error, executor.now + CHECK_INTERVAL));
         }
     }
 

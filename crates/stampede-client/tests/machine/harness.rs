@@ -10,9 +10,9 @@ use stampede_protocol::client::{NOTIFICATION_ID, Request, RequestBody, Response,
 use stampede_protocol::frame::{Frame, write_frame};
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{
-    ClientGeneration, Epoch, Incarnation, LogPosition, PartitionId, ServerId,
+    ClientGeneration, ClusterId, Epoch, Incarnation, LogPosition, PartitionId, ServerId,
 };
-use stampede_protocol::routing::{Route, RoutingTable, ServerInfo};
+use stampede_protocol::routing::{ClusterInfo, Route, RoutingTable, ServerInfo};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Execute, TransactionRequest, TransactionResponse};
 
@@ -68,6 +68,8 @@ pub struct Harness {
     dead_servers: BTreeSet<u32>,
     /// The addresses that the routing table has in place of the original ones.
     pub new_addresses: BTreeMap<ServerId, String>,
+    /// The cluster that each server reports in its handshake.
+    pub clusters: BTreeMap<u32, ClusterId>,
     connections: BTreeMap<ConnectionId, u32>,
     pub requests: VecDeque<Received>,
 }
@@ -94,9 +96,13 @@ impl Harness {
     }
 
     pub fn with_settings(settings: Settings) -> Self {
+        Self::with_seeds(&[1], settings)
+    }
+
+    pub fn with_seeds(seeds: &[u32], settings: Settings) -> Self {
+        let addresses = seeds.iter().map(u32::to_string).collect();
         let now = Timestamp(1_000_000);
-        let options =
-            MachineOptions { addresses: vec!["1".into()], seed: 7, wall_clock_us: 0, settings };
+        let options = MachineOptions { addresses, seed: 7, wall_clock_us: 0, settings };
         let mut harness = Self {
             machine: ClientMachine::new(options, now),
             now,
@@ -108,6 +114,7 @@ impl Harness {
             silent_servers: BTreeSet::new(),
             dead_servers: BTreeSet::new(),
             new_addresses: BTreeMap::new(),
+            clusters: BTreeMap::new(),
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
         };
@@ -162,7 +169,10 @@ impl Harness {
             let identity = ServerIdentity {
                 info,
                 incarnation: Incarnation(1),
-                cluster: None,
+                cluster: self
+                    .clusters
+                    .get(&server)
+                    .map(|&id| ClusterInfo { id, partition_count: 1 }),
                 durability: Default::default(),
             };
             self.machine.handle_connected(connection, &identity);
@@ -189,8 +199,9 @@ impl Harness {
                 RequestBody::QueryForwarding | RequestBody::CheckRoute(_) => continue,
                 RequestBody::GetTokens => ResponseBody::Tokens(Vec::new()),
                 RequestBody::GetRouting => {
+                    let ids = if server <= 3 { 1..=3 } else { server..=server };
                     let mut servers: BTreeMap<_, _> =
-                        (1..=3).map(|id| (ServerId(id), create_server_info(id))).collect();
+                        ids.map(|id| (ServerId(id), create_server_info(id))).collect();
                     for (id, address) in &self.new_addresses {
                         servers.get_mut(id).unwrap().address.clone_from(address);
                     }

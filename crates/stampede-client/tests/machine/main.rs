@@ -8,4 +8,5 @@ mod labels;
 mod outcomes;
 mod pacing;
 mod routing;
+mod seeds;
 mod slow_paths;

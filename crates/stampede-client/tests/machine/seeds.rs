@@ -1,0 +1,50 @@
+//! A new client whose seeds fail, or belong to two clusters.
+
+use std::time::Duration;
+
+use stampede_client::{ErrorCode, Settings};
+use stampede_protocol::id::ClusterId;
+
+use crate::harness::{Harness, create_write};
+
+/// Servers 1 to 3 belong to one cluster, and server 4 to another.
+fn create_harness(seeds: &[u32]) -> Harness {
+    let mut harness = Harness::with_seeds(seeds, Settings::default());
+    harness.clusters.extend((1..=4).map(|server| (server, ClusterId((server / 4).into()))));
+    harness
+}
+
+#[test]
+fn seeds_of_two_clusters_are_refused_in_any_order() {
+    for index in 0..4 {
+        let mut seeds = vec![1, 2, 3];
+        seeds.insert(index, 4);
+        let mut harness = create_harness(&seeds);
+        for _ in 0..2 {
+            harness.machine.execute(&create_write(), &Default::default(), ());
+            harness.run_for(Duration::from_secs(1));
+            assert!(harness.requests.is_empty(), "seeds {seeds:?}: the write was sent");
+            assert_eq!(harness.take_error_code(), ErrorCode::InvalidRequest);
+        }
+        harness.kill_server(4);
+        assert_eq!(harness.execute(&create_write()).server, 1);
+    }
+}
+
+#[test]
+fn failed_seeds_delay_the_first_request_briefly() {
+    for (seeds, max_delay_ms) in [([5, 1, 2], 70), ([1, 2, 5], 40), ([5, 6, 1], 200)] {
+        for is_silent in [false, true] {
+            let mut harness = create_harness(&seeds);
+            if is_silent {
+                harness.silent_servers.extend([5, 6]);
+            } else {
+                [5, 6].into_iter().for_each(|server| harness.kill_server(server));
+            }
+            let start = harness.now;
+            harness.execute(&create_write());
+            let delay = harness.now - start;
+            assert!(delay <= Duration::from_millis(max_delay_ms), "seeds {seeds:?}: {delay:?}");
+        }
+    }
+}
