@@ -129,7 +129,8 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         lines.push(
             "\nConflicting copies stem from two recoveries that did not know of each other, and each may\n\
              hold acknowledged commits. This plan keeps the later recovery, by the clocks of the commands.\n\
-             To keep the other, stop the servers that hold the later one, and run the command again."
+             To keep the other, stop the servers that hold the later one, run the command again, and then\n\
+             empty their disks."
                 .to_owned(),
         );
     }
@@ -176,8 +177,8 @@ fn format_partition(plan: &PartitionPlan) -> String {
     };
     let conflicts = String::from_iter(copy.conflicting_copies.iter().map(|other| {
         format!(
-            "\n    DISCARDS the conflicting copy of server {} at log index {} with {} rows",
-            other.server, other.last.index, other.row_count
+            "\n    DISCARDS the conflicting copy of server {} at log index {}, with the commits since its recovery",
+            other.server, other.last.index
         )
     }));
     format!(
