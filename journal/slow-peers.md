@@ -150,3 +150,11 @@ of the servers say the same. In the simulator those baskets are at their full ra
 
 Tests: `server_is_demoted_for_repeated_stalls_but_not_for_one`, restored unchanged, and `server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall`.
 The cost is that half a second of heavy stalls takes a server's primaries for 60 s. Clusters of three or four still demote nobody.
+
+## Two candidates voted for each other
+
+A sweep of the scenarios found a gap of 1.02 s. A server noticed its slowness between two repetitions of a pre-vote. It then yielded to the other candidate, which
+yielded to its first request, still in flight. Both unasked votes were wasted, and the next election ended 350 ms later.
+
+A candidate now keeps the slowness of its first request, and compares by that. Test: `candidate_that_becomes_slow_during_its_pre_vote_splits_no_vote`.
+The cost is that such a server wins that election.

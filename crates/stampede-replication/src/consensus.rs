@@ -444,9 +444,23 @@ impl Consensus {
         self.timer.defer_campaign(&copy.log, context);
     }
 
-    fn request_votes(&mut self, candidate: Candidate, copy: &LocalCopy, context: &mut Context<'_>) {
+    fn request_votes(
+        &mut self,
+        mut candidate: Candidate,
+        copy: &LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        candidate.is_slow = self.is_slow_candidate(context.get_view());
         candidate.send_vote_requests(copy.get_partition(), context);
         self.become_candidate(candidate);
+    }
+
+    /// Returns whether this replica counts as slow in the order of candidates.
+    fn is_slow_candidate(&self, view: View<'_>) -> bool {
+        match &self.role {
+            Role::Candidate(running) if running.kind == ElectionKind::PreVote => running.is_slow,
+            _ => view.peers.is_worker_slow(view.turn.now),
+        }
     }
 
     /// A repeated pre-vote keeps the grants of the earlier one, and the first keeps the election that
@@ -509,7 +523,12 @@ impl Consensus {
         }
         let is_preferred = request.last > own_last
             || CandidateOrder::new(candidate, request.is_slow, &copy.log, view)
-                < CandidateOrder::from_own_member(&copy.log, view);
+                < CandidateOrder::new(
+                    view.turn.member,
+                    self.is_slow_candidate(view),
+                    &copy.log,
+                    view,
+                );
         if is_preferred && !self.is_collecting_votes() {
             self.step_down(copy, context);
             self.timer.wait_for_votes(&copy.log, context);

@@ -28,6 +28,9 @@ pub struct Candidate {
     pub configuration: Configuration,
     /// The position that the voters compare their logs with.
     pub last: LogPosition,
+    /// What the requests say of this worker's speed. Repetitions of a pre-vote keep it: two candidates
+    /// that disagree about their order would each vote for the other, or each for itself.
+    pub is_slow: bool,
     /// In a handover, the old primary until it has voted. A request for votes could depose it while
     /// it still holds outputs, so the candidate sends none before then.
     pub predecessor: Option<Member>,
@@ -47,6 +50,7 @@ impl Candidate {
             purpose: Purpose::Succession,
             configuration: *copy.log.expect_configuration(),
             last: copy.log.get_last_position(),
+            is_slow: false,
             predecessor: None,
             grants: SmallVec::new(),
             overdue_election: None,
@@ -55,7 +59,7 @@ impl Candidate {
 
     /// The candidate asks itself too, so that its own vote counts only once it is durable.
     pub fn send_vote_requests(&self, partition: PartitionId, context: &mut Context<'_>) {
-        let is_slow = context.peers.is_worker_slow(context.turn.now);
+        let is_slow = self.is_slow;
         let request =
             VoteRequest { epoch: self.epoch, last: self.last, kind: self.kind.clone(), is_slow };
         // After a long pause it needs both other members, one of which may know of a recovery (R19).

@@ -198,3 +198,30 @@ fn commits_resume_in_time_during_an_overload() {
         )
     });
 }
+
+#[test]
+fn candidate_that_becomes_slow_during_its_pre_vote_splits_no_vote() {
+    for delay_ms in (0..200).step_by(10) {
+        let mut simulation = start_loaded_cluster(Options::new(1, 5));
+        let (crashed, slow) = (ServerId(1), ServerId(5));
+        let get_epoch = |simulation: &Simulation, partition| {
+            let primary = simulation.find_primary(partition)?;
+            Some(simulation.get_replica_status(primary, partition)?.epoch)
+        };
+        let partitions = list_primaries(&simulation, crashed).into_iter();
+        let epochs = Vec::from_iter(partitions.map(|id| (id, get_epoch(&simulation, id).unwrap())));
+        simulation.cut_power(crashed);
+        simulation.run_for(to_millis(delay_ms));
+        for peer in simulation.list_servers() {
+            simulation.delay_link(slow, peer, to_millis(100));
+        }
+        simulation.run_for(FAILOVER_LIMIT);
+        for (partition, epoch) in epochs {
+            assert_eq!(
+                get_epoch(&simulation, partition),
+                Some(epoch.to_next()),
+                "partition {partition}, with a delay from {delay_ms} ms after the failure"
+            );
+        }
+    }
+}
