@@ -12,7 +12,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use stampede_client::{Client, ClientOptions, Target};
 use stampede_protocol::client::RequestBody;
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::routing::{Route, ServerInfo};
@@ -169,19 +169,32 @@ async fn recover_partition(
     plan: &PartitionPlan,
     unix_time: Duration,
 ) -> Result<(), Error> {
-    let Some(Continuation { server, .. }) = plan.continuation else { return Ok(()) };
+    let Some(Continuation { server, last, .. }) = plan.continuation else { return Ok(()) };
     let election = plan.create_election(unix_time, &mut rand::rng()).ok_or_else(|| {
         create_unavailable_error("no lineage is left; restore a backup into a new cluster")
     })?;
     let target = Target::Replica(server, plan.partition);
     let body = RequestBody::Replica(ReplicaRequest::ForceElection(election));
+    // A drain can remove the copy between two polls. Its tombstone holds a committed position (R4).
+    let is_removed_by_new_primary = |status: &ReplicaStatus| {
+        status.configuration.is_none() && !status.is_no_state && status.last.epoch > last.epoch
+    };
     wait_until("the inspected servers elected a primary", ELECTION_TIMEOUT, async || {
-        Ok(call_replica(client, target, &body, None).await?.primary.is_some())
+        match call_replica(client, target, &body, None).await {
+            Err(error) if error.code == ErrorCode::InvalidRequest => {
+                let status = inspect_replica(client, target).await?;
+                if is_removed_by_new_primary(&status) { Ok(true) } else { Err(error) }
+            }
+            result => Ok(result?.primary.is_some()),
+        }
     })
     .await?;
     let mut last_primary_time = Instant::now();
     wait_until("a second copy had the recovered log", REPLICATION_TIMEOUT, async || {
         let status = inspect_replica(client, target).await?;
+        if is_removed_by_new_primary(&status) {
+            return Ok(true);
+        }
         if status.primary.is_some() {
             last_primary_time = Instant::now();
         } else if last_primary_time.elapsed() > ELECTION_TIMEOUT {

@@ -1,6 +1,7 @@
 //! `recover`, after failures that leave no quorum.
 
 mod changed_addresses;
+mod moved_copies;
 
 use std::time::Instant;
 
