@@ -19,11 +19,8 @@ writes beyond their share of its credit. Followers drop entries earlier, and cat
 writes again, have a budget per server. Logged bytes always pay for their share of the checkpoints, and a sample can start a cycle.
 Only a stalled disk is abandoned for its backlog.
 
-A log that has no file left truncates its sealed segments and continues in shorter ones. No segment can be dropped before a checkpoint
-replaces it, so a directory in which that space cannot hold the rest of a cycle still needs free space. That remains open
-(`log_whose_segments_fill_the_file_system_starts`): clusters that the previous release had filled with this load did not start in 2 of 2 runs, and did with
-180 MiB more. Thirty crashes in a row on a full file system did no harm. With transactions of 7 to 14 MB on a file system that another
-program has filled, servers still run out of segments and need the truncation. Every such run ended ready, and the cause is not traced.
+A log that has no file left truncates its sealed segments and continues in shorter ones. With transactions of 7 to 14 MB on a file system that another
+program has filled, servers still run out of segments and need that. Every such run ended ready, and the cause is not traced.
 
 **Rejected.** A notice that makes primaries wait for a congested follower: one slow disk would then limit every partition that it holds.
 Enforcing a `--disk-limit` below five times the data: every cycle then cancelled the running fetch, and 4 of 1,500 random runs never recovered.
@@ -33,3 +30,26 @@ and `log_without_a_spare_file_continues_in_the_unused_ends_of_its_segments`.
 
 **Cost.** A saturated disk gives a fifth of its bandwidth to a running cycle. A primary whose disk is slow, but not stalled, writes no faster than
 that disk once its backlog has 128 MiB; it used to exit. While a cycle needs all remaining space, writes wait for it.
+
+## A directory that is already full
+
+The truncation did not suffice. No segment can be dropped before every partition has a later checkpoint, so clusters that the previous release had filled did not
+start. Nor did one after 100 crashes within 60 ms of each start, on file systems that another program had filled.
+
+**Fix.** If the truncation yields no whole segment, the log *compacts* sealed ones. It moves the last groups of a file into a compressed *fragment*, lists that in the
+manifest and truncates the file, so it needs space for one fragment only. The file `scratch` reserves that. Each checkpoint that fits makes several times its size obsolete, and so
+makes room for the next ones. A damaged file is left as it is.
+
+With 1 or 4 partitions that still failed after the crashes: each start wrote the beginning of one large checkpoint, which nothing made obsolete. A replay now notes the
+images that never end, and a compaction omits their content. While space is low, the manifest is also saved after each 4 MiB of complete checkpoints, so a start does not repeat them.
+
+**Measured** with 57 MiB of data on file systems of 487 MiB, one run each. The cluster that c14ded4 had filled was ready in 6.9 s. Four clusters with 1 or 4 partitions were
+ready 3.1 to 3.8 s after their 100 crashes. Before the second part of the fix, one with 256 partitions took 2.5 s, and two with 1 and 4 did not start.
+
+**Limit.** A directory of an earlier release has no `scratch`. If the ends of its segments and the free space cannot hold one fragment and the checkpoint of one partition, it needs
+that much space first.
+
+**Tests.** `log_whose_segments_fill_the_file_system_starts`, the log's `compaction` tests and `filter_selects_exactly_the_content_that_no_end_follows`.
+
+**Cost.** 8 MiB of disk for each server. A replay inspects each record once more, which was not measured. A destroyed fragment is a longer gap than a destroyed write, so it
+can cost the copies of all partitions.

@@ -34,6 +34,26 @@ pub struct Record<'a> {
     pub body: &'a [u8],
 }
 
+/// What an image in the log is for. A partition writes one of each kind at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ImageKind {
+    /// It replaces the replica's copy.
+    Fetched,
+    /// It repeats the replica's copy.
+    Checkpoint,
+}
+
+/// The role of a [`Record`] in its image.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ImageRecordKind {
+    /// The first record.
+    Begin,
+    /// It has no effect unless an `End` follows before the next `Begin`.
+    Content,
+    /// The last record.
+    End,
+}
+
 /// Tells a worker which of its batches are durable. Reports may arrive in any order: each field
 /// is a lower bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

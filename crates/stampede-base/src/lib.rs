@@ -13,7 +13,7 @@ mod transaction_metrics;
 mod turn;
 
 pub use byte_queue::ByteQueue;
-pub use disk_batch::{DiskBatch, Record, SyncReport};
+pub use disk_batch::{DiskBatch, ImageKind, ImageRecordKind, Record, SyncReport};
 pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};

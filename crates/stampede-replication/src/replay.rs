@@ -1,5 +1,6 @@
 //! Rebuilds a replica from its disk records after a restart.
 
+use stampede_base::{ImageKind, ImageRecordKind};
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
@@ -11,11 +12,15 @@ use crate::log::continuation::Continuation;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, LocalCopy, Replica};
 
+/// The image in progress. An error counts only if it ends, because a compaction of the log removes parts
+/// of the others.
+type ImageSlot = Option<Result<IncomingImage, FrameError>>;
+
 /// The replay of one replica.
 #[derive(Default)]
 pub struct ReplicaReplay {
-    fetched: Option<IncomingImage>,
-    checkpoint: Option<IncomingImage>,
+    fetched: ImageSlot,
+    checkpoint: ImageSlot,
     /// Whether the replayed state continues from a complete image or a tombstone. Otherwise it lacks
     /// records that truncation or damage has removed, and the replica is no-state (R5).
     has_base: bool,
@@ -90,6 +95,24 @@ impl ReplicaReplay {
         Ok(())
     }
 
+    /// Returns the role of the record with `body` in an image, if it is part of one.
+    pub fn decode_image_record(body: &[u8]) -> Option<(ImageKind, ImageRecordKind)> {
+        if Continuation::read_body(body).is_some() {
+            return None;
+        }
+        let (image_kind, part) = match decode(body).ok()? {
+            DiskRecord::Image(part) => (ImageKind::Fetched, part),
+            DiskRecord::Checkpoint(part) => (ImageKind::Checkpoint, part),
+            _ => return None,
+        };
+        let kind = match part {
+            ImagePart::Begin { .. } => ImageRecordKind::Begin,
+            ImagePart::Records { .. } | ImagePart::Aborted => ImageRecordKind::Content,
+            ImagePart::End(_) => ImageRecordKind::End,
+        };
+        Some((image_kind, kind))
+    }
+
     /// Reads a record of the system partition on any worker, because some concern all replicas.
     pub fn replay_system_record(body: &[u8], context: &mut Context<'_>) -> Result<(), FrameError> {
         if Continuation::read_body(body).is_none()
@@ -129,20 +152,22 @@ impl ReplicaReplay {
 
 fn replay_part(
     part: &ImagePart<'_>,
-    slot: &mut Option<IncomingImage>,
+    slot: &mut ImageSlot,
     copy: &mut LocalCopy,
     context: &mut Context<'_>,
 ) -> Result<(), FrameError> {
     if matches!(part, ImagePart::Begin { .. }) {
-        *slot = Some(IncomingImage::new(context.create_state()));
+        *slot = Some(Ok(IncomingImage::new(context.create_state())));
     }
-    if let Some(image) = slot {
-        image.apply_part(part)?;
+    if let Some(Ok(image)) = slot
+        && let Err(error) = image.apply_part(part)
+    {
+        *slot = Some(Err(error));
     }
     if let ImagePart::End(end) = part
         && let Some(image) = slot.take()
     {
-        copy.install_image(image.state, end, context);
+        copy.install_image(image?.state, end, context);
     }
     Ok(())
 }

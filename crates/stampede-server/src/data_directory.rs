@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
+use stampede_core::replication::ReplicaReplay;
 use stampede_core::{Durability, ReplayError, Worker, WorkerOptions};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::routing::ServerInfo;
@@ -29,8 +30,11 @@ pub(crate) fn open_data_directory(
     let file_system = OsFileSystem::open(&options.data_directory)?;
     let reader_thread_count =
         usize::from(options.worker_count / 2).clamp(MIN_READER_COUNT, MAX_READER_COUNT);
-    let log_options =
-        LogOptions { reader_thread_count, ..LogOptions::new(is_durable, rand::random()) };
+    let log_options = LogOptions {
+        reader_thread_count,
+        decode_image_record: ReplicaReplay::decode_image_record,
+        ..LogOptions::new(is_durable, rand::random())
+    };
     let recovery = Recovery::open(file_system, log_options)?;
     if let Some(error) = recovery.get_watermark_error() {
         tracing::error!(%error, "the end of the log cannot be verified; the other servers supply any lost writes");

@@ -1,3 +1,3 @@
 //! What a worker hands to the log, and what it gets back.
 
-pub use stampede_base::{DiskBatch, LogPressure, Record, SyncReport};
+pub use stampede_base::{DiskBatch, ImageKind, ImageRecordKind, LogPressure, Record, SyncReport};

@@ -52,6 +52,11 @@ pub enum WalError {
 }
 
 impl WalError {
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        matches!(self, Self::Io { cause, .. }
+            if matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded))
+    }
+
     pub(crate) fn from_damage(file_name: &str, reason: impl Into<String>) -> Self {
         Self::Damaged { file_name: file_name.to_owned(), reason: reason.into() }
     }

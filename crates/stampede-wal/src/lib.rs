@@ -26,6 +26,7 @@
 //! # Ok::<(), stampede_wal::WalError>(())
 //! ```
 
+mod abandoned_images;
 mod batch;
 mod error;
 mod file_system;
@@ -37,7 +38,8 @@ mod space;
 mod watermark;
 mod writer;
 
-pub use batch::{DiskBatch, LogPressure, Record, SyncReport};
+pub use abandoned_images::ImageRecordDecoder;
+pub use batch::{DiskBatch, ImageKind, ImageRecordKind, LogPressure, Record, SyncReport};
 pub use error::WalError;
 pub use file_system::memory::MemoryFileSystem;
 pub use file_system::os::OsFileSystem;

@@ -1,5 +1,7 @@
 //! The settings of the log.
 
+use crate::ImageRecordDecoder;
+
 /// The settings of a [`WalWriter`](crate::WalWriter). They may differ from those with which the directory was written.
 #[derive(Clone, Copy, Debug)]
 pub struct LogOptions {
@@ -19,6 +21,8 @@ pub struct LogOptions {
     pub max_backlog_bytes: u32,
     /// The threads that read and verify segments ahead of a replay. With 0, the caller does that.
     pub reader_thread_count: usize,
+    /// Lets a compaction omit the images that never end. By default no record is part of an image.
+    pub decode_image_record: ImageRecordDecoder,
 }
 
 impl LogOptions {
@@ -32,6 +36,7 @@ impl LogOptions {
             max_log_ratio: 4,
             max_backlog_bytes: 128 << 20,
             reader_thread_count: 0,
+            decode_image_record: |_| None,
         }
     }
 }

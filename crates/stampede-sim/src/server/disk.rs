@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use stampede_core::Worker;
+use stampede_core::replication::ReplicaReplay;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{
@@ -99,6 +100,7 @@ pub(super) fn recover_workers(
     options: LogOptions,
     mut create_workers: impl FnMut(Option<Vec<u8>>) -> Vec<Worker>,
 ) -> (WalWriter<MemoryFileSystem>, Vec<Worker>) {
+    let options = LogOptions { decode_image_record: ReplicaReplay::decode_image_record, ..options };
     let mut recovery = Recovery::open(file_system.clone(), options).expect("the disk is readable");
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     loop {

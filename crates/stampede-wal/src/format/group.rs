@@ -87,6 +87,10 @@ impl GroupLayout {
         (xxh3_64_with_seed(checked_bytes, marker ^ offset as u64) == checksum).then_some(layout)
     }
 
+    pub(crate) fn get_start_offset(&self) -> usize {
+        self.directory_range.start - GROUP_HEADER_BYTES
+    }
+
     pub(crate) fn get_end_offset(&self) -> usize {
         self.history_range.end
     }

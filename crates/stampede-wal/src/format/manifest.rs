@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 
 use serde::{Deserialize, Serialize};
+use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::PartitionId;
 
 use super::envelope::Envelope;
@@ -28,6 +29,28 @@ pub(crate) struct Manifest {
     pub(crate) data_bytes: u64,
     /// For each [`PartitionId::to_index`], how many of the first segments the partition does not need.
     pub(crate) obsolete_segment_counts: Vec<usize>,
+    /// In the order of their groups. Format 4 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub(crate) fragments: Vec<Fragment>,
+}
+
+/// A file to which a compaction has moved consecutive groups of a sealed segment. It has one group, with
+/// their records and with the number and the history of the first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Fragment {
+    pub(crate) entry: SegmentEntry,
+    pub(crate) first_group: u64,
+    pub(crate) end_group: u64,
+}
+
+/// The own file of a sealed segment, or one of its fragments.
+#[derive(Clone, Copy)]
+pub(crate) struct LogFile {
+    /// Describes only this file.
+    pub(crate) sealed: SealedSegment,
+    /// The index in [`Manifest::sealed_segments`].
+    pub(crate) segment_index: usize,
+    pub(crate) is_fragment: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +92,28 @@ impl Manifest {
         self.sealed_segments.last().map_or(self.first_group, |segment| segment.end_group)
     }
 
+    /// Returns the files of the sealed segments, in the order of their groups.
+    pub(crate) fn list_files(&self) -> Vec<LogFile> {
+        let (mut files, mut remainder) = (Vec::new(), &self.fragments[..]);
+        for (segment_index, &segment) in self.sealed_segments.iter().enumerate() {
+            let count =
+                remainder.partition_point(|fragment| fragment.end_group <= segment.end_group);
+            let fragments;
+            (fragments, remainder) = remainder.split_at(count);
+            let end_group = fragments.first().map_or(segment.end_group, |first| first.first_group);
+            files.push(LogFile {
+                sealed: SealedSegment { end_group, ..segment },
+                segment_index,
+                is_fragment: false,
+            });
+            for &Fragment { entry, end_group, .. } in fragments {
+                let sealed = SealedSegment { entry, end_group, is_version3: false };
+                files.push(LogFile { sealed, segment_index, is_fragment: true });
+            }
+        }
+        files
+    }
+
     /// Returns whether a later checkpoint replaces the records of `partition` in a sealed segment.
     pub(crate) fn is_obsolete(&self, partition: PartitionId, segment_index: usize) -> bool {
         self.obsolete_segment_counts
@@ -101,7 +146,11 @@ impl Manifest {
                 *obsolete_count = obsolete_count.saturating_sub(count);
             }
         }
-        self.sealed_segments.drain(..count).map(|segment| segment.entry.file_number).collect()
+        let fragment_count =
+            self.fragments.partition_point(|fragment| fragment.end_group <= self.first_group);
+        let fragments = self.fragments.drain(..fragment_count).map(|fragment| fragment.entry);
+        let segments = self.sealed_segments.drain(..count).map(|segment| segment.entry);
+        segments.chain(fragments).map(|entry| entry.file_number).collect()
     }
 }
 

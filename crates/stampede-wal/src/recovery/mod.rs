@@ -9,6 +9,7 @@ use std::sync::Arc;
 use self::damage::DamageMap;
 use self::reader::read_segments;
 pub use self::segment::Segment;
+use crate::abandoned_images::AbandonedImages;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{FileSystem, sync_existing_file};
 use crate::format::history::PartitionHistory;
@@ -18,7 +19,7 @@ use crate::format::manifest::{
 use crate::mirrored_file::MirroredFile;
 use crate::options::LogOptions;
 use crate::watermark::{Watermark, WatermarkFile};
-use crate::writer::{Directory, WalWriter};
+use crate::writer::{Directory, WalWriter, allocate_scratch_file};
 
 /// Starts the names of the segments that were set aside.
 const DAMAGED_PREFIX: &str = "damaged-";
@@ -41,6 +42,7 @@ pub struct Recovery<F> {
     lost_file_name: Option<&'static str>,
     /// What earlier calls of [`Self::replay`] have found.
     damage: DamageMap,
+    abandoned_images: AbandonedImages,
     /// The partitions of the last groups, once a replay has succeeded.
     history: Option<PartitionHistory>,
 }
@@ -79,6 +81,7 @@ impl<F: FileSystem> Recovery<F> {
             watermark_error,
             lost_file_name,
             damage: DamageMap::default(),
+            abandoned_images: AbandonedImages::new(options.decode_image_record),
             history: None,
         })
     }
@@ -117,7 +120,10 @@ impl<F: FileSystem> Recovery<F> {
         let mut next_group = self.manifest.first_group;
         let mut history = PartitionHistory::default();
         let max_obsolete_count = self.manifest.obsolete_segment_counts.iter().copied().max();
-        let inspect_segment = |index: usize, mut segment: Segment| {
+        let mut images = AbandonedImages::new(self.options.decode_image_record);
+        let files = self.manifest.list_files();
+        let inspect_segment = |file_index: usize, mut segment: Segment| {
+            let index = files[file_index].segment_index;
             if Some(next_group) <= last_damaged_group {
                 segment.skip_records(|partition, group| self.damage.is_lost(partition, group));
             }
@@ -125,22 +131,20 @@ impl<F: FileSystem> Recovery<F> {
                 segment.skip_records(|partition, _| self.manifest.is_obsolete(partition, index));
             }
             next_group = damage.inspect_segment(&segment, next_group);
-            if index + 1 == self.manifest.sealed_segments.len() {
+            if file_index + 1 == files.len() {
                 history = segment.create_history(end_group);
             }
             let segment = Arc::new(segment);
             if damage == self.damage {
                 consume(Arc::clone(&segment));
+                segment
+                    .iterate_numbered_records()
+                    .for_each(|(record, group)| images.inspect_record(record, group));
             }
             segment
         };
         let thread_count = self.options.reader_thread_count;
-        read_segments(
-            &self.file_system,
-            &self.manifest.sealed_segments,
-            thread_count,
-            inspect_segment,
-        )?;
+        read_segments(&self.file_system, &files, thread_count, inspect_segment)?;
         if next_group < end_group {
             let is_adjacent = self.watermark.end_group == end_group;
             let last_history = if is_adjacent { &self.watermark.history[..] } else { &[] };
@@ -151,6 +155,8 @@ impl<F: FileSystem> Recovery<F> {
             self.damage = damage;
             return Err(self.damage.create_error(&self.manifest));
         }
+        images.finish_replay(end_group);
+        self.abandoned_images = images;
         self.history = Some(history);
         Ok(())
     }
@@ -173,6 +179,9 @@ impl<F: FileSystem> Recovery<F> {
         if let Some(cluster_record) = &self.cluster_record {
             cluster_file.write_payload(&file_system, cluster_record)?;
         }
+        if options.is_durable {
+            allocate_scratch_file(&file_system, &options);
+        }
         let mut file_numbers = list_segment_files(&file_system)?;
         if !options.is_durable && !manifest.sealed_segments.is_empty() {
             // This is the last step that can fail. A failed write may still have reached one copy.
@@ -185,7 +194,14 @@ impl<F: FileSystem> Recovery<F> {
         if !options.is_durable {
             file_numbers.drain(..).for_each(|number| directory.remove_segment_file(number));
         }
-        Ok(WalWriter::new(directory, options, manifest, file_numbers, history))
+        Ok(WalWriter::new(
+            directory,
+            options,
+            manifest,
+            file_numbers,
+            history,
+            self.abandoned_images,
+        ))
     }
 
     /// Removes the segments that were set aside, unless a log of twice their size fits `free_bytes`.

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use super::Segment;
 use crate::error::WalError;
 use crate::file_system::FileSystem;
-use crate::format::manifest::SealedSegment;
+use crate::format::manifest::LogFile;
 
 /// Passes `segments` and their indexes to `consume`, while `thread_count` threads load the next ones.
 /// `consume` returns the segment, whose buffers are reused once it has no other owner.
 pub(super) fn read_segments(
     file_system: &impl FileSystem,
-    segments: &[SealedSegment],
+    segments: &[LogFile],
     thread_count: usize,
     mut consume: impl FnMut(usize, Segment) -> Arc<Segment>,
 ) -> Result<(), WalError> {

@@ -11,7 +11,7 @@ use crate::file_system::{BlockBuffer, FileSystem};
 use crate::format::batch::{DirectoryEntry, DirectoryHeader};
 use crate::format::group::GroupLayout;
 use crate::format::history::PartitionHistory;
-use crate::format::manifest::{SealedSegment, SegmentEntry};
+use crate::format::manifest::{LogFile, SealedSegment, SegmentEntry};
 use crate::format::version3;
 
 /// The verified records of one segment. All workers can read it at the same time.
@@ -36,6 +36,8 @@ struct RecordLocation {
 
 pub(super) struct LoadedGroup {
     pub(super) number: u64,
+    /// The number of the next group. That of a fragment stands for several.
+    pub(super) end_number: u64,
     /// `None` in format 3.
     pub(super) layout: Option<GroupLayout>,
     /// The partitions of the records that fail their checksum.
@@ -43,24 +45,68 @@ pub(super) struct LoadedGroup {
     record_range: Range<usize>,
 }
 
+/// A group without damage.
+pub(crate) struct IntactGroup<'a> {
+    /// The groups that it stands for.
+    pub(crate) numbers: Range<u64>,
+    pub(crate) offsets: Range<usize>,
+    pub(crate) history: &'a [u8],
+    pub(crate) records: Vec<Record<'a>>,
+}
+
 impl Segment {
     /// Iterates over the records, in log order.
     pub fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
+        self.iterate_range(0..self.records.len())
+    }
+
+    /// Iterates over the records, each with the number of its group.
+    pub(super) fn iterate_numbered_records(&self) -> impl Iterator<Item = (Record<'_>, u64)> {
+        (self.groups.iter()).flat_map(|group| {
+            self.iterate_range(group.record_range.clone()).map(|record| (record, group.number))
+        })
+    }
+
+    /// Returns the groups of the file of `sealed`, or none if any is damaged or missing.
+    pub(crate) fn list_intact_groups(&self, sealed: SealedSegment) -> Vec<IntactGroup<'_>> {
+        let (mut groups, mut offset) = (Vec::<IntactGroup>::new(), 0);
+        for group in &self.groups {
+            let Some(layout) = &group.layout else { return Vec::new() };
+            if layout.get_start_offset() != offset || !group.damaged_partitions.is_empty() {
+                return Vec::new();
+            }
+            groups.push(IntactGroup {
+                numbers: group.number..group.end_number,
+                offsets: offset..layout.get_end_offset(),
+                history: self.get_history(group),
+                records: self.iterate_range(group.record_range.clone()).collect(),
+            });
+            offset = layout.get_end_offset();
+        }
+        let is_complete = groups.last().is_some_and(|last| last.numbers.end == sealed.end_group);
+        if is_complete { groups } else { Vec::new() }
+    }
+
+    fn iterate_range(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
         let buffers = [&self.content[..], &self.decompressed[..]];
-        self.records.iter().filter(|location| !location.is_skipped).map(move |location| {
+        self.records[range].iter().filter(|location| !location.is_skipped).map(move |location| {
             let buffer = buffers[usize::from(location.is_decompressed)];
             let body = &buffer[location.start..][..location.length as usize];
             Record { partition: location.partition, body }
         })
     }
 
-    pub(super) fn load_sealed(
+    pub(crate) fn load_sealed(
         &mut self,
         file_system: &impl FileSystem,
-        sealed: SealedSegment,
+        LogFile { sealed, is_fragment, .. }: LogFile,
     ) -> Result<(), WalError> {
         if !sealed.is_version3 {
-            return self.load_groups(file_system, sealed.entry);
+            self.load_groups(file_system, sealed.entry)?;
+            if is_fragment && let Some(group) = self.groups.first_mut() {
+                group.end_number = sealed.end_group;
+            }
+            return Ok(());
         }
         self.read_content(file_system, sealed.entry)?;
         if version3::extract_records(&self.content, sealed.entry, &mut self.decompressed) {
@@ -169,7 +215,13 @@ impl Segment {
         }
         let record_range = first_record..records.len();
         let number = layout.number;
-        groups.push(LoadedGroup { number, layout: Some(layout), damaged_partitions, record_range });
+        groups.push(LoadedGroup {
+            number,
+            end_number: number + 1,
+            layout: Some(layout),
+            damaged_partitions,
+            record_range,
+        });
     }
 
     fn add_version3_group(&mut self, number: u64) {
@@ -186,7 +238,13 @@ impl Segment {
         }
         let record_range = 0..self.records.len();
         let damaged_partitions = Vec::new();
-        self.groups.push(LoadedGroup { number, layout: None, damaged_partitions, record_range });
+        self.groups.push(LoadedGroup {
+            number,
+            end_number: number + 1,
+            layout: None,
+            damaged_partitions,
+            record_range,
+        });
     }
 }
 

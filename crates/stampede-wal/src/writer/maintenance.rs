@@ -1,6 +1,7 @@
 //! Every change of the data directory other than the write of a group. These changes block, and
 //! take ten times as long as such a write, so they run beside the writes.
 
+use super::compaction::Compaction;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockFile, FileSystem};
 use crate::format::manifest::{SegmentEntry, format_segment_name};
@@ -23,7 +24,11 @@ impl<F: FileSystem> Directory<F> {
     }
 
     /// Creates or extends a file durably, and leaves its content unchanged.
-    fn open_segment_file(&self, file_number: u64, length: u64) -> Result<F::File, WalError> {
+    pub(super) fn open_segment_file(
+        &self,
+        file_number: u64,
+        length: u64,
+    ) -> Result<F::File, WalError> {
         let name = format_segment_name(file_number);
         let file = self.file_system.open_file(&name, length).add_context("create", &name)?;
         file.sync_content().add_context("create", &name)?;
@@ -32,7 +37,7 @@ impl<F: FileSystem> Directory<F> {
     }
 
     /// Frees the space after the groups of a sealed segment.
-    fn truncate_segment_file(&self, entry: &SegmentEntry) -> Result<(), WalError> {
+    pub(super) fn truncate_segment_file(&self, entry: &SegmentEntry) -> Result<(), WalError> {
         let (name, length) =
             (entry.get_file_name(), entry.length.next_multiple_of(F::BLOCK_BYTES as u64));
         let file = self.file_system.open_file(&name, 0).add_context("truncate", &name)?;
@@ -42,7 +47,7 @@ impl<F: FileSystem> Directory<F> {
     }
 
     /// Returns the file of the next segment, if `change` prepares one.
-    fn apply_change(&mut self, change: &FileChange) -> Result<Option<F::File>, WalError> {
+    fn apply_change(&mut self, change: &mut FileChange) -> Result<Option<F::File>, WalError> {
         match change {
             FileChange::ClusterRecord(record) => {
                 self.cluster_file.write_payload(&self.file_system, record)?
@@ -53,10 +58,11 @@ impl<F: FileSystem> Directory<F> {
                 truncated_segments
                     .iter()
                     .try_for_each(|sealed| self.truncate_segment_file(sealed))?;
-                if let &Some(file_number) = excess_file_number {
+                if let Some(file_number) = *excess_file_number {
                     self.remove_segment_file(file_number);
                 }
             }
+            FileChange::Compaction(compaction) => compaction.compact_log(self)?,
             FileChange::NextSegment { entry, manifest } => {
                 let file = self.open_segment_file(entry.file_number, entry.length)?;
                 if let Some(manifest) = manifest {
@@ -64,7 +70,7 @@ impl<F: FileSystem> Directory<F> {
                 }
                 return Ok(Some(file));
             }
-            &FileChange::ReserveFile { file_number, length } => {
+            &mut FileChange::ReserveFile { file_number, length } => {
                 // A failed allocation may keep a part of its blocks.
                 let result = self.open_segment_file(file_number, length);
                 result.inspect_err(|_| self.remove_segment_file(file_number))?;
@@ -87,6 +93,7 @@ pub(super) enum FileChange {
         /// as open would count as damaged.
         truncated_segments: Vec<SegmentEntry>,
     },
+    Compaction(Box<Compaction>),
     /// `manifest` is `None` with memory durability, whose segments count only once the log is closed.
     NextSegment {
         entry: SegmentEntry,
@@ -114,6 +121,9 @@ pub struct MaintenanceResult<F: FileSystem> {
 impl<F: FileSystem> Maintenance<F> {
     /// Performs the change. It blocks.
     pub fn change_files(mut self) -> MaintenanceResult<F> {
-        MaintenanceResult { result: self.directory.apply_change(&self.change), maintenance: self }
+        MaintenanceResult {
+            result: self.directory.apply_change(&mut self.change),
+            maintenance: self,
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Group commit, as a state machine without I/O.
 
 mod checkpoints;
+mod compaction;
 mod maintenance;
 mod pressure;
 mod request;
@@ -8,13 +9,16 @@ mod segments;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::sync::Arc;
 
 use self::checkpoints::CheckpointScheduler;
+pub(crate) use self::compaction::allocate_scratch_file;
 pub(crate) use self::maintenance::Directory;
 use self::maintenance::FileChange;
 pub use self::maintenance::{Maintenance, MaintenanceResult};
 pub use self::request::WriteRequest;
 use self::segments::SegmentManager;
+use crate::abandoned_images::AbandonedImages;
 use crate::batch::SyncReport;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockBuffer, DiskFeatures, FileSystem};
@@ -28,6 +32,9 @@ use crate::watermark::Watermark;
 
 /// The size of a group, unless its first batch is larger.
 const MAX_GROUP_BYTES: usize = 4 << 20;
+/// While space is low, the manifest is saved after checkpoints of this part of a segment. A start repeats
+/// the checkpoints that it does not list.
+const UNSAVED_CHECKPOINT_DIVISOR: u64 = 8;
 
 /// The counters of a [`WalWriter`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,6 +69,7 @@ pub struct WalWriter<F: FileSystem> {
     /// Cleared by a failed maintenance, until the next sample.
     can_extend_reserve: bool,
     history: PartitionHistory,
+    abandoned_images: Arc<AbandonedImages>,
     /// `None` during maintenance.
     directory: Option<Directory<F>>,
     /// `None` during a write.
@@ -74,8 +82,10 @@ pub struct WalWriter<F: FileSystem> {
     bytes_since_cycle: u64,
     /// No write starts until this is durable.
     unsaved_cluster_record: Option<Vec<u8>>,
-    /// Whether a checkpoint cycle has ended since the manifest was last copied.
+    /// Whether the manifest file must be saved, as after a checkpoint cycle.
     is_manifest_stale: bool,
+    /// The size of the checkpoints since the last one that made the manifest stale.
+    unsaved_checkpoint_bytes: u64,
     is_watermark_due: bool,
     /// The end of the log according to the last watermark.
     watermark_group: u64,
@@ -96,6 +106,7 @@ impl<F: FileSystem> WalWriter<F> {
         manifest: Manifest,
         file_numbers: Vec<u64>,
         history: PartitionHistory,
+        abandoned_images: AbandonedImages,
     ) -> Self {
         let sample = SpaceSample {
             data_bytes: manifest.data_bytes,
@@ -112,6 +123,7 @@ impl<F: FileSystem> WalWriter<F> {
             watermark_group: manifest.get_end_group(),
             segments: SegmentManager::new(options, manifest, file_numbers),
             history,
+            abandoned_images: Arc::new(abandoned_images),
             directory: Some(directory),
             blocks: Some(BlockBuffer::default()),
             queued_batches: VecDeque::new(),
@@ -119,6 +131,7 @@ impl<F: FileSystem> WalWriter<F> {
             bytes_since_cycle: 0,
             unsaved_cluster_record: None,
             is_manifest_stale: false,
+            unsaved_checkpoint_bytes: 0,
             is_watermark_due: false,
             unreported_sequences: BTreeMap::new(),
             unstable_bytes: Vec::new(),
@@ -241,6 +254,9 @@ impl<F: FileSystem> WalWriter<F> {
                 excess_file_number,
                 truncated_segments: self.segments.select_truncated_segments(),
             }
+        } else if self.segments.needs_compaction() {
+            let (manifest, images) = (self.copy_manifest(), Arc::clone(&self.abandoned_images));
+            FileChange::Compaction(Box::new(self.segments.start_compaction(manifest, images)))
         } else if self.segments.needs_next_segment() {
             let entry = self.segments.allocate_segment();
             FileChange::NextSegment {
@@ -261,18 +277,16 @@ impl<F: FileSystem> WalWriter<F> {
         self.directory = Some(directory);
         match change {
             FileChange::NextSegment { entry, .. } => {
-                if self.options.is_durable
-                    && let Err(WalError::Io { cause, .. }) = &result
-                    && matches!(
-                        cause.kind(),
-                        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded
-                    )
+                if self.options.is_durable && result.as_ref().is_err_and(WalError::is_out_of_space)
                 {
                     self.segments.record_space_failure();
                     self.is_manifest_stale |= self.segments.is_exhausted();
                 }
                 self.segments
                     .finish_preparation(entry, result.as_mut().ok().and_then(Option::take));
+            }
+            FileChange::Compaction(compaction) => {
+                self.segments.finish_compaction(*compaction, result.is_err())
             }
             _ if result.is_err() => self.can_extend_reserve = false,
             FileChange::ClusterRecord(record) => {
@@ -402,6 +416,17 @@ impl<F: FileSystem> WalWriter<F> {
         self.unreported_sequences.insert(worker_index, batch.source.sequence);
         let was_checkpointing = self.is_checkpointing();
         self.checkpoints.record_batch(&batch.source);
+        self.unsaved_checkpoint_bytes += batch.source.checkpoint_bytes as u64;
+        if batch.source.checkpoints.iter().any(|&(_, start_segment)| start_segment > 0) {
+            self.segments.allow_compaction();
+            let max_unsaved_bytes = self.options.segment_bytes / UNSAVED_CHECKPOINT_DIVISOR;
+            if was_checkpointing
+                && self.unsaved_checkpoint_bytes >= max_unsaved_bytes
+                && self.is_space_low()
+            {
+                (self.is_manifest_stale, self.unsaved_checkpoint_bytes) = (true, 0);
+            }
+        }
         self.segments.drop_segments_before(self.checkpoints.get_first_segment());
         if was_checkpointing && !self.is_checkpointing() {
             self.is_manifest_stale = true;
@@ -436,12 +461,15 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     fn encode_manifest(&self) -> Vec<u8> {
-        let manifest = Manifest {
+        self.copy_manifest().encode_payload()
+    }
+
+    fn copy_manifest(&self) -> Manifest {
+        Manifest {
             data_bytes: self.space.sample.data_bytes,
             obsolete_segment_counts: self.checkpoints.count_obsolete_segments(),
             ..self.segments.get_manifest().clone()
-        };
-        manifest.encode_payload()
+        }
     }
 }
 

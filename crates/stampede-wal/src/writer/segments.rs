@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::compaction::Compaction;
+use crate::abandoned_images::AbandonedImages;
 use crate::file_system::FileSystem;
 use crate::format::manifest::{Manifest, SegmentEntry};
 use crate::options::LogOptions;
@@ -55,6 +57,12 @@ pub(super) struct SegmentManager<F: FileSystem> {
     space_failure_count: u32,
     /// The files that are shorter than a segment, and so are no reserve once they are spare.
     short_file_numbers: BTreeSet<u64>,
+    /// Whether a compaction may free space.
+    can_compact: bool,
+    /// Whether a preparation has failed since the truncation of the segments and the last compaction.
+    is_compaction_due: bool,
+    /// See [`Compaction::next_group`].
+    next_compacted_group: u64,
     next_file_number: u64,
     /// The number of the oldest segment in `manifest`. The others follow without a gap.
     first_segment_number: u64,
@@ -66,7 +74,8 @@ impl<F: FileSystem> SegmentManager<F> {
     /// `manifest` is durable and has no open segment. `file_numbers` are all the segment files.
     pub(super) fn new(options: LogOptions, manifest: Manifest, mut file_numbers: Vec<u64>) -> Self {
         let next_file_number = file_numbers.iter().max().map_or(1, |number| number + 1);
-        let listed_numbers = manifest.sealed_segments.iter().map(|sealed| sealed.entry.file_number);
+        let listed_files = manifest.list_files();
+        let listed_numbers = listed_files.iter().map(|file| file.sealed.entry.file_number);
         file_numbers.retain(|&number| listed_numbers.clone().all(|listed| listed != number));
         Self {
             options,
@@ -76,7 +85,10 @@ impl<F: FileSystem> SegmentManager<F> {
             spare_file_numbers: file_numbers,
             uncreated_file_number: None,
             space_failure_count: 0,
-            short_file_numbers: BTreeSet::new(),
+            short_file_numbers: list_compacted_files(&manifest),
+            can_compact: !listed_files.is_empty(),
+            is_compaction_due: false,
+            next_compacted_group: 0,
             // The file of a damaged segment may be missing.
             next_file_number: listed_numbers
                 .fold(next_file_number, |next, listed| next.max(listed + 1)),
@@ -181,6 +193,7 @@ impl<F: FileSystem> SegmentManager<F> {
     /// Records that the file system had no space for the next segment.
     pub(super) fn record_space_failure(&mut self) {
         self.space_failure_count += u32::from(self.is_exhausted());
+        self.is_compaction_due = self.space_failure_count > 1;
     }
 
     /// Returns the sealed segments whose unused ends must make room for the next one. That is the last
@@ -192,6 +205,52 @@ impl<F: FileSystem> SegmentManager<F> {
         entries
     }
 
+    /// Records that a checkpoint has made records obsolete.
+    pub(super) fn allow_compaction(&mut self) {
+        self.can_compact = true;
+    }
+
+    /// Returns whether even the unused ends of the segments have not made room for a whole one.
+    pub(super) fn needs_compaction(&self) -> bool {
+        self.is_compaction_due && self.can_compact && self.manifest.open_segments.is_empty()
+    }
+
+    /// `manifest` is [`Self::get_manifest`] with the current checkpoints.
+    pub(super) fn start_compaction(
+        &mut self,
+        manifest: Manifest,
+        abandoned_images: Arc<AbandonedImages>,
+    ) -> Compaction {
+        Compaction {
+            options: self.options,
+            manifest,
+            spare_file_numbers: std::mem::take(&mut self.spare_file_numbers),
+            next_file_number: self.next_file_number,
+            next_group: self.next_compacted_group,
+            abandoned_images,
+            freed_bytes: 0,
+        }
+    }
+
+    /// A compaction that `has_failed` is repeated after the next lack of space.
+    pub(super) fn finish_compaction(&mut self, compaction: Compaction, has_failed: bool) {
+        assert_eq!(
+            compaction.manifest.first_group, self.manifest.first_group,
+            "no batch completes"
+        );
+        self.manifest = compaction.manifest;
+        self.spare_file_numbers.extend(compaction.spare_file_numbers);
+        self.short_file_numbers.extend(list_compacted_files(&self.manifest));
+        self.next_file_number = compaction.next_file_number;
+        self.next_compacted_group = compaction.next_group;
+        self.can_compact = compaction.freed_bytes > 0 || has_failed;
+        // The next preparation then tries a whole segment again.
+        if compaction.freed_bytes > 0 {
+            self.space_failure_count = 1;
+        }
+        self.is_compaction_due = false;
+    }
+
     pub(super) fn has_short_spare_file(&self) -> bool {
         self.spare_file_numbers
             .last()
@@ -201,7 +260,7 @@ impl<F: FileSystem> SegmentManager<F> {
     /// Ends the preparation of `entry`. `file` is `None` if it has failed.
     pub(super) fn finish_preparation(&mut self, entry: SegmentEntry, file: Option<F::File>) {
         if file.is_some() {
-            self.space_failure_count = 0;
+            (self.space_failure_count, self.is_compaction_due) = (0, false);
             self.uncreated_file_number.take_if(|number| *number == entry.file_number);
         }
         // A failed write may have given the segment up meanwhile.
@@ -220,6 +279,10 @@ impl<F: FileSystem> SegmentManager<F> {
         let count = (segment_number - self.first_segment_number) as usize;
         self.spare_file_numbers.extend(self.manifest.drop_segments(count));
         self.first_segment_number = segment_number;
+        if count > 0 {
+            // Short files are removed from the end.
+            self.spare_file_numbers.sort_by_key(|number| self.short_file_numbers.contains(number));
+        }
     }
 
     pub(super) fn allocate_file_number(&mut self) -> u64 {
@@ -243,4 +306,11 @@ impl<F: FileSystem> SegmentManager<F> {
             self.spare_file_numbers.push(entry.file_number);
         }
     }
+}
+
+/// Returns the numbers of all files of the segments that have fragments.
+fn list_compacted_files(manifest: &Manifest) -> BTreeSet<u64> {
+    let files = manifest.list_files();
+    let segments = files.chunk_by(|_, next| next.is_fragment).filter(|files| files.len() > 1);
+    segments.flatten().map(|file| file.sealed.entry.file_number).collect()
 }

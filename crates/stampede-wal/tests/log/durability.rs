@@ -181,7 +181,8 @@ fn checkpoints_bound_the_size_of_the_directory() {
         let partition = PartitionId::from_index(number as usize % PARTITION_TOTAL);
         let checkpoints = vec![(partition, report.cycle_start_segment)];
         report = sync_batch(&mut log, DiskBatch { checkpoints, ..create_batch(number) });
-        assert!(disk.get_byte_count() < 12 * SEGMENT_BYTES as usize);
+        let scratch_bytes = SEGMENT_BYTES as usize / 4;
+        assert!(disk.get_byte_count() - scratch_bytes < 12 * SEGMENT_BYTES as usize);
     }
     assert!(log.get_metrics().checkpoint_count > 100);
 }

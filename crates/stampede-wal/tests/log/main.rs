@@ -1,5 +1,6 @@
 //! The log under power losses, disk failures and damage.
 
+mod compaction;
 mod damage;
 mod durability;
 mod space;

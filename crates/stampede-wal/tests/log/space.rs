@@ -115,9 +115,7 @@ fn log_without_free_space_starts_a_cycle_in_the_segment_in_which_the_last_one_en
     assert_eq!(report.cycle_start_segment, 2);
 }
 
-/// A known issue: only a checkpoint frees a segment, and it needs space first.
 #[test]
-#[should_panic(expected = "no space after the start")]
 fn log_whose_segments_fill_the_file_system_starts() {
     let disk = MemoryFileSystem::new(0);
     let mut log = write_batches(disk.clone(), true, 40);
