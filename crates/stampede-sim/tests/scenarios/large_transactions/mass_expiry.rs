@@ -70,3 +70,16 @@ fn scan_skips_no_overdue_row_that_a_prepared_transaction_has_read() {
     simulation.release_held_messages();
     simulation.wait_for_transaction(ticket).unwrap();
 }
+
+/// Expected to fail: a participant deletes the overdue rows before it votes.
+#[test]
+#[should_panic(expected = "the scan took")]
+fn scan_in_a_participant_skips_a_mass_of_overdue_rows() {
+    let (mut simulation, key, end) = create_expiring_rows();
+    simulation.run_for(end + to_millis(20) - simulation.get_time());
+    let (mut transaction, start) = (create_deposit(&simulation, &[HOME]), simulation.get_time());
+    transaction.scan("holds", &key, &Scan::new());
+    simulation.execute(0, &transaction).unwrap();
+    let latency = simulation.get_time() - start;
+    assert!(latency < to_millis(100), "the scan took {latency:?}");
+}
