@@ -85,8 +85,8 @@ server then closed a connection that was reading as fast as it could. A window o
 this, because the size of a result is unknown until it exists. Credits that return from the socket's worker would leak
 whenever a failover drops a response. So the executing worker paces results of 16 KiB or more at 4 MiB per 4 ms, and the
 socket's worker reports congestion to the others. A test pipelines 600 reads of 1 MB and reads nothing for 400 ms; all
-are answered. The cost is a limit of 1 GB/s for one connection and worker. A burst of multi-partition reads still
-starts before any of its results is counted.
+are answered. The cost is a limit of 1 GB/s for one connection and worker. A burst of multi-partition reads
+starts before any of its results is counted, and has [its own budget](multi-partition-read-bursts.md).
 
 While the socket's worker was stalled it reported nothing, so the other worker went on at 1 GB/s, and a stall of 260 ms
 closed the connection. That worker now acknowledges each large result, and at most 4 MiB are unacknowledged. These credits
