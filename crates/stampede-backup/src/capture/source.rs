@@ -235,9 +235,10 @@ impl Source {
         }
     }
 
+    /// Mere congestion delays no start, because the following streams alone may keep the output congested.
     fn start_streams(&mut self) {
         while self.pass_count < self.max_pass_count
-            && !self.is_withholding
+            && !self.is_paused
             && let Some((partition, stream_id)) = self.queued_streams.pop_front()
         {
             self.streams.insert(partition, Stream::new(stream_id, self.tables.is_empty()));
@@ -288,6 +289,18 @@ mod tests {
             _ => None,
         };
         source.unsent_requests.drain(..).filter_map(get_action).collect()
+    }
+
+    #[test]
+    fn stream_starts_while_the_output_is_only_congested() {
+        let (_reader, output) = io::pipe().unwrap();
+        let writer = Arc::new(Mutex::new(BackupWriter::new(output).unwrap()));
+        writer.lock().unwrap().write_chunk(vec![0; PAUSE_BYTES as usize / 2]).unwrap();
+        let (commands, reports) = (mpsc::unbounded_channel().1, mpsc::unbounded_channel().0);
+        let source = &mut Source::new(commands, reports, writer, Vec::new());
+        source.handle_command(Command::Open(PartitionId(0), 1));
+        assert!(matches!(poll_actions(source)[..], [ImageAction::Start { .. }]));
+        assert!(source.is_withholding);
     }
 
     #[test]
