@@ -141,7 +141,10 @@ async fn load_rows(
     });
     let mut recorder = ImportRecorder::default();
     while let Some((chunk, is_export)) = chunks.recv().await {
-        recorder.record_rows(client, &chunk, is_export).await?;
+        if let Err(error) = recorder.record_rows(client, &chunk, is_export).await {
+            client.check_server_release("an import").await?;
+            return Err(error.into());
+        }
         loader.add(&chunk).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }

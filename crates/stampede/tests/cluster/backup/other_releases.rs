@@ -60,9 +60,12 @@ async fn commands_report_servers_of_an_earlier_release() {
             }
         });
     }
+    let rows_path = get_path(directory.path(), "rows.jsonl");
+    std::fs::write(&rows_path, r#"{"table": "orders", "key": "1", "row": {}}"#).unwrap();
     for arguments in [
         &["backup", "--output", "-"][..],
         &["export"],
+        &["import", &rows_path],
         &["restore", "--input", &path],
         &["feed", "create", "orders", "--table", "orders"],
         &["feed", "delete", "orders"],
