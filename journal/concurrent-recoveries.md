@@ -41,6 +41,12 @@ was paused for 4 s now gives up its primary roles, and for 400 ms needs the pre-
 must serve, since one failure may not stop a partition. In another, C was recovered while A and B were paused or cut off, and no message from a server that knows of it has
 arrived yet. A and B have the same disks, clocks and messages in both runs, so they serve in both. Hence the operator must stop them first.
 
+## A recovery that only the planner knows of
+
+A model tester of this fix saw `recover` trust two copies that an earlier recovery had left out. Only the system partition recorded that lineage, and its planner fenced them after
+the command had reported success. The command now recovers the system partition first, and plans again if the planner has a higher lineage for one of the others.
+The test is `recovery_covers_the_lineages_that_only_the_planner_knows`. A plan without a flag cannot read those records, and may still propose `--trust-disks`.
+
 ## The invariant of one committed log
 
 One of 40,000 random runs reported two committed entries at one index. One was the old lineage's. The other was the survivor's last entry, which the new lineage had

@@ -2,6 +2,7 @@
 
 mod changed_addresses;
 mod moved_copies;
+mod superseded_copies;
 
 use std::time::Instant;
 

@@ -1,5 +1,7 @@
 //! `stampede recover`.
 
+mod superseded_copies;
+
 use std::io::{self, IsTerminal};
 
 use anyhow::ensure;
@@ -12,6 +14,7 @@ use stampede_backup::recovery::{
 use stampede_client::{Client, ClientOptions};
 use stampede_protocol::id::{PartitionId, ServerId};
 
+use self::superseded_copies::wait_for_superseded_copies;
 use super::create_progress_reporter;
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
@@ -54,6 +57,21 @@ impl Arguments {
 /// Shows which partitions have no primary, and forces the recoveries that the flags allow.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.cluster.to_client_options()?;
+    // The second pass has a planner from its start.
+    if !run_pass(&arguments, options.clone(), 0).await? {
+        let is_complete = run_pass(&arguments, options, 1).await?;
+        ensure!(is_complete, "the cluster has changed since the plan was shown; run recover again");
+    }
+    Ok(())
+}
+
+/// Plans and recovers once, after `earlier_count` partitions. Returns false if it has recovered only the
+/// system partition, whose records have made the plan outdated.
+async fn run_pass(
+    arguments: &Arguments,
+    options: ClientOptions,
+    earlier_count: usize,
+) -> anyhow::Result<bool> {
     let plan = plan_recovery(&options, &create_progress_reporter()).await?;
     if !arguments.json {
         print_line(format_plan(&plan))?;
@@ -71,19 +89,31 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             // A lost decision aborts the intent of its idempotency key, in whichever partition.
             record_key_loss(&client, plan.iterate_intact_partitions()).await?;
         }
-        force_recovery(&client, &forced, &create_progress_reporter()).await?;
+        let (system, data): (Vec<_>, Vec<_>) =
+            forced.iter().partition(|plan| plan.partition == PartitionId::SYSTEM);
+        if !system.is_empty() {
+            force_recovery(&client, &system, &create_progress_reporter()).await?;
+            if wait_for_superseded_copies(&client, &data).await? {
+                eprintln!(
+                    "The recovered system partition knows of an earlier recovery. Planning again."
+                );
+                return Ok(false);
+            }
+        }
+        force_recovery(&client, &data, &create_progress_reporter()).await?;
     }
+    let recovered_count = earlier_count + forced.len();
     if arguments.json {
-        print_json(&json!({"plan": plan, "recovered_count": forced.len()}))?;
-    } else if !forced.is_empty() {
-        print_line(format!("Recovered {} partitions.", forced.len()))?;
+        print_json(&json!({"plan": plan, "recovered_count": recovered_count}))?;
+    } else if recovered_count > 0 {
+        print_line(format!("Recovered {recovered_count} partitions."))?;
     } else if !plan.partitions.is_empty() {
         print_line("Nothing was changed.")?;
     }
     let blocked_count =
         remaining.iter().filter(|partition| partition.remedy != Remedy::Wait).count();
     ensure!(!is_acting || blocked_count == 0, "{blocked_count} partitions are still unavailable");
-    Ok(())
+    Ok(true)
 }
 
 async fn confirm_plan(
