@@ -4,7 +4,9 @@
 
 **Cause.** The backups answered pings, so the primary kept its role. Its held outputs counted as in flight, and filled the worker's admission limit.
 
-**Fix.** A primary is stalled once one output has been its oldest for five failure timeouts. Its outputs then do not count, it refuses new work with `unavailable`, and it reports no current member, which `status` shows as unavailable. Resends and status queries are held up to 16 MiB, and then refused. It does not step down: with syncs of over a second, no successor would commit its barrier.
+**Fix.** A primary is stalled once one output has been its oldest for five failure timeouts. Its outputs then do not count, it refuses new work with `overloaded`, and it reports no current member, which `status` shows as unavailable. Resends and status queries are held up to 16 MiB, and then refused. It does not step down: with syncs of over a second, no successor would commit its barrier.
+
+**Failed attempt.** Refusing with `unavailable` made 2,000 writes a second into 250,000 requests, because clients retry that code without a budget while a primary is known.
 
 **Test.** `partition_that_cannot_commit_is_unavailable_and_blocks_no_other`, which failed before.
 

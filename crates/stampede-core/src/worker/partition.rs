@@ -84,7 +84,7 @@ impl Partition {
         // The engine still answers resends and status queries, which no admission limit bounds.
         if self.replica.is_gate_full() && !matches!(request, TransactionRequest::Prepare(_)) {
             let message = format!("partition {} cannot commit: no quorum syncs", frame.partition);
-            let body = ResponseBody::Refused(Error::new(ErrorCode::Unavailable, message));
+            let body = ResponseBody::Refused(Error::new(ErrorCode::Overloaded, message));
             return environment.outbox.respond(client, frame.partition, request_id, body);
         }
         if let Some(partition) = self.borrow_serving(environment, engine) {

@@ -49,7 +49,8 @@ pub(crate) fn check_queue(context: &mut Context, is_stalled: bool) -> Result<(),
 pub(crate) fn check_congestion(context: &mut Context) -> Result<(), Error> {
     if context.primary.is_stalled() {
         let message = "the partition cannot commit: no quorum of its copies syncs the log";
-        return Err(Error::new(ErrorCode::Unavailable, message));
+        // Clients that know a primary would retry `Unavailable` without a budget.
+        return Err(create_overload_error(context, message));
     }
     if context.primary.is_congested() || context.messenger.turn.is_fault_injected(Mark::RequestShed)
     {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stampede_protocol::admin::status::PartitionState;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_sim::{DiskCondition, Options, Simulation};
+use stampede_sim::{DiskCondition, Options, Simulation, Verdict};
 
 use crate::support::*;
 
@@ -26,6 +26,7 @@ fn partition_that_cannot_commit_is_unavailable_and_blocks_no_other() {
             simulation.set_disk_condition(ServerId(server), DiskCondition::Stalled);
         }
         let deposits = [HOME, PARTICIPANT].map(|id| create_deposit(&simulation, &[id]));
+        let sent_count = intercept(&mut simulation, Verdict::Deliver, is_execute_request);
         for _ in 0..7500 {
             simulation.start_transaction(1, &deposits[0]);
             simulation.run_for(Duration::from_micros(200));
@@ -34,8 +35,10 @@ fn partition_that_cannot_commit_is_unavailable_and_blocks_no_other() {
         (0..10).for_each(|_| drop(simulation.execute(0, &deposits[1]).unwrap()));
         assert!(simulation.get_time() - start_time < to_millis(100));
         let failure = simulation.execute(0, &deposits[0]).unwrap_err();
-        assert_eq!(failure.error.code, ErrorCode::Unavailable, "{}", failure.error);
+        assert_eq!(failure.error.code, ErrorCode::Overloaded);
+        assert!(failure.error.message.contains("no quorum"), "{}", failure.error);
         assert_eq!(fetch_partition_state(&mut simulation), PartitionState::Unavailable);
+        assert!(sent_count.get() < 3 * 7500, "the clients sent {} requests", sent_count.get());
 
         simulation.repair_all_faults();
         simulation.run_for(to_millis(2000));
