@@ -217,7 +217,11 @@ impl Client {
         timeout: Duration,
     ) -> Result<(), Error> {
         let request = PlannerRequest::MigrateAndPin { partition, target };
-        self.call_planner(request, Some(timeout)).await.map(drop)
+        let result = self.call_planner(request, Some(timeout)).await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidRequest) {
+            self.check_server_release("a move with a pin").await?;
+        }
+        result.map(drop)
     }
 
     /// Abandons the move of `partition`, if any. A move that has reached its cutover completes.
