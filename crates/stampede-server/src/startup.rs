@@ -123,6 +123,7 @@ async fn start_threads(
         join: Default::default(),
         dial_limiter: Default::default(),
         callbacks: Default::default(),
+        proxy_dials: Default::default(),
         is_reachable: Default::default(),
         full_queue_count: Default::default(),
         guest_queue: Default::default(),

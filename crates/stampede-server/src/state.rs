@@ -23,6 +23,7 @@ use crate::net::callback::Callbacks;
 use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
 use crate::net::join::JoinState;
+use crate::net::proxy::ProxyDials;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
 use crate::worker::{GuestQueue, Message};
@@ -77,6 +78,7 @@ pub(crate) struct ServerState {
     pub join: JoinState,
     pub dial_limiter: DialLimiter,
     pub callbacks: Callbacks,
+    pub proxy_dials: ProxyDials,
     /// Whether peers can connect to the advertised address.
     pub is_reachable: AtomicBool,
     pub workers: Vec<WorkerHandle>,

@@ -8,7 +8,7 @@ mod handshake;
 mod handshake_pool;
 pub(crate) mod join;
 pub(crate) mod listener;
-mod proxy;
+pub(crate) mod proxy;
 pub(crate) mod reachability;
 mod stream;
 

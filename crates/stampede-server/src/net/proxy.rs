@@ -4,10 +4,11 @@
 //! delays no worker, and a slow reader at either end slows only its own connection.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use rustc_hash::FxHashMap;
 use stampede_credentials::Credentials;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::{Caller, ServerIdentity};
@@ -22,6 +23,32 @@ use crate::state::ServerState;
 const BUFFER_BYTES: usize = 64 << 10;
 /// A dial that takes longer than this is accompanied by a request for a callback.
 const CALLBACK_DELAY: Duration = Duration::from_millis(30);
+/// A target that has answered no dial for this long is dialed only once in each such interval.
+const SILENT_DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Paces the dials of silent targets, because each holds one of the server's handshakes.
+#[derive(Default)]
+pub(crate) struct ProxyDials {
+    /// For each target, the first and the last dial since it has answered one.
+    unanswered: Mutex<FxHashMap<ServerId, (Instant, Instant)>>,
+}
+
+impl ProxyDials {
+    fn admit_dial(&self, target: ServerId, now: Instant) -> bool {
+        let mut unanswered = self.unanswered.lock().expect("a panic aborts the process");
+        let (first, last) = unanswered.entry(target).or_insert((now, now));
+        let is_admitted =
+            now - *first < SILENT_DIAL_INTERVAL || now - *last >= SILENT_DIAL_INTERVAL;
+        if is_admitted {
+            *last = now;
+        }
+        is_admitted
+    }
+
+    fn record_answer(&self, target: ServerId) {
+        self.unanswered.lock().expect("a panic aborts the process").remove(&target);
+    }
+}
 
 /// Connects to the peer `target` as `caller`. The address is only what a peer once
 /// announced, so no byte of the client may reach it before it has answered as `target`.
@@ -37,6 +64,9 @@ pub(super) async fn connect_target(
     };
     let address = state.lock_peer_addresses().get(&target).cloned();
     let address = address.ok_or_else(|| create_error("that server is not one of its peers"))?;
+    if !state.proxy_dials.admit_dial(target, Instant::now()) {
+        return Err(create_error("that server does not answer"));
+    }
     let tls = state.credentials.as_deref().map(match caller {
         Caller::Gateway => Credentials::get_peer_tls_config,
         _ => Credentials::get_client_tls_config,
@@ -57,6 +87,7 @@ pub(super) async fn connect_target(
     if identity.info.id != target {
         return Err(create_error(&format!("server {} has its address", identity.info.id)));
     }
+    state.proxy_dials.record_answer(target);
     Ok((transport, identity))
 }
 
@@ -73,4 +104,21 @@ pub(super) async fn forward_bytes(
         copy_bidirectional_with_sizes(&mut client, &mut target, BUFFER_BYTES, BUFFER_BYTES).await;
     state.proxy_count.fetch_sub(1, Ordering::Relaxed);
     result.map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn silent_target_is_dialed_four_times_a_second_until_it_answers() {
+        let (dials, start, target) = (ProxyDials::default(), Instant::now(), ServerId(2));
+        let count_dials = |second: u64| {
+            let times = (0..1000).map(|ms| start + Duration::from_millis(1000 * second + ms));
+            times.filter(|&time| dials.admit_dial(target, time)).count()
+        };
+        assert_eq!([0, 1].map(count_dials), [253, 4]);
+        dials.record_answer(target);
+        assert_eq!(count_dials(2), 253);
+    }
 }
