@@ -17,7 +17,7 @@ Test: `query_that_is_delayed_past_the_retention_never_reports_a_commit_as_aborte
 
 A pause of 71 s outlasted that minute. Keeping expired keys for 30 minutes [filled the memory](late-write-overwrites-its-successor.md#keys-with-a-short-retention).
 The gateway now bounds the delay by its connection's idle time and its own pause, and withholds `aborted` if a commit could have been forgotten within it.
-Adding that time to `age_ms` was rejected: pooled connections would get `expired` after every import.
+That applies only above a total age of one minute, or pooled connections would get `expired` after every import.
 A proxy that holds a query is invisible to a server, so the caller's comparison with `retention_ms` remains for that case.
 
-Tests: `aborted_is_refused_only_if_the_delay_could_hide_an_expired_commit` and `stall_is_reported_until_the_sockets_are_drained`.
+Tests: `aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit` and `stall_is_reported_until_the_sockets_are_drained`.

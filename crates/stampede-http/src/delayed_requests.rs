@@ -35,19 +35,15 @@ pub(crate) async fn check_write(
     if is_safe { Ok(()) } else { Err(create_delay_error(max_delay)) }
 }
 
-/// Refuses the `status` of a key of `age` if an expired commit may have been forgotten within `max_delay`.
-pub(crate) fn check_status(
-    status: &Status,
-    age: Duration,
-    max_delay: Duration,
-) -> Result<(), Error> {
-    match (status, max_delay.checked_sub(KEY_GRACE_PERIOD)) {
-        (Status::Aborted { covered_period: Some(period), .. }, Some(excess))
-            if age.saturating_add(excess) >= *period =>
+/// Returns `status`, or `expired` if a commit of up to `max_age` ago may have been forgotten.
+pub(crate) fn restrict_status(status: Status, max_age: Duration) -> Status {
+    match status {
+        Status::Aborted { covered_period: covered_period @ Some(period), .. }
+            if max_age > period.max(KEY_GRACE_PERIOD) =>
         {
-            Err(create_delay_error(max_delay))
+            Status::Expired { covered_period }
         }
-        _ => Ok(()),
+        status => status,
     }
 }
 
@@ -86,13 +82,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn aborted_is_refused_only_if_the_delay_could_hide_an_expired_commit() {
-        for (period_s, delay_s, is_accepted) in [(3, 59, true), (3, 71, false), (86_400, 71, true)]
-        {
-            let [period, age, delay] = [period_s, 1, delay_s].map(Duration::from_secs);
+    fn aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit() {
+        for (period_s, max_age_s, is_kept) in [(3, 59, true), (70, 71, false), (86_400, 71, true)] {
+            let [period, max_age] = [period_s, max_age_s].map(Duration::from_secs);
             let error = Error::new(ErrorCode::Cancelled, "");
             let status = Status::Aborted { error, covered_period: Some(period) };
-            assert_eq!(check_status(&status, age, delay).is_ok(), is_accepted);
+            assert_eq!(restrict_status(status.clone(), max_age) == status, is_kept);
         }
     }
 }

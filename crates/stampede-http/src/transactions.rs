@@ -1,7 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -14,7 +14,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
-use crate::delayed_requests::{check_status, check_write, compute_max_delay};
+use crate::delayed_requests::{check_write, compute_max_delay, restrict_status};
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -127,10 +127,12 @@ pub(crate) async fn query_status(
         caller?.0.require_level(AccessLevel::ReadWrite)?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-        let age = Duration::from_millis(query.age_ms.unwrap_or_default());
-        let arrival_delay = compute_max_delay(&gateway, &account);
-        let status = query.query_status(&gateway.client).await?;
-        check_status(&status, age, arrival_delay.max(compute_max_delay(&gateway, &account)))?;
+        let (start, max_delay) = (Instant::now(), compute_max_delay(&gateway, &account));
+        let age = query.age_ms.map(Duration::from_millis);
+        let mut status = query.query_status(&gateway.client).await?;
+        if let Some(age) = age {
+            status = restrict_status(status, age + max_delay + start.elapsed());
+        }
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };
     run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))
