@@ -70,9 +70,8 @@ async fn start_threads(
     let start = Instant::now();
     let address = options.resolve_listen_address(&options.listen_address)?;
     let http_address = options.resolve_listen_address(&options.http_listen_address)?;
-    let credentials =
-        options.credentials_directory.as_deref().map(Credentials::load).transpose()?;
-    let credentials = credentials.map(Arc::new);
+    let credentials = options.credentials_directory.as_deref().map(Credentials::load);
+    let credentials = credentials.transpose()?.map(Arc::new);
     let (mut recovery, id) = open_data_directory(&options)?;
     let (port, http_port) = (BoundPort::bind(address)?, BoundPort::bind(http_address)?);
     let info = ServerInfo {
