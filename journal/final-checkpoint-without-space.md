@@ -19,3 +19,6 @@ checkpoint did not fit exited after `--disk-timeout-ms`, as if other copies had 
 
 **Cost.** A stop on a full or hung disk needs an operator or a supervisor's `SIGKILL`. Primaries learn of a backup's limit by a message, so a backup that lags can
 still pass it, and so can a restore by an earlier release's command.
+
+A model tester of this fix could not restore the backup of a full cluster into an identical one, because growth stops only above the limit. The command now allows an eighth
+more, and the servers leave the disk limit to it (`backup_from_just_above_the_disk_limit_restores_with_the_same_limit`).

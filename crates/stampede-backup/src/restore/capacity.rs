@@ -21,6 +21,8 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The capacity for rows varies with a server's buffers, so the data may take this part of the
 /// allowance above the memory limit.
 const MEMORY_ALLOWANCE_BYTES: u64 = 256 << 20;
+/// A server refuses growth only above its disk limit, so its backup may take this part of the margin.
+const DISK_ALLOWANCE_DIVISOR: u64 = 8;
 
 /// Loads every partition, and returns the memory that a copy of each takes.
 pub(super) async fn measure_partitions(
@@ -66,8 +68,11 @@ async fn check_server(
         && let (max_bytes, limit) = report.capacity
         && let data_bytes = report.workers.iter().map(|worker| worker.load.byte_count).sum::<u64>()
         && let required_bytes = data_bytes + added_bytes
-        && required_bytes.saturating_sub(max_bytes)
-            > u64::from(limit == GrowthLimit::Memory) * MEMORY_ALLOWANCE_BYTES
+        && let allowance_bytes = match limit {
+            GrowthLimit::Disk => max_bytes / DISK_ALLOWANCE_DIVISOR,
+            _ => MEMORY_ALLOWANCE_BYTES,
+        }
+        && required_bytes.saturating_sub(max_bytes) > allowance_bytes
     {
         return Err(BackupError::InsufficientCapacity { server, limit, required_bytes, max_bytes });
     }

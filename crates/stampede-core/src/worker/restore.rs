@@ -3,6 +3,7 @@
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::VersionedMutation;
+use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use stampede_replication::{Replica, apply_restore_request};
 
@@ -65,8 +66,10 @@ fn check_request(
     if disk.batch.sequence - disk.report.sequence > MAX_UNSYNCED_BATCH_COUNT {
         return Err(Error::new(ErrorCode::Overloaded, "the disk is behind"));
     }
+    // The command has checked the disk limit, with an allowance.
     if let Some((server, limit)) =
         environment.view.limits.find_reached_limit(replica.get_configuration(), &environment.turn)
+        && limit != GrowthLimit::Disk
     {
         return Err(Error::new(
             ErrorCode::OutOfMemory,

@@ -27,9 +27,25 @@ async fn final_checkpoint_is_retried_beyond_the_disk_timeout_until_another_signa
 
 #[tokio::test]
 async fn restore_beyond_the_disk_limit_is_refused_before_it_closes_a_partition() {
+    // More than a primary stages fits, but not what a server then holds.
+    let (target, path, _directory) = create_backup_and_target(100).await;
+    let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
+    assert_command_fails(&arguments, "its disk limit allows 6291456").await;
+    target.connect().await.execute(&create_increment("key")).await.unwrap();
+}
+
+#[tokio::test]
+async fn backup_from_just_above_the_disk_limit_restores_with_the_same_limit() {
+    let (target, path, _directory) = create_backup_and_target(66).await;
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    assert!(target.connect().await.get(("rows", "65")).await.unwrap().is_some());
+}
+
+/// Returns an empty cluster with room for 6 MiB, and a backup of `row_count` rows of 100 KiB.
+async fn create_backup_and_target(row_count: usize) -> (TestCluster, String, tempfile::TempDir) {
     let (source, directory) = (start_memory_cluster(&[]).await, tempfile::tempdir().unwrap());
     let (client, text) = (source.connect().await, "x".repeat(100 << 10));
-    for index in 0..100 {
+    for index in 0..row_count {
         let mut transaction = Transaction::new();
         transaction.update(("rows", &*index.to_string())).set("text", &*text);
         client.execute(&transaction).await.unwrap();
@@ -37,13 +53,10 @@ async fn restore_beyond_the_disk_limit_is_refused_before_it_closes_a_partition()
     let path = directory.path().join("backup").display().to_string();
     run_on_cluster(&source, &["backup", "--output", &path]).await;
     drop(source);
-    // This limit allows 6 MiB: more than a primary stages, and less than a server then holds.
     let target = TestCluster::start_with(|options| {
         options.durability = Durability::Memory;
         options.server_arguments.push("--disk-limit=72MiB".to_owned());
     })
     .await;
-    let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
-    assert_command_fails(&arguments, "its disk limit allows 6291456").await;
-    target.connect().await.execute(&create_increment("key")).await.unwrap();
+    (target, path, directory)
 }
