@@ -31,5 +31,6 @@ the released manual recommends filled 128 MiB in 110 s, and a key that was reuse
 
 The gateway now bounds a request's delay by the time since the previous response on its connection, plus its own pause. If that exceeds the retention,
 it inspects the key, and answers `outcome_unknown` if the key was used or the delay exceeds the minute for which that is known. A caller that still
-waits resends. This costs one round trip for such a write, and a resend for a key that is reused on an idle connection. A delay before a proxy stays invisible.
+waits resends. This costs one round trip for such a write, and a resend for a key that is reused on an idle connection. A delay in a proxy stays invisible: on a new connection, a delayed copy
+and a deliberate reuse of an expired key are the same bytes.
 Test: `expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused`.

@@ -1,6 +1,6 @@
 """An empty server joins another cluster if the only seed that answers belongs to it.
 
-Its seeds are the three production servers, which are down for 10 s, and one of staging. With --control production stays up.
+Its seeds are one production server, which is down for 10 s, and one of staging. With --control production stays up.
 """
 
 import time
@@ -18,9 +18,9 @@ def main() -> tuple[bool, str]:
         production.stop_servers()
     # The seeds still list a retired server 9, whose address staging now uses.
     production.addresses[9] = staging.addresses[1]
-    production.server_ids.append(9)
+    server_ids, production.server_ids = production.server_ids, [1, 9]
     production.start_servers(4)
-    production.server_ids.remove(9)
+    production.server_ids = server_ids
     if not IS_CONTROL:
         time.sleep(10)
         production.start_servers()
