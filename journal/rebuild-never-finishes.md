@@ -8,4 +8,4 @@
 
 **Tests.** `backup_is_rebuilt_at_a_long_round_trip`, `backup_is_rebuilt_although_writes_fill_most_of_the_replication_window`, `image_ends_although_appends_outpace_its_pass` and `scan_ends_although_appends_outpace_it`.
 
-**Cost.** Images may queue 75 ms instead of 50 ms on a saturated link. Ascending inserts below an existing higher sort key of the same group are still visited, so a pass must be faster than those.
+**Cost.** Images may queue 75 ms instead of 50 ms on a saturated link. Ascending inserts below an existing higher sort key of the same group are still visited, so a pass must be faster than those (the expected failure `image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass`).

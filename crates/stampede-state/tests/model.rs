@@ -197,13 +197,18 @@ fn image_of_a_written_primary_is_its_committed_state() {
     }
 }
 
-#[test]
-fn image_ends_although_appends_outpace_its_pass() {
+/// Inserts five ascending sort keys for each record that the pass reads. The first entry also writes
+/// `initial_sort_keys` to their group.
+fn assert_image_ends_during_inserts(initial_sort_keys: &[&[u8]]) {
     let (mut state, mut image) = (PartitionState::new(1), PartitionState::new(2));
     let mut reader = ImageReader::default();
     let is_complete = (1..20_u64).any(|index| {
         let (mut payload, mut part) = (Vec::new(), Vec::new());
         EntryWriter::new(&mut state, &mut payload, index, index - 1).write_accesses(|output| {
+            for &sort_key in initial_sort_keys.iter().filter(|_| index == 1) {
+                let key = Key { group: b"events", sort_key };
+                AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
+            }
             for number in 0..5 {
                 let key = Key { group: b"events", sort_key: &[index as u8, number] };
                 AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
@@ -216,6 +221,18 @@ fn image_ends_although_appends_outpace_its_pass() {
     });
     assert!(is_complete, "the pass has not ended");
     assert_eq!(read_contents(&image), read_contents(&state));
+}
+
+#[test]
+fn image_ends_although_appends_outpace_its_pass() {
+    assert_image_ends_during_inserts(&[]);
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the pass has not ended")]
+fn image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass() {
+    assert_image_ends_during_inserts(&[&[u8::MAX]]);
 }
 
 #[test]

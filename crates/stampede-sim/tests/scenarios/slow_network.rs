@@ -100,22 +100,39 @@ fn server_is_demoted_for_repeated_stalls_but_not_for_one() {
     assert!(substitutes.len() >= 3, "{} roles went to {substitutes:?}", primaries.len());
 }
 
+/// Lets the first `stalled_count` servers run for 3 ms in every 43, for a second. Returns the servers
+/// that have no primary afterward.
+fn list_demoted_after_stalls(server_count: u32, stalled_count: u32) -> Vec<ServerId> {
+    let options = Options { partition_count: 24, ..Options::new(1, server_count as usize) };
+    let mut simulation = Simulation::new(options);
+    simulation.run_for(Duration::from_secs(2));
+    let servers = (1..=stalled_count).map(ServerId);
+    for _ in 0..23 {
+        servers.clone().for_each(|server| simulation.pause_server(server));
+        simulation.run_for(to_millis(40));
+        servers.clone().for_each(|server| simulation.resume_server(server));
+        simulation.run_for(to_millis(3));
+    }
+    let mut demoted = simulation.list_servers();
+    demoted.retain(|&server| list_primaries(&simulation, server).is_empty());
+    demoted
+}
+
 #[test]
 fn server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall() {
-    for stalled_count in [1, SERVER_COUNT] {
-        let options = Options { partition_count: 24, ..Options::new(1, SERVER_COUNT as usize) };
-        let mut simulation = Simulation::new(options);
-        simulation.run_for(Duration::from_secs(2));
-        let servers = (1..=stalled_count).map(ServerId);
-        for _ in 0..23 {
-            servers.clone().for_each(|server| simulation.pause_server(server));
-            simulation.run_for(to_millis(40));
-            servers.clone().for_each(|server| simulation.resume_server(server));
-            simulation.run_for(to_millis(3));
-        }
-        let mut demoted = simulation.list_servers();
-        demoted.retain(|&server| list_primaries(&simulation, server).is_empty());
-        assert_eq!(demoted, Vec::from_iter((stalled_count == 1).then_some(ServerId(1))));
+    assert_eq!(list_demoted_after_stalls(SERVER_COUNT, 1), [ServerId(1)]);
+    assert_eq!(list_demoted_after_stalls(SERVER_COUNT, SERVER_COUNT), []);
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the stalling server has kept its primaries")]
+fn server_that_rarely_runs_is_demoted_in_a_cluster_of_three_or_four() {
+    for server_count in [4, 3] {
+        assert!(
+            list_demoted_after_stalls(server_count, 1).contains(&ServerId(1)),
+            "the stalling server has kept its primaries in a cluster of {server_count}"
+        );
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::id::ServerId;
 use stampede_sim::{Options, Simulation};
 
 use super::{Migration, PARTITION};
@@ -49,6 +50,13 @@ fn move_finishes_when_the_write_rate_exceeds_the_link_bandwidth() {
     }
 }
 
+/// Returns whether `primary` reports that it has abandoned a move because of the write rate.
+fn has_abandoned_move(simulation: &Simulation, primary: ServerId) -> bool {
+    let (replica, environment) = simulation.get_replica(primary, PARTITION).unwrap();
+    let failure = environment.inspect(replica).get_report().unwrap().failure;
+    failure.is_some_and(|reason| reason.contains("slower than the partition's write rate"))
+}
+
 #[test]
 fn automatic_move_over_a_slow_link_ends_with_a_reason_and_delays_no_write() {
     let Migration { mut simulation, source, planner, .. } = create_migration(200, 500_000);
@@ -57,10 +65,30 @@ fn automatic_move_over_a_slow_link_ends_with_a_reason_and_delays_no_write() {
     let epoch = simulation.get_replica(source, PARTITION).unwrap().0.get_epoch();
     simulation.start_planner_request(0, PlannerRequest::SetDraining(members[1], true));
     let latency = write_until(&mut simulation, |simulation| {
-        let (replica, environment) = simulation.get_replica(source, PARTITION).unwrap();
+        let (replica, _) = simulation.get_replica(source, PARTITION).unwrap();
         assert_eq!(replica.get_epoch(), epoch, "no false failover");
-        let failure = environment.inspect(replica).get_report().unwrap().failure;
-        failure.is_some_and(|reason| reason.contains("slower than the partition's write rate"))
+        has_abandoned_move(simulation, source)
     });
     assert!(latency < to_millis(20), "the move slowed the writer");
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the drain has abandoned the move")]
+fn automatic_move_finishes_when_the_write_rate_exceeds_the_link_bandwidth() {
+    let Migration { mut simulation, source, planner, .. } = create_migration(200, 500_000);
+    let members = simulation.get_members(PARTITION);
+    members.into_iter().for_each(|member| simulation.throttle_link(member, planner, 500_000));
+    simulation.start_planner_request(0, PlannerRequest::SetDraining(members[1], true));
+    let has_moved =
+        |simulation: &Simulation| !simulation.get_members(PARTITION).contains(&members[1]);
+    write_until(&mut simulation, |simulation| {
+        has_moved(simulation) || has_abandoned_move(simulation, source)
+    });
+    let has_moved_under_load = has_moved(&simulation);
+    assert!(
+        simulation.run_until(Duration::from_secs(120), has_moved),
+        "the idle partition has not moved"
+    );
+    assert!(has_moved_under_load, "the drain has abandoned the move until the writes ended");
 }
