@@ -126,7 +126,12 @@ impl<W: Workload> ClientSession<W> {
                 let writes = (results.ok()).and_then(|results| {
                     self.workload.decide_writes(&mut pending.request, &results)
                 });
-                match writes.map(|writes| transaction.write(writes)) {
+                // `write` requires an operation, and a read-only transaction has none.
+                let buffer_writes = |writes: &Transaction| match writes.get_operation_count() {
+                    0 => Ok(()),
+                    _ => transaction.write(writes),
+                };
+                match writes.map(buffer_writes) {
                     Some(Ok(())) => {
                         self.clients.get_machine(pending.client_index).commit(transaction, pending)
                     }

@@ -134,6 +134,7 @@ async fn random_faults_leave_strictly_serializable_histories() {
     for mode in ["--durability memory", "--overlap"] {
         let report = run_audited_scenario(&format!("faults {mode} --rate 400 --duration 3")).await;
         assert!(report["fault_count"].as_u64() > Some(0), "{report}");
+        assert!(!report.to_string().contains("invalid_request"), "{report}");
     }
 }
 
