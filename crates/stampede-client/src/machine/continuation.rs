@@ -169,7 +169,8 @@ impl<T> ClientMachine<T> {
                 return self.run_step(token, transaction, step);
             }
             Step::Reserve(check_index) => {
-                let reads = state.restart();
+                let partition_count = self.get_partition_count();
+                let (reads, check_index) = state.restart(check_index, partition_count);
                 return self.start_reservation(token, transaction, session, reads, check_index);
             }
             Step::Emit(event) => {

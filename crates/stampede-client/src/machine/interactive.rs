@@ -2,6 +2,8 @@
 //!
 //! The state is a sequence of [`Step`]s. It sends nothing itself.
 
+use std::collections::BTreeSet;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
@@ -12,6 +14,7 @@ use super::diagnosis::{
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
+use super::reserved_reads::select_reserved_reads;
 use super::validate_user_operations;
 use super::workspace::Workspace;
 use crate::options::TransactionOptions;
@@ -155,6 +158,8 @@ pub(super) struct InteractiveState {
     pub has_unconfirmed_reads: bool,
     attempt_count: u32,
     workspace: Workspace,
+    /// The encoded reads whose checks have failed in any attempt.
+    outdated_reads: BTreeSet<Vec<u8>>,
     /// The number of requests from which the cached reads stem. One request reads atomically.
     fetch_count: u32,
     /// The number of the attempt's calls of [`Self::start_read`].
@@ -372,16 +377,24 @@ impl InteractiveState {
         Step::Validate(reads)
     }
 
-    /// Begins the next attempt. Returns the reads of the last one, in the order of their checks.
-    pub fn restart(&mut self) -> Transaction {
-        let mut reads = Transaction::new();
-        for (read, _) in std::mem::take(&mut self.workspace).iterate_used_reads() {
-            reads.push(&read);
-        }
+    /// Begins the next attempt. Returns the reads of the last one that it reserves, and the index among
+    /// them of the read whose check had `check_index`.
+    pub fn restart(
+        &mut self,
+        check_index: Option<u32>,
+        partition_count: u16,
+    ) -> (Transaction, Option<u32>) {
+        let workspace = std::mem::take(&mut self.workspace);
+        let outdated =
+            check_index.and_then(|index| workspace.iterate_used_reads().nth(index as usize));
+        let outdated = outdated.map(|(read, _)| read.bytes);
+        self.outdated_reads.extend(outdated.map(<[u8]>::to_vec));
+        let reads = select_reserved_reads(&workspace, &self.outdated_reads, partition_count);
+        let check_index = reads.iterate().position(|read| Some(read.bytes) == outdated);
         self.attempt_count += 1;
         self.write_failure = None;
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
-        reads
+        (reads, check_index.map(|index| index as u32))
     }
 
     /// Caches the rows that a reservation returned. Without them the attempt reads them itself.

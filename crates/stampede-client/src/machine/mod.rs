@@ -26,6 +26,7 @@ mod pacer;
 mod request_window;
 mod requests;
 mod reservation;
+mod reserved_reads;
 mod router;
 mod workspace;
 

@@ -362,3 +362,29 @@ fn in_doubt_intents_on_a_large_row_refuse_no_unrelated_write() {
         simulation.execute(0, &unrelated).unwrap();
     }
 }
+
+#[test]
+fn reads_above_the_reservation_limit_do_not_starve_beside_a_writer() {
+    // The contended row is either the smallest or the largest one.
+    for padding_bytes in [0, 950_000] {
+        let mut options = Options::new(1, 3);
+        options.cpu.kilobyte_cost = Duration::from_micros(1);
+        let mut simulation = create_cluster(options);
+        let (key, mut account) = (simulation.find_key(HOME), Transaction::new());
+        account.put((TABLE, &key), &Row::new().with("padding", vec![0_u8; padding_bytes]));
+        simulation.execute(0, &account).unwrap();
+        let mut reads = vec![create_account_reads(&simulation, &[HOME])];
+        for index in 0..40 {
+            let (table, mut write, mut read) =
+                (format!("t{index}"), Transaction::new(), Transaction::new());
+            write.put((&*table, &key), &Row::new().with("padding", vec![0_u8; 900_000]));
+            simulation.execute(0, &write).unwrap();
+            read.scan(&table, &key, &Scan::new());
+            reads.push(read);
+        }
+        let mut loops = create_loops(&simulation, 1, &[HOME], 1);
+        loops.push(TransactionLoop::new(2, &reads, &create_deposit(&simulation, &[HOME])));
+        run_loops(&mut simulation, &mut loops, to_millis(800));
+        assert!(loops.iter().all(|transaction_loop| transaction_loop.commit_count > 0));
+    }
+}
