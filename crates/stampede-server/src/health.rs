@@ -119,8 +119,10 @@ pub(crate) async fn report_lost_quorums(state: Arc<ServerState>) {
             is_reported = true;
             tracing::error!(
                 partition_count,
-                "partitions have no quorum and refuse work; start the servers that `stampede status` \
-                 shows as down, or run `stampede recover` if a server or its disk is lost"
+                "partitions have no quorum that this server reaches, so it refuses their work. If \
+                 `stampede status` shows them as available, check this server's network and disk. \
+                 Otherwise start the servers that are down, and only if the partitions then stay \
+                 unavailable or a disk is lost, see `stampede recover`"
             );
         }
     }

@@ -185,6 +185,9 @@ pub(super) struct Links {
     first_serial: u32,
     /// Whether any handshake has ever failed for its credentials.
     pub has_seen_rejection: bool,
+    /// The rejection of the credentials by a proxy, or by a server while no link was responsive, unless a
+    /// handshake has succeeded since.
+    pub last_rejection: Option<Error>,
 }
 
 impl Links {
@@ -201,6 +204,7 @@ impl Links {
             next_check_at: Timestamp::NEVER,
             first_serial: 0,
             has_seen_rejection: false,
+            last_rejection: None,
         }
     }
 
@@ -474,6 +478,7 @@ impl Links {
         link.state = State::Connected;
         link.failure_count = 0;
         link.last_error = None;
+        self.last_rejection = None;
         self.handle_input(index, now);
     }
 
@@ -528,6 +533,13 @@ impl Links {
         link.mark_suspected(now);
         let message = format!("connection to {} failed: {}", link.address, error.message);
         link.last_error = Some(Error::new(error.code, message));
+        let link = &self.links[index as usize];
+        if error.code == ErrorCode::Unauthenticated
+            && link.server.is_some()
+            && (link.proxy.is_some() || !self.has_responsive_link())
+        {
+            self.last_rejection.clone_from(&link.last_error);
+        }
     }
 
     pub fn close_link(&mut self, index: LinkIndex) {

@@ -584,6 +584,8 @@ impl Router {
         let links = self.list_links(partition);
         let (responsive_links, failed_links): (Vec<_>, Vec<_>) =
             links.into_iter().partition(|&link| self.links.is_responsive(link));
+        let is_at_connection_limit = (failed_links.iter())
+            .any(|&link| self.find_link_error(link, ErrorCode::Overloaded).is_some());
         let describe_failure = |link| match self.links.get_last_error(link) {
             Some(error) => error.message.clone(),
             None => format!("{} did not respond", self.links.get_address(link)),
@@ -605,6 +607,8 @@ impl Router {
         // Only a replica that answers is evidence of a lost quorum.
         let summary = if responsive_links.is_empty() {
             format!("this client reaches none of servers {replicas:?}")
+        } else if is_at_connection_limit {
+            format!("some of servers {replicas:?} accept no further connection")
         } else {
             format!(
                 "it needs two current copies among servers {replicas:?}; if those are running, see \

@@ -66,6 +66,8 @@ pub struct Harness {
     /// Servers that receive and send nothing.
     pub silent_servers: BTreeSet<u32>,
     dead_servers: BTreeSet<u32>,
+    /// The servers that refuse handshakes, also as proxies, each with its error code.
+    pub handshake_errors: BTreeMap<u32, ErrorCode>,
     /// The addresses that the routing table has in place of the original ones.
     pub new_addresses: BTreeMap<ServerId, String>,
     /// The cluster that each server reports in its handshake.
@@ -113,6 +115,7 @@ impl Harness {
             partition_count: 1,
             silent_servers: BTreeSet::new(),
             dead_servers: BTreeSet::new(),
+            handshake_errors: BTreeMap::new(),
             new_addresses: BTreeMap::new(),
             clusters: BTreeMap::new(),
             connections: BTreeMap::new(),
@@ -145,8 +148,12 @@ impl Harness {
             let (mut connects, mut sends) = (Vec::new(), Vec::new());
             self.machine.drain_output(|output| match output {
                 Output::Connect(id, address) => connects.push((id, address.parse().unwrap())),
-                // The proxy never answers.
-                Output::ConnectProxy(..) => {}
+                // A proxy answers only to refuse the handshake.
+                Output::ConnectProxy(id, address, _) => {
+                    let proxy = address.parse().unwrap();
+                    connects
+                        .extend(self.handshake_errors.contains_key(&proxy).then_some((id, proxy)));
+                }
                 Output::Send(id, bytes) => sends.push((id, std::mem::take(bytes))),
                 Output::Close(id) => drop(self.connections.remove(&id)),
             });
@@ -163,6 +170,8 @@ impl Harness {
     fn accept_connection(&mut self, connection: ConnectionId, server: u32) {
         if self.dead_servers.contains(&server) {
             self.machine.handle_disconnected(connection, create_error(ErrorCode::Unavailable));
+        } else if let Some(&code) = self.handshake_errors.get(&server) {
+            self.machine.handle_disconnected(connection, create_error(code));
         } else if !self.silent_servers.contains(&server) {
             self.connections.insert(connection, server);
             let info = create_server_info(server);

@@ -10,3 +10,4 @@ mod pacing;
 mod routing;
 mod seeds;
 mod slow_paths;
+mod unavailability;

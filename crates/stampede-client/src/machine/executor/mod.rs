@@ -307,10 +307,12 @@ impl<C> Executor<C> {
             }
             (_, Some(error), _) => error.clone(),
             (State::Unsent, _, Some(error)) if !may_commit => Error::clone(error),
-            _ => Error::new(
-                ErrorCode::Unavailable,
-                self.router.describe_unavailability(request.partition),
-            ),
+            _ => self.router.links.last_rejection.clone().unwrap_or_else(|| {
+                Error::new(
+                    ErrorCode::Unavailable,
+                    self.router.describe_unavailability(request.partition),
+                )
+            }),
         };
         self.abandon_request(slot, error);
     }
