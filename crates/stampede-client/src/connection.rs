@@ -5,7 +5,7 @@ use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{Frame, write_frame};
 use stampede_protocol::handshake::ServerIdentity;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
@@ -76,13 +76,22 @@ impl BufferedStream {
 impl Connection {
     /// Connects to `address` with the credentials and the timeout of `options`.
     pub async fn connect(address: &str, options: &ClientOptions) -> Result<Self, Error> {
+        Self::connect_with_target(address, None, options).await
+    }
+
+    /// Like [`Self::connect`]. With a `target`, the server at `address` is a proxy for that server.
+    pub async fn connect_with_target(
+        address: &str,
+        target: Option<ServerId>,
+        options: &ClientOptions,
+    ) -> Result<Self, Error> {
         let call_timeout = options.settings.timeout;
         // Each address of a host name has its own timeout.
         let socket = connect_socket(address, options.settings.connection_timeout.min(call_timeout));
         let socket =
             socket.await.map_err(|error| name_address(address, convert_io_error(error)))?;
         let (stream, identity) =
-            run_with_timeout(address, call_timeout, open_stream(socket, options)).await?;
+            run_with_timeout(address, call_timeout, open_stream(socket, target, options)).await?;
         Ok(Self { stream, identity, address: address.to_owned(), call_timeout, last_request_id: 0 })
     }
 
@@ -140,6 +149,7 @@ impl Connection {
 
 async fn open_stream(
     socket: tokio::net::TcpStream,
+    target: Option<ServerId>,
     options: &ClientOptions,
 ) -> Result<(BufferedStream, ServerIdentity), Error> {
     let transport: Box<dyn Transport> = match &options.tls {
@@ -152,7 +162,7 @@ async fn open_stream(
         }
     };
     let mut stream = BufferedStream { transport, input: Vec::new(), consumed: 0 };
-    stream.write(&encode_hello(&options.token, None)).await?;
+    stream.write(&encode_hello(&options.token, target)).await?;
     loop {
         let mut remainder = stream.input.as_slice();
         if let Some(identity) = read_hello_reply(&mut remainder)? {

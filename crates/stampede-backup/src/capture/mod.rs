@@ -6,7 +6,7 @@
 //! log a marker before they handle a message that was sent after it, so the cut holds whole
 //! transactions. If a stream breaks before its marker, it starts again and a new marker is used.
 
-mod connection;
+pub(crate) mod connection;
 mod source;
 mod stream;
 
@@ -16,6 +16,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
+use rand::seq::IteratorRandom;
 use stampede_client::{Client, ClientOptions, Target};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
@@ -33,6 +34,8 @@ use crate::file::{BackupWriter, Index, get_unix_time};
 use crate::{BackupError, BackupInfo, ReportProgress};
 
 const MAX_ATTEMPT_COUNT: usize = 12;
+/// The number of proxies that one connection attempt tries.
+const PROXY_CANDIDATE_COUNT: usize = 8;
 /// How long failed streams wait for a failover and a new route.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// How long the streams may deliver no marker before those that lack it count as broken.
@@ -308,8 +311,15 @@ impl Capture {
                     self.writer.clone(),
                     self.tables.clone(),
                 );
+                // A failed server is chosen again only after every copy has failed.
+                let needs_proxy = state.failed_servers.contains(&server.id);
+                let proxies =
+                    routing.servers.values().filter(|proxy| needs_proxy && proxy.id != server.id);
+                let proxy_addresses = (proxies.map(|proxy| proxy.address.clone()))
+                    .choose_multiple(&mut rand::rng(), PROXY_CANDIDATE_COUNT);
                 self.source_tasks.spawn(source.run(
                     server.clone(),
+                    proxy_addresses,
                     self.cluster_id,
                     self.options.clone(),
                 ));

@@ -14,7 +14,7 @@ use stampede_protocol::routing::ServerInfo;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
-use super::connection::connect_to_member;
+use super::connection::connect_by_any_path;
 use super::stream::{Event, Stream, StreamError};
 use crate::error::create_unavailable_error;
 use crate::file::BackupWriter;
@@ -90,8 +90,18 @@ impl Source {
     }
 
     /// Runs until the command channel closes. If the connection fails first, so does every stream.
-    pub async fn run(mut self, server: ServerInfo, cluster_id: ClusterId, options: ClientOptions) {
-        let Err(error) = self.serve_connection(&server, cluster_id, &options).await else { return };
+    pub async fn run(
+        mut self,
+        server: ServerInfo,
+        proxy_addresses: Vec<String>,
+        cluster_id: ClusterId,
+        options: ClientOptions,
+    ) {
+        let Err(error) =
+            self.serve_connection(&server, &proxy_addresses, cluster_id, &options).await
+        else {
+            return;
+        };
         self.commands.close();
         while let Some(command) = self.commands.recv().await {
             self.handle_command(command);
@@ -107,12 +117,14 @@ impl Source {
     async fn serve_connection(
         &mut self,
         server: &ServerInfo,
+        proxy_addresses: &[String],
         cluster_id: ClusterId,
         options: &ClientOptions,
     ) -> Result<(), Error> {
         let create_silence_error =
             || create_unavailable_error(format!("{} is silent", server.address));
-        let mut connection = connect_to_member(server, cluster_id, options).await?;
+        let mut connection =
+            connect_by_any_path(server, proxy_addresses, cluster_id, options).await?;
         let mut keepalive = interval(KEEPALIVE_INTERVAL);
         keepalive.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut silent_interval_count, mut buffered_bytes, mut is_open) = (0, 0, true);

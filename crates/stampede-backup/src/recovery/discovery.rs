@@ -13,11 +13,12 @@ use stampede_client::{ClientOptions, Connection};
 use stampede_protocol::admin::ServerRequest;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::routing::{Route, RoutingTable, ServerInfo};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::capture::connection::connect_to_member;
 use crate::error::{create_response_error, create_unavailable_error};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -88,6 +89,12 @@ impl ReachableServers {
         }
         self.routing.servers.extend(table.servers);
         self.connections.insert(connection.get_identity().info.id, connection);
+    }
+
+    pub fn get_cluster_id(&self) -> ClusterId {
+        let cluster =
+            self.connections.values().find_map(|connection| connection.get_identity().cluster);
+        cluster.expect("discovery finds a server of a cluster").id
     }
 
     /// Returns what each server says of itself.
@@ -180,9 +187,13 @@ async fn inspect_server(
 }
 
 /// Gives each of `servers` the addresses of all, so that any of them can hold an election together.
-pub async fn share_addresses(options: &ClientOptions, servers: &[ServerInfo]) -> Result<(), Error> {
+pub(super) async fn share_addresses(
+    options: &ClientOptions,
+    cluster_id: ClusterId,
+    servers: &[ServerInfo],
+) -> Result<(), Error> {
     let send_addresses = async |server: &ServerInfo| {
-        let mut connection = Connection::connect(&server.address, options).await?;
+        let mut connection = connect_to_member(server, None, cluster_id, options).await?;
         let request = RequestBody::Server(ServerRequest::SetAddresses(servers.to_vec()));
         connection.call(PartitionId::NONE, request).await
     };

@@ -13,13 +13,12 @@ use serde::Serialize;
 use stampede_client::{Client, ClientOptions, Target};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
+use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::routing::{Route, ServerInfo};
 use tokio::time::Instant;
 
-use self::discovery::ReachableServers;
-pub use self::discovery::share_addresses;
+use self::discovery::{ReachableServers, share_addresses};
 pub use self::plan::{ConflictingCopy, Continuation, PartitionPlan, Remedy, plan_partition};
 use crate::cluster::{
     REQUEST_CONCURRENCY, advance_server_generations, call_replica, end_uncertain_generations,
@@ -37,6 +36,8 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 /// The state of a cluster, as far as its reachable servers know it.
 #[derive(Clone, Debug, Serialize)]
 pub struct RecoveryPlan {
+    #[serde(skip)]
+    cluster_id: ClusterId,
     /// The number of partitions, the system partition included.
     pub partition_count: usize,
     /// The servers that answer.
@@ -50,6 +51,23 @@ pub struct RecoveryPlan {
 }
 
 impl RecoveryPlan {
+    /// Gives the inspected servers each other's addresses, and returns a client for [`force_recovery`].
+    /// Fails if their addresses, or those of `options`, now lead to another cluster.
+    pub async fn prepare_recovery(&self, options: ClientOptions) -> Result<Client, Error> {
+        share_addresses(&options, self.cluster_id, &self.reachable_servers).await?;
+        let client = Client::new(options)?;
+        // A client may not become ready without a planner.
+        client.get_routing().await?;
+        let (expected_id, actual_id) = (self.cluster_id, client.get_known_cluster_id().await?);
+        if actual_id != expected_id {
+            let message = format!(
+                "the plan is for cluster {expected_id}, but cluster {actual_id} has answered"
+            );
+            return Err(Error::new(ErrorCode::ClusterChanged, message));
+        }
+        Ok(client)
+    }
+
     /// Iterates over the data partitions that have a primary, or can elect one themselves.
     pub fn iterate_intact_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         let blocked = self.partitions.iter().filter(|plan| plan.remedy != Remedy::Wait);
@@ -81,6 +99,7 @@ pub async fn plan_recovery(
         BTreeSet::from_iter(servers.routing.servers.keys().chain(named).copied());
     unreachable_servers.retain(|server| !servers.connections.contains_key(server));
     Ok(RecoveryPlan {
+        cluster_id: servers.get_cluster_id(),
         partition_count,
         reachable_servers: servers.list_servers(),
         unreachable_servers: unreachable_servers.into_iter().collect(),

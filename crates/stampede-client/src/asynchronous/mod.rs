@@ -185,6 +185,11 @@ impl Client {
     /// Returns the id of the cluster that the client uses.
     pub async fn get_cluster_id(&self) -> Result<ClusterId, Error> {
         self.wait_until_ready(None).await?;
+        self.get_known_cluster_id().await
+    }
+
+    /// Like [`Self::get_cluster_id`], but fails instead of waiting. Any response makes the id known.
+    pub async fn get_known_cluster_id(&self) -> Result<ClusterId, Error> {
         let id = self.access_machine(|machine| machine.get_cluster_id()).await?;
         id.ok_or_else(|| create_transport_error("no server has named its cluster"))
     }

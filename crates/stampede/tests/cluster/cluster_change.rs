@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_backup::recovery::plan_recovery;
 use stampede_backup::{Backup, capture_backup};
 use stampede_client::machine::ClusterBinding;
 use stampede_client::{Client, ClientOptions, Connection, ErrorCode};
@@ -156,4 +157,21 @@ async fn backup_takes_nothing_from_another_cluster_at_the_address_of_a_dead_serv
     assert_eq!(Backup::open(file, report).unwrap().count_rows(report).await.unwrap(), 100);
     let connection = Connection::connect(&options.addresses[0], &options).await.unwrap();
     assert_eq!(Some(info.cluster), connection.get_identity().cluster);
+}
+
+#[tokio::test]
+async fn recovery_plan_is_not_applied_to_another_cluster() {
+    let mut cluster = TestCluster::start().await;
+    let options = ClientOptions::new(cluster.get_addresses());
+    let plan = plan_recovery(&options, &|_, _, _| {}).await.unwrap();
+    plan.prepare_recovery(options.clone()).await.unwrap();
+
+    let foreign_cluster = TestCluster::start().await;
+    let result = plan.prepare_recovery(ClientOptions::new(foreign_cluster.get_addresses())).await;
+    assert_eq!(result.map(drop).unwrap_err().code, ErrorCode::ClusterChanged);
+
+    cluster.kill_all();
+    let _replacement = OtherCluster::start(cluster.get_servers()).await;
+    let error = plan.prepare_recovery(options).await.map(drop).unwrap_err();
+    assert!(error.message.contains("not in that cluster"), "{error}");
 }

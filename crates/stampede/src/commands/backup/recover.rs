@@ -9,9 +9,9 @@ use clap::Args;
 use serde_json::json;
 use stampede_backup::record_key_loss;
 use stampede_backup::recovery::{
-    PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery, share_addresses,
+    PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery,
 };
-use stampede_client::{Client, ClientOptions};
+use stampede_client::ClientOptions;
 use stampede_protocol::id::{PartitionId, ServerId};
 
 use self::superseded_copies::wait_for_superseded_copies;
@@ -83,8 +83,7 @@ async fn run_pass(
         if !arguments.yes && io::stdin().is_terminal() {
             confirm_plan(&options, &plan, forced.len()).await?;
         }
-        share_addresses(&options, &plan.reachable_servers).await?;
-        let client = Client::new(options)?;
+        let client = plan.prepare_recovery(options).await?;
         if forced.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss) {
             // A lost decision aborts the intent of its idempotency key, in whichever partition.
             record_key_loss(&client, plan.iterate_intact_partitions()).await?;
