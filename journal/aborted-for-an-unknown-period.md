@@ -65,4 +65,12 @@ a key first. An import reads its rows until one differs, and needs every partiti
 
 A model tester of the core stopped a cluster soon after a restore, and a key from in between went from `aborted` to `expired`. The time since a loss runs on
 the partition's clock, which omits the outage, and the key's age does not. This stays so: only a wall clock measures an outage, and one that is ahead
-would report the commits that the restore has lost as `aborted`. Storing the first answer in the cancellation would keep it for keys that were already queried. That was not built.
+would report the commits that the restore has lost as `aborted`.
+
+A key that was already answered is different. While a loss limits the period, a query that answers `aborted` first stores the Unix time of the period's start
+in the key's row. A later query measures the time since the loss from there. A wrong clock can therefore only repeat an answer that was given.
+A mere flag was rejected: a query that understated the age would have made the answer to a correct one `aborted`.
+
+Test: `outage_after_a_key_loss_leaves_an_aborted_key_aborted`, which failed before. Cost: one more write per aborted key, for a day after a loss.
+The answer can still become `expired` if that write fails, if a client of an earlier release asks, or if the request followed the loss by less than
+the skew of the clients' clocks plus 0.1% of its age.

@@ -11,6 +11,8 @@ use crate::{RowRef, ValueRef};
 
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
+/// The field of a key's row with the start of the period of its first `aborted` answer, in Unix ms.
+pub const PERIOD_START_FIELD: &str = "period_start_ms";
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long an expired key stays known, for a request or status query that was sent in time but delayed.

@@ -230,8 +230,11 @@ impl<T> ClientMachine<T> {
             StatusQuery::Key { key, age } => {
                 match KeyClaim::new(key, None, self.settings.key_retention) {
                     Ok(claim) => {
+                        let now = self.executor.now;
+                        let unix_time =
+                            Duration::from_micros(now.0.wrapping_add(self.wall_clock_offset_us));
                         let query =
-                            KeyQuery::new(claim, *age, session, self.executor.now, skew_margin);
+                            KeyQuery::new(claim, *age, session, now, unix_time, skew_margin);
                         self.submit_key_query(token, Box::new(query));
                     }
                     Err(error) => self.replies.push_back((token, Reply::Status(Err(error)))),

@@ -4,7 +4,7 @@ use super::scan::read_row_version;
 use super::{Change, Condition, Operation, OperationKind, is_reserved_table};
 use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
 use crate::error::{Error, ErrorCode};
-use crate::idempotency::KEY_TABLE;
+use crate::idempotency::{KEY_TABLE, PERIOD_START_FIELD};
 use crate::limits::*;
 use crate::value::{ValueRef, read_for_validation};
 
@@ -76,13 +76,15 @@ pub fn validate_logged_operations(operations: &[u8]) -> Result<(), Error> {
     super::iterate_operations(operations).try_for_each(|operation| validate_operation(&operation))
 }
 
-/// On a reserved table, admits only reading an idempotency key, inserting it, and renewing it.
+/// On a reserved table, admits only reading an idempotency key, inserting it, renewing it, and recording
+/// its answer.
 #[inline]
 fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     let is_key_operation = || match operation.kind {
         OperationKind::Get => true,
         OperationKind::Insert => operation.ttl_ms.is_some(),
-        OperationKind::Update => operation.ttl_ms.is_some() && operation.body.is_empty(),
+        OperationKind::Update if operation.ttl_ms.is_some() => operation.body.is_empty(),
+        OperationKind::Update => is_period_start_update(operation),
         _ => false,
     };
     if !is_reserved_table(operation.table)
@@ -91,6 +93,19 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
         return Ok(());
     }
     Err(create_name_error("table", operation.table, "is reserved: its name begins with '$'"))
+}
+
+/// Returns whether `update` only sets [`PERIOD_START_FIELD`] in an existing row. An absent row has
+/// version 0, and the packed row of a commit version 1.
+#[cold]
+fn is_period_start_update(update: &Operation) -> bool {
+    let mut body = update.body;
+    let Some((field, Change::Set(ValueRef::Integer(_)))) = Change::read(&mut body) else {
+        return false;
+    };
+    field == PERIOD_START_FIELD.as_bytes()
+        && body.is_empty()
+        && update.iterate_conditions().any(|condition| matches!(condition, Condition::Version(2..)))
 }
 
 /// Returns whether `operations` is one small operation on a reserved table.

@@ -223,3 +223,48 @@ fn id_of_another_cluster_is_expired_and_its_record_is_deleted() {
     simulation.run_for(140 * SECOND);
     assert_eq!(simulation.count_records(HOME, Space::Outcomes), 0);
 }
+
+#[test]
+fn outage_after_a_key_loss_leaves_an_aborted_key_aborted() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let is_aborted = |simulation: &mut Simulation, name: &str, sent_unix_us: u64| {
+        let key = IdempotencyKey::new(name).with_scope(simulation.find_key(PARTICIPANT));
+        let age = Some(Duration::from_micros(simulation.get_wall_clock_us() - sent_unix_us));
+        let status = simulation.query_status(2, &StatusQuery::Key { key, age }).unwrap();
+        matches!(status, Status::Aborted { .. })
+    };
+    simulation.run_for(4 * SECOND);
+    let before_loss_us = simulation.get_wall_clock_us();
+    let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+    simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
+    simulation.run_for(4 * SECOND);
+    let after_loss_us = simulation.get_wall_clock_us();
+    assert!(is_aborted(&mut simulation, "later", after_loss_us));
+    assert!(!is_aborted(&mut simulation, "earlier", before_loss_us));
+
+    let servers = simulation.list_servers();
+    servers.iter().for_each(|&server| simulation.kill_server(server));
+    simulation.run_for(30 * SECOND);
+    servers.iter().for_each(|&server| simulation.restart_server(server));
+    simulation.run_for(5 * SECOND);
+    assert!(is_aborted(&mut simulation, "later", after_loss_us));
+    for name in ["later", "earlier", "unqueried"] {
+        assert!(!is_aborted(&mut simulation, name, before_loss_us), "{name}");
+    }
+}
+
+#[test]
+fn update_of_a_key_sets_only_the_period_start_of_an_existing_failure() {
+    let is_valid = |fields: &[&str], version| {
+        let mut transaction = Transaction::new();
+        {
+            let mut update = transaction.update(("$keys", "cart"));
+            update.if_version(version);
+            fields.iter().for_each(|field| _ = update.set(field, 1));
+        }
+        transaction.validate().is_ok()
+    };
+    assert!(is_valid(&["period_start_ms"], 2));
+    assert!(!is_valid(&["period_start_ms"], 0) && !is_valid(&["period_start_ms"], 1));
+    assert!(!is_valid(&["error"], 2) && !is_valid(&["period_start_ms", "text"], 2));
+}
