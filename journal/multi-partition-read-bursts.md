@@ -16,3 +16,6 @@ first. Waiting with a part of the results could deadlock, and a grant for the la
 | 16 connections, 100 reads of 60 x 60 KB each | 1,226 to 525 | 324 to 768 | 3.0 to 7.3 |
 
 **Cost.** Results above a share take one more round trip and execution. Those within it, and those of a commit with a reservation, are bounded only by the number of transactions in progress.
+
+**A regression.** A model tester of this fix starved a scan whose range grew by more than its share in each round, because each announcement was outdated on arrival.
+A participant may now send twice what it announced, so growing results can take twice their budget (`scan_in_a_participant_commits_while_its_range_grows`).

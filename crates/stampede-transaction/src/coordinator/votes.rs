@@ -177,7 +177,8 @@ impl Votes {
             reservation: self.reservation,
             transaction_id: self.transaction_id,
             revoked_index: voter.revoked_index,
-            max_result_bytes: share_bytes + voter.announced_bytes,
+            // The results may grow until this arrives.
+            max_result_bytes: share_bytes + 2 * voter.announced_bytes,
             needs_validation: plan.needs_validation,
             operations: plan.get_operations(&voter.share),
         };

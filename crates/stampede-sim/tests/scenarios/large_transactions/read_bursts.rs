@@ -37,3 +37,24 @@ fn home_holds_a_bounded_size_of_results_while_it_awaits_other_votes() {
     tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
     assert!(max_held_count <= 40, "the home held {max_held_count} results of 1 MB");
 }
+
+#[test]
+fn scan_in_a_participant_commits_while_its_range_grows() {
+    let options = Options { max_sync_latency: to_millis(20), ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let (key, row) =
+        (simulation.find_key(PARTICIPANT), Row::new().with("text", &*"x".repeat(40_000)));
+    let (mut read, mut ticket) = (create_deposit(&simulation, &[HOME]), None);
+    read.scan(TABLE, &key, &stampede_protocol::Scan::new());
+    for index in 0..100 {
+        let mut put = Transaction::new();
+        put.put((TABLE, &key, &index.to_string()), &row);
+        simulation.start_transaction(0, &put);
+        simulation.run_for(to_millis(2));
+        if index == 10 {
+            ticket = Some(simulation.start_transaction(1, &read));
+        }
+    }
+    assert!(simulation.has_reply(ticket.unwrap()));
+    simulation.wait_for_transaction(ticket.unwrap()).unwrap();
+}
