@@ -108,8 +108,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 - **Elections and recovery:** [concurrent-recoveries](concurrent-recoveries.md), [empty-disk-vote](empty-disk-vote.md),
   [new-addresses-after-power-cut](new-addresses-after-power-cut.md), [recover-during-restore](recover-during-restore.md),
   [recover-failed-during-a-drain](recover-failed-during-a-drain.md), [recover-missed-servers](recover-missed-servers.md),
-  [recovery-commits-aborted-transaction](recovery-commits-aborted-transaction.md), [slow-disk-blocks-elections](slow-disk-blocks-elections.md),
-  [versions-from-the-wall-clock](versions-from-the-wall-clock.md)
+  [recover-reconnects-to-another-cluster](recover-reconnects-to-another-cluster.md), [recovery-commits-aborted-transaction](recovery-commits-aborted-transaction.md),
+  [slow-disk-blocks-elections](slow-disk-blocks-elections.md), [versions-from-the-wall-clock](versions-from-the-wall-clock.md)
 - **Placement and failed links:** [comparison-chased-appends](comparison-chased-appends.md), [drain-blocks-repair](drain-blocks-repair.md),
   [interrupted-migrate-lost-its-pin](interrupted-migrate-lost-its-pin.md), [manual-placement-broke-its-rules](manual-placement-broke-its-rules.md),
   [move-duplicates-diverged-copy](move-duplicates-diverged-copy.md), [move-waits-for-paced-comparison](move-waits-for-paced-comparison.md),
@@ -160,9 +160,10 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [scan-conditions-stall](scan-conditions-stall.md), [scan-cursor-evicted-early](scan-cursor-evicted-early.md), [scan-omits-renewed-row](scan-omits-renewed-row.md)
 - **Backup and restore:** [backup-changed-after-verification](backup-changed-after-verification.md),
   [backup-commands-exceeded-their-memory](backup-commands-exceeded-their-memory.md), [backup-mixed-two-clusters](backup-mixed-two-clusters.md),
-  [bulk-reads-on-slow-links](bulk-reads-on-slow-links.md), [output-replaced-without-overwrite](output-replaced-without-overwrite.md),
-  [refused-restore-left-partitions-closed](refused-restore-left-partitions-closed.md), [repeated-restore-undid-deletes](repeated-restore-undid-deletes.md),
-  [restore-of-a-large-reply](restore-of-a-large-reply.md), [stalled-restore-overwrote-commits](stalled-restore-overwrote-commits.md)
+  [backup-used-no-proxy](backup-used-no-proxy.md), [bulk-reads-on-slow-links](bulk-reads-on-slow-links.md),
+  [output-replaced-without-overwrite](output-replaced-without-overwrite.md), [refused-restore-left-partitions-closed](refused-restore-left-partitions-closed.md),
+  [repeated-restore-undid-deletes](repeated-restore-undid-deletes.md), [restore-of-a-large-reply](restore-of-a-large-reply.md),
+  [stalled-restore-overwrote-commits](stalled-restore-overwrote-commits.md)
 - **Import and the command line:** [closed-output-hid-failures](closed-output-hid-failures.md), [commands-of-another-release](commands-of-another-release.md),
   [csv-headers-and-cells](csv-headers-and-cells.md), [import-over-large-rows](import-over-large-rows.md)
 - **The manual and the tests:** [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md), [contradictions-in-the-manual](contradictions-in-the-manual.md),
