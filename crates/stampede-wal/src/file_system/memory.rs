@@ -36,6 +36,8 @@ struct Disk {
     is_out_of_space: bool,
     /// The space that truncations have freed. It can be used in spite of `is_out_of_space`.
     truncated_bytes: usize,
+    /// Whether an allocation that exceeds `truncated_bytes` extends the file by those before it fails.
+    has_partial_allocation: bool,
     unreadable_names: BTreeSet<String>,
 }
 
@@ -81,6 +83,7 @@ impl MemoryFileSystem {
             is_failure_transient: false,
             is_out_of_space: false,
             truncated_bytes: 0,
+            has_partial_allocation: false,
             unreadable_names: BTreeSet::new(),
         })))
     }
@@ -141,6 +144,11 @@ impl MemoryFileSystem {
     /// Makes every creation and extension of a file fail, or ends that. Overwriting still succeeds.
     pub fn set_out_of_space(&self, is_out_of_space: bool) {
         self.lock_disk().is_out_of_space = is_out_of_space;
+    }
+
+    /// Makes a [`FileSystem::open_file`] that fails for lack of space keep all free blocks, as on ext4.
+    pub fn enable_partial_allocation(&self) {
+        self.lock_disk().has_partial_allocation = true;
     }
 
     /// Makes every read of the file `name` fail.
@@ -249,16 +257,29 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    fn get_file_length(&self, name: &str) -> io::Result<u64> {
+        let disk = self.lock_disk();
+        Ok(disk.files[&disk.find_inode(name)?].content.len() as u64)
+    }
+
     fn open_file(&self, name: &str, min_length: u64) -> io::Result<MemoryFile> {
         let mut disk = self.begin_change()?;
         let inode = disk.find_inode(name).unwrap_or(disk.next_inode);
-        disk.check_space(inode, min_length as usize)?;
+        let mut length = min_length as usize;
+        let result = disk.check_space(inode, length);
+        if result.is_err() {
+            if disk.has_partial_allocation {
+                let old_length = disk.files.get(&inode).map_or(0, |file| file.content.len());
+                length = old_length + disk.truncated_bytes / SECTOR_BYTES * SECTOR_BYTES;
+            }
+            disk.check_space(inode, length)?;
+        }
         if inode == disk.next_inode {
             disk.next_inode += 1;
             disk.link_file(inode, None, Some(name));
         }
-        disk.files.entry(inode).or_default().extend_to(min_length as usize);
-        Ok(MemoryFile { file_system: self.clone(), inode })
+        disk.files.entry(inode).or_default().extend_to(length);
+        result.map(|()| MemoryFile { file_system: self.clone(), inode })
     }
 
     fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {

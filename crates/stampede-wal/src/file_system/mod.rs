@@ -41,6 +41,9 @@ pub trait FileSystem: Send + Sync {
     /// Replaces the content of `buffer` by the first `max_length` bytes of a file, or all it has.
     fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()>;
 
+    /// Returns the length of a file in bytes.
+    fn get_file_length(&self, name: &str) -> io::Result<u64>;
+
     /// Opens a file for writing. The file is created if it is absent, and
     /// extended with zeros if it is shorter than `min_length`.
     fn open_file(&self, name: &str, min_length: u64) -> io::Result<Self::File>;
@@ -71,6 +74,28 @@ pub trait BlockFile: Send + Sync {
         self.write_blocks(blocks, offset)?;
         self.sync_content()
     }
+}
+
+/// Does [`FileSystem::open_file`], and restores the length of the file after a failure. On ext4, an
+/// allocation that fails keeps all blocks that were free.
+pub(crate) fn allocate_file<F: FileSystem>(
+    file_system: &F,
+    name: &str,
+    min_length: u64,
+) -> io::Result<F::File> {
+    let old_length = match file_system.get_file_length(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+        result => result?,
+    };
+    file_system.open_file(name, min_length).inspect_err(|_| {
+        if file_system.get_file_length(name).is_ok_and(|length| length > old_length) {
+            let file = file_system.open_file(name, 0);
+            file.and_then(|file| {
+                file.truncate_content(old_length).and_then(|()| file.sync_content())
+            })
+            .ok();
+        }
+    })
 }
 
 /// Syncs the file `name`, if it exists. A killed process may have left content that is visible but

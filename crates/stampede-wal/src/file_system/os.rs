@@ -132,6 +132,10 @@ impl FileSystem for OsFileSystem {
         Ok(())
     }
 
+    fn get_file_length(&self, name: &str) -> io::Result<u64> {
+        Ok(fs::metadata(self.directory.join(name))?.len())
+    }
+
     fn open_file(&self, name: &str, min_length: u64) -> io::Result<File> {
         let mut options = File::options();
         options.write(true).create(true).truncate(false).mode(FILE_MODE);

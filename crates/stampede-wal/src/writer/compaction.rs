@@ -12,7 +12,7 @@ use super::Directory;
 use crate::abandoned_images::AbandonedImages;
 use crate::batch::{DiskBatch, Record};
 use crate::error::{IoContext, WalError};
-use crate::file_system::{BlockBuffer, BlockFile, FileSystem};
+use crate::file_system::{BlockBuffer, BlockFile, FileSystem, allocate_file};
 use crate::format::batch::EncodedBatch;
 use crate::format::group::{GROUP_HEADER_BYTES, Group};
 use crate::format::history::PartitionHistory;
@@ -33,7 +33,11 @@ const TARGET_SEGMENT_COUNT: u64 = 2;
 
 /// Allocates the scratch file, if the file system has space for it.
 pub(crate) fn allocate_scratch_file(file_system: &impl FileSystem, options: &LogOptions) {
-    let file = file_system.open_file(SCRATCH_FILE, options.segment_bytes / SCRATCH_DIVISOR);
+    let min_length = options.segment_bytes / SCRATCH_DIVISOR;
+    if file_system.get_file_length(SCRATCH_FILE).is_ok_and(|length| length >= min_length) {
+        return;
+    }
+    let file = allocate_file(file_system, SCRATCH_FILE, min_length);
     file.and_then(|file| file.sync_content()).and_then(|()| file_system.sync_directory()).ok();
 }
 

@@ -1,11 +1,12 @@
 //! Every change of the data directory other than the write of a group. These changes block, and
 //! take ten times as long as such a write, so they run beside the writes.
 
-use super::compaction::Compaction;
+use super::compaction::{Compaction, allocate_scratch_file};
 use crate::error::{IoContext, WalError};
-use crate::file_system::{BlockFile, FileSystem};
+use crate::file_system::{BlockFile, FileSystem, allocate_file};
 use crate::format::manifest::{SegmentEntry, format_segment_name};
 use crate::mirrored_file::MirroredFile;
+use crate::options::LogOptions;
 use crate::watermark::{Watermark, WatermarkFile};
 
 /// The right to change the directory. The writer lends it to one [`Maintenance`] at a time.
@@ -30,7 +31,7 @@ impl<F: FileSystem> Directory<F> {
         length: u64,
     ) -> Result<F::File, WalError> {
         let name = format_segment_name(file_number);
-        let file = self.file_system.open_file(&name, length).add_context("create", &name)?;
+        let file = allocate_file(&self.file_system, &name, length).add_context("create", &name)?;
         file.sync_content().add_context("create", &name)?;
         self.file_system.sync_directory().add_context("create", &name)?;
         Ok(file)
@@ -71,7 +72,7 @@ impl<F: FileSystem> Directory<F> {
                 return Ok(Some(file));
             }
             &mut FileChange::ReserveFile { file_number, length } => {
-                // A failed allocation may keep a part of its blocks.
+                // The writer does not track the file of a failed allocation.
                 let result = self.open_segment_file(file_number, length);
                 result.inspect_err(|_| self.remove_segment_file(file_number))?;
             }
@@ -109,6 +110,8 @@ pub(super) enum FileChange {
 pub struct Maintenance<F: FileSystem> {
     pub(super) directory: Directory<F>,
     pub(super) change: FileChange,
+    /// If set, a missing scratch file is allocated after `change` has succeeded.
+    pub(super) scratch_options: Option<LogOptions>,
 }
 
 /// For [`WalWriter::handle_maintenance`](super::WalWriter::handle_maintenance).
@@ -121,9 +124,10 @@ pub struct MaintenanceResult<F: FileSystem> {
 impl<F: FileSystem> Maintenance<F> {
     /// Performs the change. It blocks.
     pub fn change_files(mut self) -> MaintenanceResult<F> {
-        MaintenanceResult {
-            result: self.directory.apply_change(&mut self.change),
-            maintenance: self,
+        let result = self.directory.apply_change(&mut self.change);
+        if let (Ok(_), Some(options)) = (&result, &self.scratch_options) {
+            allocate_scratch_file(&self.directory.file_system, options);
         }
+        MaintenanceResult { result, maintenance: self }
     }
 }

@@ -267,12 +267,18 @@ impl<F: FileSystem> WalWriter<F> {
             let file_number = self.segments.allocate_file_number();
             FileChange::ReserveFile { file_number, length: self.options.segment_bytes }
         };
-        Some(Maintenance { directory: self.directory.take()?, change })
+        // A cycle and a waiting group need the free space first, and watermarks are too frequent.
+        let can_allocate_scratch = self.options.is_durable
+            && !self.is_checkpointing()
+            && !self.is_blocked()
+            && !matches!(change, FileChange::Watermark(_));
+        let scratch_options = can_allocate_scratch.then_some(self.options);
+        Some(Maintenance { directory: self.directory.take()?, change, scratch_options })
     }
 
     /// Ends the maintenance in progress. After an error, a necessary change is due again.
     pub fn handle_maintenance(&mut self, result: MaintenanceResult<F>) -> Result<(), WalError> {
-        let MaintenanceResult { maintenance: Maintenance { directory, change }, mut result } =
+        let MaintenanceResult { maintenance: Maintenance { directory, change, .. }, mut result } =
             result;
         self.directory = Some(directory);
         match change {

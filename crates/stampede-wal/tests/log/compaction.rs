@@ -114,6 +114,29 @@ fn full_log_completes_a_cycle_that_exceeds_its_free_space() {
 }
 
 #[test]
+fn failed_allocation_leaves_the_free_space_to_the_compaction() {
+    let disk = create_full_disk(0);
+    // The directory of an earlier release has no scratch file.
+    disk.remove_file("scratch").unwrap();
+    disk.enable_partial_allocation();
+    let (mut log, ..) = replay_log(&disk);
+    assert_eq!(write_checkpoints(&mut log, END_NUMBER), END_NUMBER);
+    log.close().unwrap();
+    assert_eq!(replay_log(&disk).1, Vec::from_iter(RECORD_COUNT..END_NUMBER));
+}
+
+#[test]
+fn scratch_file_is_allocated_when_space_returns() {
+    let disk = create_full_disk(0);
+    disk.remove_file("scratch").unwrap();
+    let (mut log, ..) = replay_log(&disk);
+    assert!(disk.get_file_length("scratch").is_err());
+    disk.set_out_of_space(false);
+    assert_eq!(write_checkpoints(&mut log, END_NUMBER), END_NUMBER);
+    assert_eq!(disk.get_file_length("scratch").unwrap(), 2 * SEGMENT_BYTES);
+}
+
+#[test]
 fn failure_at_any_point_of_a_compaction_loses_no_record() {
     for operation_count in (0..150).chain((150..2500).step_by(37)) {
         for inject_failure in [MemoryFileSystem::fail_after, MemoryFileSystem::fail_once_after] {

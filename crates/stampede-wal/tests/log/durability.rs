@@ -6,8 +6,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
-    DiskBatch, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem, OsFileSystem,
-    SpaceSample, SyncReport, WalError, WalWriter,
+    DiskBatch, FileSystem, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem,
+    OsFileSystem, SpaceSample, SyncReport, WalError, WalWriter,
 };
 
 use crate::support::*;
@@ -182,6 +182,7 @@ fn checkpoints_bound_the_size_of_the_directory() {
         let checkpoints = vec![(partition, report.cycle_start_segment)];
         report = sync_batch(&mut log, DiskBatch { checkpoints, ..create_batch(number) });
         let scratch_bytes = SEGMENT_BYTES as usize / 4;
+        assert_eq!(disk.get_file_length("scratch").unwrap(), scratch_bytes as u64);
         assert!(disk.get_byte_count() - scratch_bytes < 12 * SEGMENT_BYTES as usize);
     }
     assert!(log.get_metrics().checkpoint_count > 100);
