@@ -56,3 +56,29 @@ can cost the copies of all partitions.
 
 **Open.** A model tester showed that a program which keeps appending takes the space that a compaction frees, because files are truncated before new ones are
 allocated (`reproductions/recovery/growing_file_takes_log_reserve.py`). A fix must rewrite within allocated files. There was no time to try it.
+
+## A failed allocation keeps its blocks
+
+**Found by** a model tester of the log. On ext4, a directory that c14ded4 had filled did not start if no block at all was free.
+
+**Cause.** A `fallocate` that fails on ext4 keeps every block that was free. So the attempt at a whole segment took what the truncation had freed, and no fragment fitted.
+Also, `scratch` was allocated only at a start and after a compaction, so a server that recovered had none.
+
+**Fix.** A failed allocation restores the length of its file. Removing the file would be unsafe, because a failed save of the manifest may have listed it. Between cycles, each change
+of the directory other than a watermark allocates a missing `scratch`. That costs one `stat` per change.
+
+**Tests.** `failed_allocation_leaves_the_free_space_to_the_compaction`, in which the in-memory file system allocates as ext4 does, and `scratch_file_is_allocated_when_space_returns`.
+
+## Short segments count as free space
+
+**Found by** a model tester of the storage. With 40 MB in two partitions and a file system that was filled once, a server did not start after 120 to 240 crashes, in 2 of 4 runs.
+
+**Cause.** The log of one such server held about 150 MiB of entries after its last checkpoint, far more than `LogPressure` should admit into 224 MiB. No compaction can omit those.
+The capacity of the log counted each file as a whole segment. So when a cycle dropped short segments, each became 32 MiB of free space until it was removed and the next sample
+was taken. After a restart the writer did not know which files were short, so it kept them as its reserve. That this error admitted those entries is inferred, not traced.
+
+**Fix.** A start reads the lengths of the files. A short file no longer counts once it is spare, and the last sample is corrected at once.
+
+**Test.** `dropped_short_segments_do_not_count_as_free_space`.
+
+**Cost.** A start removes short spare files before it writes, and another program can take their space.

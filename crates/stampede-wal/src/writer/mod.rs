@@ -113,7 +113,12 @@ impl<F: FileSystem> WalWriter<F> {
             capacity_bytes: u64::MAX,
             available_bytes: u64::MAX,
         };
-        Self {
+        let is_short = |&number: &u64| {
+            let length = directory.file_system.get_file_length(&format_segment_name(number));
+            options.is_durable && length.is_ok_and(|length| length < options.segment_bytes)
+        };
+        let short_file_numbers = file_numbers.iter().copied().filter(is_short).collect();
+        let mut writer = Self {
             options,
             space: SpaceBudget { options, sample },
             sample_segment: None,
@@ -137,7 +142,9 @@ impl<F: FileSystem> WalWriter<F> {
             unstable_bytes: Vec::new(),
             reported_cycle_segment: 0,
             metrics: LogMetrics::default(),
-        }
+        };
+        writer.segments.add_short_files(short_file_numbers);
+        writer
     }
 
     /// Queues a batch of the worker `worker_index`.
@@ -386,7 +393,7 @@ impl<F: FileSystem> WalWriter<F> {
 
     /// Returns the current counters.
     pub fn get_metrics(&self) -> LogMetrics {
-        let disk_bytes = self.segments.count_files() * self.options.segment_bytes;
+        let disk_bytes = self.segments.count_usable_files() * self.options.segment_bytes;
         let spare_bytes =
             disk_bytes - self.segments.count_live_segments() * self.options.segment_bytes;
         LogMetrics { disk_bytes, spare_bytes, ..self.metrics }
@@ -433,7 +440,9 @@ impl<F: FileSystem> WalWriter<F> {
                 (self.is_manifest_stale, self.unsaved_checkpoint_bytes) = (true, 0);
             }
         }
-        self.segments.drop_segments_before(self.checkpoints.get_first_segment());
+        if !batch.source.checkpoints.is_empty() {
+            self.drop_obsolete_segments();
+        }
         if was_checkpointing && !self.is_checkpointing() {
             self.is_manifest_stale = true;
             self.metrics.checkpoint_count += 1;
@@ -444,6 +453,17 @@ impl<F: FileSystem> WalWriter<F> {
                 self.space.sample.data_bytes = checkpoint_bytes;
             }
         }
+    }
+
+    /// The sample counts a short segment as a whole one, which must not turn into free space.
+    fn drop_obsolete_segments(&mut self) {
+        let old_count = self.segments.count_usable_files();
+        self.segments.drop_segments_before(self.checkpoints.get_first_segment());
+        let short_count = old_count.saturating_sub(self.segments.count_usable_files());
+        let sample = &mut self.space.sample;
+        sample.available_bytes =
+            sample.available_bytes.saturating_sub(short_count * self.options.segment_bytes);
+        sample.capacity_bytes = sample.capacity_bytes.min(sample.available_bytes);
     }
 
     /// The files that a cycle frees are about to be reused.

@@ -125,6 +125,12 @@ impl<F: FileSystem> SegmentManager<F> {
         self.count_live_segments() + self.spare_file_numbers.len() as u64
     }
 
+    /// Like [`Self::count_files`], but without the short spare files, which have no space for a segment.
+    pub(super) fn count_usable_files(&self) -> u64 {
+        let is_short = |number: &&u64| self.short_file_numbers.contains(number);
+        self.count_files() - self.spare_file_numbers.iter().filter(is_short).count() as u64
+    }
+
     /// Returns whether a group waits for a segment to be prepared.
     pub(super) fn is_exhausted(&self) -> bool {
         self.required_bytes.is_some()
@@ -251,6 +257,12 @@ impl<F: FileSystem> SegmentManager<F> {
         self.is_compaction_due = false;
     }
 
+    /// Records that the files `file_numbers` are shorter than a segment.
+    pub(super) fn add_short_files(&mut self, file_numbers: Vec<u64>) {
+        self.short_file_numbers.extend(file_numbers);
+        self.sort_spare_files();
+    }
+
     pub(super) fn has_short_spare_file(&self) -> bool {
         self.spare_file_numbers
             .last()
@@ -280,9 +292,13 @@ impl<F: FileSystem> SegmentManager<F> {
         self.spare_file_numbers.extend(self.manifest.drop_segments(count));
         self.first_segment_number = segment_number;
         if count > 0 {
-            // Short files are removed from the end.
-            self.spare_file_numbers.sort_by_key(|number| self.short_file_numbers.contains(number));
+            self.sort_spare_files();
         }
+    }
+
+    /// Short files are removed from the end.
+    fn sort_spare_files(&mut self) {
+        self.spare_file_numbers.sort_by_key(|number| self.short_file_numbers.contains(number));
     }
 
     pub(super) fn allocate_file_number(&mut self) -> u64 {

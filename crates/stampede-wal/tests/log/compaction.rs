@@ -6,7 +6,7 @@ use stampede_protocol::frame::{decode, write_frame};
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
     DiskBatch, FileSystem, ImageKind, ImageRecordKind, LogOptions, MemoryFileSystem, Recovery,
-    WalError, WalWriter,
+    SpaceSample, WalError, WalWriter,
 };
 
 use crate::support::*;
@@ -231,5 +231,51 @@ fn crashes_during_one_checkpoint_do_not_fill_the_file_system() {
         }
         complete_count += usize::from(is_complete);
         disk.lose_power();
+    }
+}
+
+#[test]
+fn dropped_short_segments_do_not_count_as_free_space() {
+    const SEGMENT_COUNT: u64 = 20;
+    let options = LogOptions { segment_bytes: 16 * SEGMENT_BYTES, ..create_options(true, 1) };
+    let sample_space = |log: &mut Log| {
+        let available_bytes = log.get_metrics().disk_bytes;
+        log.update_space(SpaceSample {
+            data_bytes: 0,
+            capacity_bytes: available_bytes,
+            available_bytes,
+        });
+    };
+    for is_restarted in [false, true] {
+        let disk = MemoryFileSystem::new(0);
+        let write_segment = |number| {
+            disk.set_out_of_space(number > 2);
+            let (mut log, _) = open_log(disk.clone(), options).unwrap();
+            append_batch(&mut log, create_batch(number));
+            assert!((0..9).any(|_| log.flush_blocking().is_ok()), "no space for batch {number}");
+            log
+        };
+        (1..SEGMENT_COUNT).map(write_segment).for_each(drop);
+        let mut log = write_segment(SEGMENT_COUNT);
+        if is_restarted {
+            log = open_log(disk.clone(), options).unwrap().0;
+        }
+        sample_space(&mut log);
+        let partitions = (0..PARTITION_TOTAL).map(PartitionId::from_index);
+        let checkpoints = partitions.map(|partition| (partition, SEGMENT_COUNT - 1)).collect();
+        append_batch(
+            &mut log,
+            DiskBatch { checkpoints, partition_total: PARTITION_TOTAL, ..DiskBatch::default() },
+        );
+        for sample_count in 1..=2 {
+            let metrics = log.get_metrics();
+            assert_eq!(metrics.disk_bytes - metrics.spare_bytes, options.segment_bytes);
+            let credit_bytes = log.compute_pressure(0).credit_bytes as usize;
+            assert!(
+                credit_bytes < disk.get_byte_count(),
+                "credit_bytes={credit_bytes}, sample_count={sample_count}, is_restarted={is_restarted}"
+            );
+            sample_space(&mut log);
+        }
     }
 }
