@@ -34,3 +34,6 @@ it inspects the key, and answers `outcome_unknown` if the key was used or the de
 waits resends. This costs one round trip for such a write, and a resend for a key that is reused on an idle connection. A delay in a proxy stays invisible: on a new connection, a delayed copy
 and a deliberate reuse of an expired key are the same bytes.
 Test: `expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused`.
+
+A model tester of that fix found three gaps. A failure left no tombstone, so it now stays for the minute (`failure_stays_recorded_for_a_request_that_is_delayed_beyond_its_retention`).
+A key could expire while its write waited for a failover, so the timeout now ends with the retention. And a long idle time gave a final `expired` where a repetition settles the doubt.

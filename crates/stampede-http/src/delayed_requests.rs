@@ -5,15 +5,19 @@
 
 use std::time::{Duration, Instant};
 
-use stampede_client::{Error, ErrorCode, IdempotencyKey, Status, Target, Transaction};
+use stampede_client::{Error, ErrorCode, IdempotencyKey, Settings, Status, Target, Transaction};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport};
+use stampede_protocol::limits::MAX_KEY_BYTES;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
 use crate::Gateway;
 use crate::budget::Account;
+
+/// The pause before a caller repeats a query, which counts as a delay on its connection too.
+const MAX_REPETITION_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns the longest time for which the current request of `account` can have been under way.
 pub(crate) fn compute_max_delay(gateway: &Gateway, account: &Account) -> Duration {
@@ -22,28 +26,48 @@ pub(crate) fn compute_max_delay(gateway: &Gateway, account: &Account) -> Duratio
 }
 
 /// Refuses a write under `key` if a resend may have been settled, and have expired, within `max_delay`.
+/// Otherwise returns the part of `timeout` in which that stays impossible.
 pub(crate) async fn check_write(
     gateway: &Gateway,
     key: &IdempotencyKey,
     max_delay: Duration,
     timeout: Option<Duration>,
-) -> Result<(), Error> {
+) -> Result<Duration, Error> {
     let retention = key.get_retention().unwrap_or(DEFAULT_KEY_RETENTION);
-    let is_safe = max_delay <= retention
-        || max_delay - retention <= KEY_GRACE_PERIOD
-            && !Box::pin(is_recently_used(gateway, key, timeout)).await?;
-    if is_safe { Ok(()) } else { Err(create_delay_error(max_delay)) }
+    let timeout = timeout.unwrap_or_else(|| Settings::default().timeout);
+    // The execution reports an invalid key.
+    let is_invalid =
+        key.get_name().len().max(key.get_scope().map_or(0, <[u8]>::len)) > MAX_KEY_BYTES;
+    if max_delay <= retention / 2 {
+        Ok(timeout.min(retention - max_delay))
+    } else if is_invalid
+        || max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD
+            && !Box::pin(is_recently_used(gateway, key, Some(timeout))).await?
+    {
+        Ok(timeout.min(retention))
+    } else {
+        Err(create_delay_error(max_delay))
+    }
 }
 
-/// Returns `status`, or `expired` if a commit of up to `max_age` ago may have been forgotten.
-pub(crate) fn restrict_status(status: Status, max_age: Duration) -> Status {
+/// Returns `status`, unless a commit of `age` may have been forgotten within `max_delay`.
+pub(crate) fn restrict_status(
+    status: Status,
+    age: Duration,
+    max_delay: Duration,
+) -> Result<Status, Error> {
     match status {
         Status::Aborted { covered_period: covered_period @ Some(period), .. }
-            if max_age > period.max(KEY_GRACE_PERIOD) =>
+            if age + max_delay > period.max(KEY_GRACE_PERIOD) =>
         {
-            Status::Expired { covered_period }
+            let can_repetition_help = max_delay > MAX_REPETITION_DELAY;
+            if can_repetition_help {
+                Err(create_delay_error(max_delay))
+            } else {
+                Ok(Status::Expired { covered_period })
+            }
         }
-        status => status,
+        status => Ok(status),
     }
 }
 
@@ -83,11 +107,17 @@ mod tests {
 
     #[test]
     fn aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit() {
-        for (period_s, max_age_s, is_kept) in [(3, 59, true), (70, 71, false), (86_400, 71, true)] {
-            let [period, max_age] = [period_s, max_age_s].map(Duration::from_secs);
+        for (times_s, expected) in [
+            ([3, 1, 58], Some(true)),
+            ([70, 1, 70], None),
+            ([70, 69, 2], Some(false)),
+            ([86_400, 1, 70], Some(true)),
+        ] {
+            let [period, age, delay] = times_s.map(Duration::from_secs);
             let error = Error::new(ErrorCode::Cancelled, "");
             let status = Status::Aborted { error, covered_period: Some(period) };
-            assert_eq!(restrict_status(status.clone(), max_age) == status, is_kept);
+            let answer = restrict_status(status.clone(), age, delay).ok();
+            assert_eq!(answer.map(|answer| answer == status), expected);
         }
     }
 }

@@ -43,7 +43,7 @@ pub(crate) async fn execute_transaction(
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    let ((transaction, options), charge) = body.parse_with(parse_transaction).await?;
+    let ((transaction, mut options), charge) = body.parse_with(parse_transaction).await?;
     if transaction.can_write() {
         access.require_level(AccessLevel::ReadWrite)?;
         let Some(key) = &options.idempotency_key else {
@@ -51,7 +51,8 @@ pub(crate) async fn execute_transaction(
                            its outcome can be queried if the response is lost";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         };
-        check_write(&gateway, key, compute_max_delay(&gateway, &account), options.timeout).await?;
+        let max_delay = compute_max_delay(&gateway, &account);
+        options.timeout = Some(check_write(&gateway, key, max_delay, options.timeout).await?);
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
@@ -131,7 +132,7 @@ pub(crate) async fn query_status(
         let age = query.age_ms.map(Duration::from_millis);
         let mut status = query.query_status(&gateway.client).await?;
         if let Some(age) = age {
-            status = restrict_status(status, age + max_delay + start.elapsed());
+            status = restrict_status(status, age, max_delay + start.elapsed())?;
         }
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };

@@ -5,7 +5,7 @@
 //! deleted only to keep a memory budget.
 
 use stampede_protocol::RowRef;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_cancellation};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, is_cancellation};
 use stampede_protocol::limits::MAX_TTL_MS;
 use stampede_state::PartitionState;
 use stampede_store::Key;
@@ -23,6 +23,9 @@ const BYTES_PER_CANCELLATION: usize = 160;
 pub(crate) fn compute_key_ttl_ms(row: RowRef, ttl_ms: u64) -> u64 {
     if is_cancellation(row) {
         ttl_ms.max(DEFAULT_KEY_RETENTION.as_millis() as u64) + CANCELLATION_OFFSET_MS
+    } else if row.get_field("error").is_some() {
+        // Unlike a commit, a failure leaves no tombstone for a delayed request to find.
+        ttl_ms + KEY_GRACE_PERIOD.as_millis() as u64
     } else {
         ttl_ms
     }

@@ -104,3 +104,20 @@ fn cancelled_key_never_commits_however_many_follow() {
     let result = execute_deposit(&mut simulation, &names[0], 48 * HOUR);
     assert!(result.is_err(), "the cancelled key has committed");
 }
+
+#[test]
+fn failure_stays_recorded_for_a_request_that_is_delayed_beyond_its_retention() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let mut deletion = stampede_protocol::Transaction::new();
+    deletion.delete((TABLE, &simulation.find_key(HOME))).if_exists(true);
+    let key = create_key(&simulation, "deletion").with_retention(SECOND);
+    let options = TransactionOptions::default().with_idempotency_key(key);
+    for name in ["first", "second"] {
+        let ticket = simulation
+            .start_request(1, |machine, token| machine.execute(&deletion, &options, token));
+        let failure = simulation.wait_for_transaction(ticket).unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::ConditionFailed);
+        execute_deposit(&mut simulation, name, HOUR).unwrap();
+        simulation.run_for(10 * SECOND);
+    }
+}

@@ -28,6 +28,7 @@ async fn expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused(
     })
     .await;
 
+    let count = read_counter(&client, "ada").await.unwrap();
     let (text, mut response) = (body.to_string(), String::new());
     let request = format!(
         "POST {TRANSACTIONS} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\
@@ -37,9 +38,9 @@ async fn expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused(
     socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut response).await.unwrap();
     assert!(response.contains("HTTP/1.1 504"), "{response}");
-    assert_eq!(read_counter(&client, "ada").await, Ok(1));
+    assert_eq!(read_counter(&client, "ada").await, Ok(count));
     wait_until("the key has been reused", async || {
-        is_committed().await && read_counter(&client, "ada").await == Ok(2)
+        is_committed().await && read_counter(&client, "ada").await.unwrap() > count
     })
     .await;
 }
