@@ -102,9 +102,10 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 - **Commits, waits and expiry:** [client-clock-behind](client-clock-behind.md), [deferred-commit-lost-in-handover](deferred-commit-lost-in-handover.md),
   [direct-prepare-during-an-outage](direct-prepare-during-an-outage.md), [intent-conditions-tested-again](intent-conditions-tested-again.md),
   [passive-read-behind-a-guard](passive-read-behind-a-guard.md), [pause-inside-a-turn](pause-inside-a-turn.md),
-  [rejection-of-a-mismatched-prepare](rejection-of-a-mismatched-prepare.md), [reservation-above-the-result-limit](reservation-above-the-result-limit.md),
-  [unused-reservations](unused-reservations.md), [version-check-among-reservations](version-check-among-reservations.md),
-  [wide-transaction-after-a-failover](wide-transaction-after-a-failover.md), [window-full-of-unanswered-prepares](window-full-of-unanswered-prepares.md)
+  [reads-above-the-reservation-limit](reads-above-the-reservation-limit.md), [rejection-of-a-mismatched-prepare](rejection-of-a-mismatched-prepare.md),
+  [reservation-above-the-result-limit](reservation-above-the-result-limit.md), [unused-reservations](unused-reservations.md),
+  [version-check-among-reservations](version-check-among-reservations.md), [wide-transaction-after-a-failover](wide-transaction-after-a-failover.md),
+  [window-full-of-unanswered-prepares](window-full-of-unanswered-prepares.md)
 - **Elections and recovery:** [concurrent-recoveries](concurrent-recoveries.md), [empty-disk-vote](empty-disk-vote.md),
   [new-addresses-after-power-cut](new-addresses-after-power-cut.md), [recover-during-restore](recover-during-restore.md),
   [recover-failed-during-a-drain](recover-failed-during-a-drain.md), [recover-missed-servers](recover-missed-servers.md),
@@ -123,7 +124,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [foreign-data-directory](foreign-data-directory.md), [graceful-stop-ends-early](graceful-stop-ends-early.md),
   [graceful-stop-ignores-lagging-copy](graceful-stop-ignores-lagging-copy.md), [reload-of-an-unusable-certificate](reload-of-an-unusable-certificate.md),
   [reused-port-blocked-a-moved-server](reused-port-blocked-a-moved-server.md), [status-hid-failures](status-hid-failures.md),
-  [two-servers-with-one-id](two-servers-with-one-id.md), [wrong-probe-results](wrong-probe-results.md)
+  [two-servers-with-one-id](two-servers-with-one-id.md), [wrong-advice-to-recover](wrong-advice-to-recover.md), [wrong-probe-results](wrong-probe-results.md)
 - **The log and the disk:** [final-checkpoint-without-space](final-checkpoint-without-space.md),
   [hung-file-system-stops-the-control-thread](hung-file-system-stops-the-control-thread.md), [io-uring-enter-errors](io-uring-enter-errors.md),
   [missing-open-segment](missing-open-segment.md), [overload-fills-the-disk](overload-fills-the-disk.md),
@@ -145,8 +146,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [committed-call-reported-as-failed](committed-call-reported-as-failed.md), [fork-with-a-reused-process-id](fork-with-a-reused-process-id.md),
   [http-half-close](http-half-close.md), [json-parser-defects](json-parser-defects.md), [label-diagnosis-work](label-diagnosis-work.md),
   [label-of-a-later-operation](label-of-a-later-operation.md), [late-write-overwrites-its-successor](late-write-overwrites-its-successor.md),
-  [reservation-of-a-cancelled-call](reservation-of-a-cancelled-call.md), [tls-gateway-proxy](tls-gateway-proxy.md), [writes-lost-with-a-read](writes-lost-with-a-read.md),
-  [writes-of-an-ended-attempt](writes-of-an-ended-attempt.md)
+  [reservation-of-a-cancelled-call](reservation-of-a-cancelled-call.md), [revoked-token-behind-a-cut](revoked-token-behind-a-cut.md),
+  [tls-gateway-proxy](tls-gateway-proxy.md), [writes-lost-with-a-read](writes-lost-with-a-read.md), [writes-of-an-ended-attempt](writes-of-an-ended-attempt.md)
 - **Change feeds:** [feed-catch-up-order](feed-catch-up-order.md), [feed-deletions-at-the-memory-limit](feed-deletions-at-the-memory-limit.md),
   [feed-empty-page-after-commit](feed-empty-page-after-commit.md), [feed-foreign-cursor](feed-foreign-cursor.md),
   [feed-hot-partition-starved](feed-hot-partition-starved.md), [feed-interrupted-deletion](feed-interrupted-deletion.md), [feed-late-deletion](feed-late-deletion.md),
@@ -166,7 +167,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [stalled-restore-overwrote-commits](stalled-restore-overwrote-commits.md)
 - **Import and the command line:** [closed-output-hid-failures](closed-output-hid-failures.md), [commands-of-another-release](commands-of-another-release.md),
   [csv-headers-and-cells](csv-headers-and-cells.md), [import-over-large-rows](import-over-large-rows.md)
-- **The manual and the tests:** [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md), [contradictions-in-the-manual](contradictions-in-the-manual.md),
+- **The manual and the tests:** [bench-faults-refused-read-only-transactions](bench-faults-refused-read-only-transactions.md),
+  [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md), [contradictions-in-the-manual](contradictions-in-the-manual.md),
   [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md), [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md),
   [unseeded-order-ids](unseeded-order-ids.md)
 

@@ -169,6 +169,10 @@ impl OperatorRequests {
                     }
                     placement.is_pinned = is_pinned;
                     placement.is_manual &= is_pinned;
+                    placement
+                        .active_move
+                        .iter_mut()
+                        .for_each(|active| active.is_pinning &= is_pinned);
                 });
                 DONE
             }

@@ -145,3 +145,17 @@ fn move_to_the_current_primary_pins_at_once() {
     simulation.call_planner(PlannerRequest::MigrateAndPin { partition: HOME, target }).unwrap();
     assert!(simulation.fetch_cluster_status().partitions[0].is_pinned);
 }
+
+#[test]
+fn unpinning_during_a_move_cancels_its_pin() {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    simulation.load_rows(HOME, 20, 100_000);
+    let (source, target) = (simulation.get_members(HOME)[0], simulation.find_spare_server(HOME));
+    simulation.delay_link(source, target, Duration::from_millis(80));
+    simulation.start_planner_request(1, PlannerRequest::MigrateAndPin { partition: HOME, target });
+    simulation.run_for(Duration::from_millis(20));
+    simulation.call_planner(PlannerRequest::SetPinned(HOME, false)).unwrap();
+    simulation.run_for(Duration::from_secs(10));
+    let partition = &simulation.fetch_cluster_status().partitions[0];
+    assert_eq!((partition.primary, partition.is_pinned), (Some(target), false));
+}
