@@ -1,11 +1,11 @@
-# A move gave up when writes outpaced it
+# A move gives up when writes outpace it (open)
 
 **Found by** a model tester's comparison of the manual with the requirement that a written partition must finish moving.
 
 **Cause.** Nothing slowed the writers, so a target whose link or disk was slower than they were fell behind until its third image.
 
-**Fix.** During an operator's move that does not converge, writes wait for credit: a third of the bytes that the target receives. They never wait for a target that has made no progress for five failure timeouts. Automatic moves still give up, because a faulty target would otherwise slow a partition without anyone having asked for it.
+**A failed attempt.** In 7f8e366, the writes of an operator's move waited for a third of the bytes that the target received. With one closed-loop writer the move finished.
+A model tester used open-loop writes: 6 of 7 moves refused writes for 15 s and still failed, up to 802 writes had unknown outcomes, and two runs left two current copies.
+The likely cause is that the deferred writes are released together at the cutover, and that a successor has no throttle. That is worse than the bug, so it was undone.
 
-**Tests.** `move_finishes_when_the_write_rate_exceeds_the_link_bandwidth`, which was an expected failure. `automatic_move_over_a_slow_link_ends_with_a_reason_and_delays_no_write` keeps the assertions of the former `link_slower_than_the_write_rate_ends_the_move_with_a_reason`, for a drain. `automatic_move_finishes_when_the_write_rate_exceeds_the_link_bandwidth` is the expected failure for what remains.
-
-**Cost.** The partition's write rate falls during such a move, and the excess gets `overloaded`. So do reads, once 16,384 writes wait.
+**Test.** `move_finishes_when_the_write_rate_exceeds_the_link_bandwidth` is the expected failure.

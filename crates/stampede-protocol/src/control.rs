@@ -123,8 +123,6 @@ pub enum CommandAction {
         removed: ServerId,
         /// The server that receives one.
         added: ServerId,
-        /// Whether the primary may slow the partition's writes so that `added` catches up.
-        may_throttle: bool,
     },
     /// Abandons the replacement, unless the membership is already changing.
     Cancel,

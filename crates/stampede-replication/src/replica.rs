@@ -407,16 +407,14 @@ impl Replica {
 
     /// Starts replacing the member on `removed` by a learner on `added`. If `removed` is this server,
     /// the replacement ends in a cutover that makes `added` the primary. A repeated call succeeds.
-    /// With `may_throttle`, writes are slowed if the learner cannot catch up otherwise.
     pub fn start_replacement(
         &mut self,
         removed: ServerId,
         added: ServerId,
-        may_throttle: bool,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
         let primary = self.consensus.get_primary_mut().ok_or(MembershipError::NotPrimary)?;
-        primary.start_replacement(removed, added, may_throttle, &self.copy, context)
+        primary.start_replacement(removed, added, &self.copy, context)
     }
 
     /// Gives up the running replacement, unless its final configuration is already in the log.

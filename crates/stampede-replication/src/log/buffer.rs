@@ -129,13 +129,8 @@ impl EntryBuffer {
     pub fn count_bytes_after(&self, index: LogIndex) -> u64 {
         let index = index.clamp(self.base.index, self.get_last_index());
         let segment = self.find_segment(index + 1);
-        self.get_end_offset() - segment.start_offset - segment.get_end(index) as u64
-    }
-
-    /// Returns an offset that each appended entry raises by its size.
-    #[inline]
-    pub fn get_end_offset(&self) -> u64 {
-        self.tail.start_offset + self.tail.bytes.len() as u64
+        let end_offset = self.tail.start_offset + self.tail.bytes.len() as u64;
+        end_offset - segment.start_offset - segment.get_end(index) as u64
     }
 
     /// Returns whether [`Self::count_bytes_after`] is at least `byte_count`. It reads no offset of a

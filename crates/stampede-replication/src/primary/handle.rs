@@ -147,14 +147,6 @@ impl<'a> PrimaryHandle<'a> {
         self.primary.is_stalled
     }
 
-    /// Returns whether writes must wait for the target of a move.
-    #[inline]
-    pub fn is_write_throttled(&self) -> bool {
-        let (throttle, log) = (&self.primary.write_throttle, &self.copy.log);
-        !self.primary.is_steady
-            && throttle.as_ref().is_some_and(|throttle| throttle.is_credit_exhausted(log))
-    }
-
     /// Returns whether the uncommitted entries have at least `byte_count` bytes.
     pub fn has_uncommitted_bytes(&self, byte_count: u64) -> bool {
         self.copy.log.has_bytes_after(self.get_commit_index(), byte_count)

@@ -58,11 +58,6 @@ impl Handover {
         self.stage == Stage::Announced
     }
 
-    /// Returns whether the handover has lasted for longer than one to a caught-up successor does.
-    pub fn is_late(&self, turn: &Turn) -> bool {
-        turn.now - self.start_time > turn.settings.handover_timeout
-    }
-
     /// Returns whether the successor has failed or is late.
     pub fn is_failed(&self, view: View<'_>) -> bool {
         view.turn.now >= self.deadline || !view.peers.is_live(self.successor)

@@ -10,7 +10,6 @@ mod report;
 mod schedule;
 mod stall;
 mod tracker;
-mod write_throttle;
 
 use std::cmp::Reverse;
 
@@ -40,7 +39,6 @@ pub use self::report::{PrimaryReport, ReplacementReport, ReplacementStage};
 use self::schedule::RoundSchedule;
 use self::stall::StallDetector;
 use self::tracker::{ProgressTracker, Quorum};
-use self::write_throttle::WriteThrottle;
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
 use crate::marks::Mark;
@@ -72,8 +70,6 @@ pub struct Primary {
     handover: Option<Handover>,
     membership: MembershipChange,
     stall_detector: StallDetector,
-    /// It exists while the running replacement may slow the writes.
-    write_throttle: Option<Box<WriteThrottle>>,
 }
 
 impl Primary {
@@ -97,7 +93,6 @@ impl Primary {
             handover: None,
             membership: MembershipChange::default(),
             stall_detector: StallDetector::default(),
-            write_throttle: None,
         }
     }
 
@@ -413,7 +408,6 @@ impl Primary {
         }
         self.update_congestion(&copy.log, context.turn);
         self.handle_stalls(copy, context);
-        self.update_write_throttle(&copy.log, context.get_view());
         self.is_steady = self.check_steadiness(&copy.log, context.turn.member)
             && (self.tracker.followers.iter()).all(|follower| {
                 context.peers.is_suspected(follower.server) == follower.has_backlog()
@@ -444,15 +438,10 @@ impl Primary {
         &mut self,
         removed: ServerId,
         added: ServerId,
-        may_throttle: bool,
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
         if self.membership.request_replacement(removed, added, copy, context.get_view())? {
-            self.write_throttle = may_throttle.then(|| {
-                let state_bytes = copy.state.get_byte_count();
-                Box::new(WriteThrottle::new(&copy.log, state_bytes, context.get_view()))
-            });
             self.update_followers(copy.log.get_last_index(), copy, context);
         }
         Ok(())
@@ -647,18 +636,6 @@ impl Primary {
             for follower in &mut self.tracker.followers {
                 self.is_congested |= follower.update_back_pressure(log, turn);
             }
-        }
-    }
-
-    fn update_write_throttle(&mut self, log: &ReplicatedLog, view: View<'_>) {
-        let Some(throttle) = &mut self.write_throttle else { return };
-        match self.membership.replacement.filter(|running| !running.is_cancelled) {
-            Some(running) => {
-                let is_late =
-                    self.handover.as_ref().is_some_and(|cutover| cutover.is_late(view.turn));
-                throttle.update_credit(self.tracker.find_server(running.added), is_late, log, view);
-            }
-            None => self.write_throttle = None,
         }
     }
 

@@ -295,6 +295,31 @@ fn move_is_watched_and_cancelled() {
 }
 
 #[test]
+fn link_slower_than_the_write_rate_ends_the_move_with_a_reason() {
+    let mut options = Options::new(5, 5);
+    options.settings.max_log_bytes = 2 << 20;
+    let mut migration = Migration::new(options);
+    migration.simulation.load_rows(PARTITION, 200, 10_000);
+    migration.throttle_target(500_000);
+    let election_count = migration.simulation.count_marks("primary elected");
+    let ticket = migration.start();
+    let Migration { mut simulation, source, .. } = migration;
+    while !simulation.has_reply(ticket) {
+        let start = simulation.get_time();
+        simulation.load_rows(PARTITION, 2, 10_000);
+        assert!(
+            simulation.get_time() - start < Duration::from_millis(20),
+            "the move slowed the writer"
+        );
+        simulation.run_for(Duration::from_millis(10));
+    }
+    let error = simulation.wait_for_planner(ticket).unwrap_err();
+    assert!(error.message.contains("slower than the partition's write rate"), "{error}");
+    assert_eq!(simulation.find_primary(PARTITION), Some(source));
+    assert_eq!(simulation.count_marks("primary elected"), election_count, "no false failover");
+}
+
+#[test]
 fn long_move_to_a_server_without_a_shared_partition_survives_a_lost_prepare() {
     check_long_move_with_lost_prepare(false);
 }

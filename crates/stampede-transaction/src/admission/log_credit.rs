@@ -27,15 +27,14 @@ pub(crate) fn is_log_credit_exhausted(context: &Context) -> bool {
         >= context.messenger.turn.pressure.log.credit_bytes.into()
 }
 
-/// Returns which writes must wait for the disk, for the target of a move, or for earlier entries of
-/// the partition to commit.
+/// Returns which writes must wait for the disk, or for earlier entries of the partition to commit.
 #[inline]
 pub(crate) fn find_write_deferral(context: &Context) -> Deferral {
     let turn = &context.messenger.turn;
     let worker_count = u64::from(context.messenger.view.info.worker_count);
     let logged_bytes = context.policies.budget.logged_bytes * worker_count;
     let unstable_bytes = turn.pressure.unstable_bytes * worker_count + logged_bytes;
-    if is_log_credit_exhausted(context) || context.primary.is_write_throttled() {
+    if is_log_credit_exhausted(context) {
         Deferral::All
     } else if unstable_bytes <= turn.settings.max_unstable_bytes
         || !context.primary.has_uncommitted_bytes(turn.settings.log_segment_bytes as u64)

@@ -61,9 +61,8 @@ impl CommandLog {
             CommandAction::HandOver(target) => {
                 replica.start_handover(target, &mut environment.borrow_context())
             }
-            CommandAction::Replace { removed, added, may_throttle } => {
-                let context = &mut environment.borrow_context();
-                replica.start_replacement(removed, added, may_throttle, context)
+            CommandAction::Replace { removed, added } => {
+                replica.start_replacement(removed, added, &mut environment.borrow_context())
             }
             CommandAction::Cancel => {
                 replica.cancel_replacement();
