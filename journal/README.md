@@ -169,8 +169,8 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [csv-headers-and-cells](csv-headers-and-cells.md), [import-over-large-rows](import-over-large-rows.md)
 - **The manual and the tests:** [bench-faults-refused-read-only-transactions](bench-faults-refused-read-only-transactions.md),
   [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md), [contradictions-in-the-manual](contradictions-in-the-manual.md),
-  [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md), [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md),
-  [unseeded-order-ids](unseeded-order-ids.md)
+  [mutations-can-lose-their-effect](mutations-can-lose-their-effect.md), [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md),
+  [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md), [unseeded-order-ids](unseeded-order-ids.md)
 
 ## Designs that lost
 

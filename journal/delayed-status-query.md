@@ -21,3 +21,6 @@ That applies only above a total age of one minute, or pooled connections would g
 A proxy that holds a query is invisible to a server, so the caller's comparison with `retention_ms` remains for that case.
 
 Tests: `aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit` and `stall_is_reported_until_the_sockets_are_drained`.
+
+**Open.** A model tester found two ways in which `aborted` becomes `expired`, too late for a fix. A caller that polls on one connection has its pause counted as a delay
+(`polling_connection_expires_aborted_key`). Storing the first answer raises the cancellation's version past a later import (`recorded_answer_expires_aborted_key`).

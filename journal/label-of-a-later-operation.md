@@ -12,3 +12,6 @@
 **Tests.** `python/tests/test_failures.py` and `machine` `labels`, which failed before the fix.
 
 **Cost.** A labelled failure takes the additional read in more cases, and is retryable while an earlier operation's partition is unavailable.
+
+A model tester later got such a label in a quarter of all answers beside a concurrent writer. Once the server's failed operation passed, the search went on to later ones and
+skipped those whose rows it had not read. It now stops there, and the transaction runs again (`operation_after_the_failed_one_is_not_named_because_those_between_were_not_read`).

@@ -38,11 +38,12 @@ pub(crate) async fn check_write(
     // The execution reports an invalid key.
     let is_invalid =
         key.get_name().len().max(key.get_scope().map_or(0, <[u8]>::len)) > MAX_KEY_BYTES;
-    if max_delay <= retention / 2 {
+    if is_invalid || retention < Duration::from_secs(1) {
+        Ok(timeout)
+    } else if max_delay <= retention / 2 {
         Ok(timeout.min(retention - max_delay))
-    } else if is_invalid
-        || max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD
-            && !Box::pin(is_recently_used(gateway, key, Some(timeout))).await?
+    } else if max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD
+        && !Box::pin(is_recently_used(gateway, key, Some(timeout))).await?
     {
         Ok(timeout.min(retention))
     } else {
@@ -95,7 +96,7 @@ async fn is_recently_used(
 
 fn create_delay_error(max_delay: Duration) -> Error {
     let message = format!(
-        "the request may have been delayed by {} ms, beyond the retention of its key; send it again",
+        "the request may have been delayed by {} ms, too long for the retention of its key; send it again",
         max_delay.as_millis()
     );
     Error::new(ErrorCode::OutcomeUnknown, message)

@@ -137,6 +137,9 @@ impl Diagnosis {
                 self.batch.end = self.batch.start + SAFE_BATCH_SIZE.min(self.batch.len() / 2);
             }
             Ok(error) => {
+                // An operation after the server's may follow a failing one whose row was not read.
+                let error = error
+                    .filter(|error| error.operation_index <= self.failure.error.operation_index);
                 let errors = self.first_error.take().into_iter().chain(error);
                 self.first_error = errors.min_by_key(|error| error.operation_index);
                 self.batch = self.batch.end..self.batch.end + self.batch.len();

@@ -79,3 +79,19 @@ fn rows_that_exceed_the_limit_only_together_are_examined_in_separate_turns() {
     let (failure, read_count) = diagnose_large_rows(5, 50);
     assert_eq!((failure.label.as_deref(), read_count), (Some("last"), 1));
 }
+
+#[test]
+fn operation_after_the_failed_one_is_not_named_because_those_between_were_not_read() {
+    let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
+    for (key, exists) in [("a", false), ("b", false), ("c", true), ("b", true)] {
+        transaction.delete(("rows", key)).if_exists(exists).set_label(key);
+    }
+    let request = harness.execute(&transaction);
+    harness.fail_condition(&request, 1);
+    let (read, mut results) = (harness.take_request(), Vec::new());
+    (0..2).for_each(|_| write_get_result(&mut results, None));
+    harness.commit(&read, &results);
+    harness.machine.finish_turn();
+    assert!(!harness.machine.has_completions());
+    assert_eq!(harness.take_request().list_operations(), "delete delete delete delete");
+}

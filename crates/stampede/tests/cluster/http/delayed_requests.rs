@@ -44,3 +44,11 @@ async fn expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused(
     })
     .await;
 }
+
+#[tokio::test]
+async fn retention_of_zero_is_invalid() {
+    let cluster = TestCluster::start().await;
+    let operations = json!([{"op": "delete", "table": "t", "key": "k"}]);
+    let body = json!({"idempotency_key": "a", "key_retention_ms": 0, "operations": operations});
+    assert_eq!(HttpClient::connect(&cluster, 0).await.post(TRANSACTIONS, body).await.0, 400);
+}
