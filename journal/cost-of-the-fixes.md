@@ -10,7 +10,7 @@ Each cell lists three runs of `stampede bench`, alternating with the other commi
 | | Longest commit gap, ms | 2.6, 2.9, 3.0 | 7.1, 6.8, 5.7 |
 | `sale-start --rate 280000 --duration 3 --stock-rows 100000 --shoppers 100000 --variant no-copy` | p99 of the whole run, ms | 7.6, 101, 116 | 105, 45, 50 |
 
-The move is slower because it [compares the copies first](move-duplicates-diverged-copy.md), at the pace of the periodic comparison.
+That move was slower because it [compares the copies first](move-duplicates-diverged-copy.md), then at the periodic pace. The comparison is [no longer paced](move-waits-for-paced-comparison.md).
 
 An earlier series, on a busier host, lacks the last fixes of overload, waits and placement:
 
