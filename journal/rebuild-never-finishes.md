@@ -8,4 +8,18 @@
 
 **Tests.** `backup_is_rebuilt_at_a_long_round_trip`, `backup_is_rebuilt_although_writes_fill_most_of_the_replication_window`, `image_ends_although_appends_outpace_its_pass` and `scan_ends_although_appends_outpace_it`.
 
-**Cost.** Images may queue 75 ms instead of 50 ms on a saturated link. Ascending inserts below an existing higher sort key of the same group are still visited, so a pass must be faster than those (the expected failure `image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass`).
+**Cost.** Images may queue 75 ms instead of 50 ms on a saturated link.
+
+## Inserts below a higher sort key
+
+**Cause.** The pass still copied every row that was inserted ahead of it. A checkpoint advances by half of the inserted bytes plus its idle rate, so it never reached the end of such a group.
+
+**Fix.** The pass skips a row whose version is newer than its start, because the interleaved entries hold the put. That also covers inserts under random keys.
+An addition or an undo can give such a version to a row that no entry holds, so both set a bit in the record's header, and the pass copies marked rows.
+An addition leaves a row unmarked if it was put after the start of the newest pass. Skipped rows are charged to the turn's budget. No stored format changes.
+
+**Rejected.** A digest visits as many extra bytes as were inserted. For a stream that would double the bandwidth that the writes need.
+
+**Tests.** `image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass`, `checkpoint_completes_during_ascending_inserts_below_a_higher_sort_key` and `stampede-state/tests/image.rs`.
+
+**Cost.** A comparison for each write, and a second lookup for each skipped row. Throughput was not measured.

@@ -3,6 +3,10 @@
 //!
 //! An entry may commit any of those intents, and the pass may have copied any row before or after an
 //! entry changed it. So the intents come first, and applying an entry to a newer row has no effect.
+//!
+//! The pass skips the rows that were put after its start, because the entries hold them. Otherwise
+//! inserts could outpace it without end. An addition also raises a version, but its entry lacks the
+//! row, so it marks a row from before the start. An undo marks every row that it restores.
 
 use std::collections::VecDeque;
 
@@ -16,17 +20,25 @@ use crate::cursor::StateCursor;
 use crate::log_record::LogRecord;
 use crate::{PartitionState, to_versioned_mutation};
 
+/// A chunk ends once it has skipped this many rows, even if it is empty.
+const MAX_SKIPPED_ROW_COUNT: usize = 8 << 10;
+/// What a skipped row takes from the budget of a turn. It is far below the size of a logged put.
+const WORK_BYTES_PER_SKIPPED_ROW: usize = 4;
+
 /// Reads the state of a live replica in chunks.
 #[derive(Default)]
 pub struct ImageReader {
     cursor: StateCursor,
+    /// The highest version of any row when the first chunk was read.
+    start_version: Option<LogIndex>,
+    skip_work_bytes: usize,
 }
 
 impl ImageReader {
     /// Returns a reader that skips most of what [`select_table_records`] drops. Its chunks are valid
     /// only after that function.
     pub fn from_tables(tables: &[String]) -> Self {
-        Self { cursor: StateCursor::from_tables(tables) }
+        Self { cursor: StateCursor::from_tables(tables), ..Self::default() }
     }
 
     /// Returns the chunks that start an image at `commit_index`.
@@ -52,7 +64,8 @@ impl ImageReader {
         chunks
     }
 
-    /// Appends records to `chunk` until it has `chunk_bytes`. Returns whether the pass is complete.
+    /// Appends records to `chunk` until it has `chunk_bytes`, or many rows were skipped. Returns whether
+    /// the pass is complete.
     pub fn read_chunk(
         &mut self,
         state: &PartitionState,
@@ -62,10 +75,28 @@ impl ImageReader {
         let (keys, stores) = (&state.stores.keys, &state.stores.stores);
         // The interleaved entries hold those records.
         self.cursor.skip_later_appends(stores);
+        let start_version = *self.start_version.get_or_insert_with(|| {
+            state.stores.pass_start_version.set(state.stores.max_version);
+            state.stores.max_version
+        });
+        let mut skipped_count = 0;
         self.cursor.visit_records(keys, stores, |space, record| {
+            if space == Space::Rows
+                && record.version > start_version
+                && !state.get_store(space).has_mark(record.key)
+            {
+                self.skip_work_bytes += WORK_BYTES_PER_SKIPPED_ROW;
+                skipped_count += 1;
+                return skipped_count < MAX_SKIPPED_ROW_COUNT;
+            }
             to_versioned_mutation(space, record).write(chunk);
             chunk.len() < chunk_bytes
         })
+    }
+
+    /// Returns and resets the work of skipping rows, which the size of the chunks does not show.
+    pub fn take_skip_work_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.skip_work_bytes)
     }
 
     /// Returns the chunks that end the image. They revert the writes after `commit_index`, which

@@ -206,7 +206,7 @@ impl PartitionState {
 
     /// Writes one record of a store, outside the log.
     pub fn apply_record(&mut self, record: VersionedMutation<'_>) {
-        self.stores.apply_mutation(record.mutation, record.version, &mut NoUndo);
+        self.stores.apply_unlogged_record(record);
     }
 
     /// Applies the encoded `accesses` of a committed intent outside the log, also to rows that already

@@ -1,6 +1,6 @@
 //! The key spaces that are kept in stores. Every change to one of their records passes through here.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use stampede_protocol::RowRef;
 use stampede_protocol::encoding::ShortBuffer;
@@ -47,6 +47,10 @@ pub(crate) struct Stores {
     pub digest: Option<Box<DigestPass>>,
     /// A cache, which readers extend.
     pub overdue_ranges: RefCell<OverdueRanges>,
+    /// No row has had a higher version.
+    pub max_version: LogIndex,
+    /// The value of `max_version` when the newest pass of an image began.
+    pub pass_start_version: Cell<LogIndex>,
     pub stores: [Store; STORE_SPACES.len()],
     pub keys: KeyTable,
 }
@@ -56,6 +60,8 @@ impl Stores {
         Self {
             digest: None,
             overdue_ranges: RefCell::default(),
+            max_version: 0,
+            pass_start_version: Cell::new(0),
             stores: STORE_SPACES.map(|_| Store::new(hash_seed)),
             keys: KeyTable::default(),
         }
@@ -89,6 +95,16 @@ impl Stores {
                 version,
                 undo,
             );
+        }
+    }
+
+    /// Applies `record` outside the log. No entry holds it, so it is marked for the passes of images.
+    pub fn apply_unlogged_record(&mut self, record: VersionedMutation) {
+        self.apply_mutation(record.mutation, record.version, &mut NoUndo);
+        let Mutation { space, group, sort_key, .. } = record.mutation;
+        let (key, hash) = (Key { group, sort_key }, self.hash_group(group));
+        if let Some(mut record) = self.stores[get_store_index(space)].get_mut(key, hash) {
+            record.set_mark();
         }
     }
 
@@ -148,8 +164,13 @@ impl Stores {
         index: LogIndex,
         undo: &mut impl UndoSink,
     ) {
+        self.max_version = self.max_version.max(index);
+        let pass_start_version = self.pass_start_version.get();
         self.change_store(Space::Rows, access.key, |store| {
             let mut row = store.get_mut(access.key, hash)?;
+            if row.get_record().version <= pass_start_version {
+                row.set_mark();
+            }
             let record = Some(row.get_record()).filter(|record| record.version < index)?;
             undo.save_record(index, Space::Rows, access.key, Some(record));
             let stored = StoredRow::decode(record.value).ok()?;
@@ -188,6 +209,7 @@ impl Stores {
         version: LogIndex,
         undo: &mut impl UndoSink,
     ) {
+        self.max_version = self.max_version.max(version);
         if space == Space::Rows
             && let Some(fingerprint) = Fingerprint::from_key(key)
         {

@@ -228,9 +228,7 @@ fn image_ends_although_appends_outpace_its_pass() {
     assert_image_ends_during_inserts(&[]);
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the pass has not ended")]
 fn image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass() {
     assert_image_ends_during_inserts(&[&[u8::MAX]]);
 }

@@ -38,7 +38,8 @@ struct Header(u64);
 
 impl Header {
     /// Each field is a shift and a width.
-    const GROUP_LENGTH: (u32, u32) = (0, 16);
+    const GROUP_LENGTH: (u32, u32) = (0, 15);
+    const IS_MARKED: (u32, u32) = (15, 1);
     const SORT_KEY_LENGTH: (u32, u32) = (16, 15);
     const IS_VERSION_WIDE: (u32, u32) = (31, 1);
     /// The offset at which the value ends.
@@ -167,7 +168,23 @@ impl Block {
                 version,
                 [&value[..range.start], bytes, &value[range.end..]],
             ));
+            if header.get_field(Header::IS_MARKED) == 1 {
+                self.set_mark();
+            }
         }
+    }
+
+    /// Sets a flag that [`Self::splice_value`] keeps and [`Self::overwrite`] clears.
+    #[inline(always)]
+    pub(crate) fn set_mark(&mut self) {
+        let header = self.get_header().with_field(Header::IS_MARKED, 1);
+        // SAFETY: every allocation is aligned and starts with a header, whose lengths stay the same.
+        unsafe { self.get_start().cast::<Header>().write(header) }
+    }
+
+    #[inline]
+    pub(crate) fn has_mark(&self) -> bool {
+        self.get_header().get_field(Header::IS_MARKED) == 1
     }
 
     #[inline(never)]

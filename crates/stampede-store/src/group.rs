@@ -48,11 +48,25 @@ pub(crate) fn find_block_mut<'a>(
 }
 
 fn get_from_tree<'a>(root: &'a Block, sort_key: &[u8]) -> Option<Record<'a>> {
+    find_in_tree(root, sort_key).map(|(leaf, index)| leaf.get_record(index))
+}
+
+/// Returns the leaf that holds `sort_key`, and the index of its record.
+#[inline(always)]
+fn find_in_tree<'a>(root: &'a Block, sort_key: &[u8]) -> Option<(Node<'a>, usize)> {
     let mut node = Node::decode(root);
     while node.height > 0 {
         node = Node::decode(node.get_child(node.find_child(sort_key)));
     }
-    node.find_key(sort_key).ok().map(|index| node.get_record(index))
+    node.find_key(sort_key).ok().map(|index| (node, index))
+}
+
+/// Returns whether the record with `sort_key` is present and marked.
+pub(crate) fn has_mark(root: &Block, sort_key: &[u8]) -> bool {
+    if root.is_record() {
+        return root.has_mark() && get_record(root, sort_key).is_some();
+    }
+    find_in_tree(root, sort_key).is_some_and(|(leaf, index)| leaf.get_child(index).has_mark())
 }
 
 /// Inserts or overwrites `record`, after passing its before-image to `on_replace`.

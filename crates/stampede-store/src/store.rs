@@ -47,6 +47,12 @@ impl RecordMut<'_> {
         self.totals.byte_count = self.totals.byte_count + bytes.len() - range.len();
         self.block.splice_value(version, range, bytes);
     }
+
+    /// Sets the flag that [`Store::has_mark`] returns, until the next [`Store::put`] of the key.
+    #[inline(always)]
+    pub fn set_mark(&mut self) {
+        self.block.set_mark();
+    }
 }
 
 /// A position in a pass over a store. It stays valid across any change to the store.
@@ -155,6 +161,12 @@ impl Store {
         let location = self.table.find_group(hash.0, key.group).ok()?;
         let block = group::find_block_mut(self.table.get_block_mut(location), key.sort_key)?;
         Some(RecordMut { key, block, totals: &mut self.totals })
+    }
+
+    /// Returns whether the record with `key` is present and [marked](RecordMut::set_mark).
+    pub fn has_mark(&self, key: Key) -> bool {
+        let location = self.table.find_group(self.table.hash_group(key.group), key.group);
+        location.is_ok_and(|location| group::has_mark(self.table.get_block(location), key.sort_key))
     }
 
     /// Inserts or overwrites `record`. `on_replace` is called first, with the before-image.

@@ -145,7 +145,7 @@ impl BackgroundWork {
     /// Writes about `byte_budget` bytes, not counting repeated entries, and returns their number.
     fn write_checkpoint_parts(
         &mut self,
-        byte_budget: usize,
+        mut byte_budget: usize,
         partitions: &mut PartitionTable,
         environment: &mut Environment,
     ) -> usize {
@@ -162,7 +162,8 @@ impl BackgroundWork {
                     .get_local_copy_mut()
                     .write_checkpoint_part(&mut environment.borrow_context())
             }) {
-                Some(CheckpointStep::Written) => {
+                Some(CheckpointStep::Written { skip_work_bytes }) => {
+                    byte_budget = byte_budget.saturating_sub(skip_work_bytes);
                     image_bytes += environment.replication.disk.batch.records.len() - start_bytes;
                 }
                 Some(CheckpointStep::Repeated) => {}

@@ -13,7 +13,10 @@ use crate::shared::disk::DiskRecord;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CheckpointStep {
     /// A part was written, and more follow.
-    Written,
+    Written {
+        /// The work for the rows that the part has skipped.
+        skip_work_bytes: usize,
+    },
     /// The written part only repeats entries that were committed since the previous one.
     Repeated,
     /// The checkpoint waits for a commit or for the end of a fetch.
@@ -69,7 +72,7 @@ impl Checkpointer {
             }
             records.write_record(&DiskRecord::Tombstone(log.get_base()), disk);
             records.finish_image(log, hard_state, log.get_last_index(), start_segment, disk);
-            return CheckpointStep::Written;
+            return CheckpointStep::Written { skip_work_bytes: 0 };
         }
         // The log may later begin between the start of the fetch and that of this checkpoint. A
         // replay would then load the old copy, and miss the image that replaced it.
@@ -106,6 +109,7 @@ impl Checkpointer {
             }
             _ => {}
         }
-        CheckpointStep::Written
+        let skip_work_bytes = self.get_image_mut().map_or(0, OutgoingImage::take_skip_work_bytes);
+        CheckpointStep::Written { skip_work_bytes }
     }
 }

@@ -72,6 +72,11 @@ impl OutgoingImage {
         self.index
     }
 
+    /// See [`ImageReader::take_skip_work_bytes`].
+    pub fn take_skip_work_bytes(&mut self) -> usize {
+        self.reader.take_skip_work_bytes()
+    }
+
     pub fn is_finished(&self) -> bool {
         self.stage == Stage::Finished
     }

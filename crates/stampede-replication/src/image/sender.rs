@@ -191,6 +191,8 @@ impl ImageSender {
                         context.outbox.send(server, self.partition, &PeerMessage::Image(message))
                     }
                 }
+                let work_bytes = stream.image.take_skip_work_bytes() as u64;
+                *byte_budget = byte_budget.saturating_sub(work_bytes);
             }
         }
         self.streams.retain(|stream| !stream.image.is_finished());

@@ -4,6 +4,7 @@ use stampede_protocol::id::ServerId;
 use stampede_protocol::image::{ImageMessage, ImagePart};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Body, Message, Options, Simulation, Verdict};
 
 use crate::support::*;
@@ -107,5 +108,37 @@ fn log_replays_if_a_checkpoint_cycle_starts_during_a_fetch() {
     simulation.repair_all_faults();
     simulation.wait_until_healthy();
     assert_eq!(read_balances(&mut simulation), [1, 0]);
+    simulation.audit();
+}
+
+#[test]
+fn checkpoint_completes_during_ascending_inserts_below_a_higher_sort_key() {
+    let mut options = Options::new(1, 3);
+    (options.worker_counts, options.partition_count) = (vec![1; 3], 1);
+    (options.log.segment_bytes, options.settings.image_chunk_bytes) = (128 << 10, 4 << 10);
+    options.settings.checkpoint_bytes_per_s = 1000;
+    options.disk_limit_bytes = Some(u64::MAX);
+    let mut simulation = create_cluster(options);
+    let put_row = |simulation: &mut Simulation, sort_key: &str| {
+        let mut put = Transaction::new();
+        put.put(("events", "shop", sort_key), &Row::new().with("data", &[7; ROW_BYTES][..]));
+        simulation.execute(0, &put).unwrap();
+    };
+    (0..ROW_COUNT).for_each(|index| put_row(&mut simulation, &format!("{index:06}")));
+    while !simulation.is_checkpointing(ServerId(1)) {
+        put_row(&mut simulation, "summary");
+    }
+    let get_metrics = |simulation: &Simulation| simulation.get_log_metrics(ServerId(1)).unwrap();
+    let first_count = get_metrics(&simulation).checkpoint_count;
+    (ROW_COUNT..6 * ROW_COUNT).for_each(|index| put_row(&mut simulation, &format!("{index:06}")));
+    assert!(
+        get_metrics(&simulation).checkpoint_count > first_count,
+        "no checkpoint cycle has ended"
+    );
+
+    simulation.list_servers().into_iter().for_each(|server| simulation.cut_power(server));
+    simulation.repair_all_faults();
+    simulation.wait_until_healthy();
+    assert_eq!(simulation.count_records(HOME, Space::Rows), 6 * ROW_COUNT + 1);
     simulation.audit();
 }
