@@ -24,8 +24,8 @@ and trust the disks of the key's partition, which then recorded no loss. Every p
 seconds or at its next primary or query. That also covers the partitions that stay unavailable during the command
 (`partition_that_was_unavailable_during_a_lossy_recovery_expires_earlier_keys`).
 
-The same tester found three gaps, now closed. An import turned keys that had been answered `aborted` into `expired`, so a cancellation
-now ignores later losses (`later_key_loss_leaves_an_answer_unchanged`). A UUID's time overrode a stated age at `init`. And released
+The same tester found three gaps, now closed. An import turned keys that had been answered `aborted` into `expired`, so an answer
+is now [stored](#an-answer-is-stored) (`later_key_loss_leaves_an_answer_unchanged`). A UUID's time overrode a stated age at `init`. And released
 clients lacked the bound at `init` and the long cancellation, which servers now apply for every client.
 
 ## What was rejected
@@ -67,10 +67,20 @@ A model tester of the core stopped a cluster soon after a restore, and a key fro
 the partition's clock, which omits the outage, and the key's age does not. This stays so: only a wall clock measures an outage, and one that is ahead
 would report the commits that the restore has lost as `aborted`.
 
-A key that was already answered is different. While a loss limits the period, a query that answers `aborted` first stores the Unix time of the period's start
-in the key's row. A later query measures the time since the loss from there. A wrong clock can therefore only repeat an answer that was given.
-A mere flag was rejected: a query that understated the age would have made the answer to a correct one `aborted`.
+## An answer is stored
 
-Test: `outage_after_a_key_loss_leaves_an_aborted_key_aborted`, which failed before. Cost: one more write per aborted key, for a day after a loss.
-The answer can still become `expired` if that write fails, if a client of an earlier release asks, or if the request followed the loss by less than
-the skew of the clients' clocks plus 0.1% of its age.
+Two earlier patches kept an `aborted` from becoming `expired`: a cancellation ignored the losses after its version, and an answer was stored while a loss
+limited the period. A model tester showed that the second raised the version on which the first relied (`recorded_answer_expires_aborted_key`). The simulator
+then showed more changes: after a renewal, for a failed key after an import, after 65 short retentions, and once 0.1% of the age reached back to an import.
+Storing an answer also registered the rest of a failure's lifetime as a short retention.
+
+One rule replaces both patches. No query answers `aborted` until the key's row holds a Unix time since which nothing has committed under it: a minute before
+the request, or the start of the covered period if that is later. A later query repeats the answer for a request after that time. A wrong clock can therefore
+only repeat an answer that was given. Only commits register a retention.
+
+A mere flag was rejected: a query that understated the age would have made the answer to a correct one `aborted`. For that reason the answer can still become `expired`
+if the period has shrunk and a skewed clock dates the request before the stored time: that is the same query as a correct one about an earlier request.
+Clients of the last release neither store nor read answers.
+
+Tests: `outage_after_a_key_loss_leaves_an_aborted_key_aborted` and the six of `outcomes::final_answers`, which failed before. Cost: one more write per aborted key,
+whose failure is `outcome_unknown`. A key that was cancelled without an age, and so answered `expired`, no longer becomes `aborted` after an import.

@@ -15,11 +15,16 @@ has no such cost. A cancelled key with a short retention takes memory for a day.
 ## Retentions above 24 hours
 
 A query that omitted its sender's retention of 48 hours cancelled the key for only 24. A retention can be 100 years and a cancelled request
-may never have reached the partition, so no time limit is safe. A cancellation now has none. Its stored expiry time is offset by 200 years, which
-keeps the format and lets the expiry index order the cancellations. Those beyond their retention share 64 MiB, and the oldest are deleted first,
-because nothing else could ever free that memory.
+may never have reached the partition, so no time limit is safe.
 
-Tests: `cancellation_outlasts_a_retention_that_the_query_omitted` and `oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention`.
+The first fix deleted the oldest cancellations beyond 64 MiB, and a model tester committed under one of those. Now an overdue cancellation is packed
+like a committed key and never deleted, which also covers those that the last release stored. The budget and its sweep are gone.
+
+No bound on memory is safe. A request has no time of sending, so a partition that forgets a cancellation must refuse new keys too. A watermark or a
+Bloom filter would refuse every long retention once it is full, and refusing queries at a bound would end them for good.
+
+Tests: `cancellation_outlasts_a_retention_that_the_query_omitted`, `cancelled_key_never_commits_however_many_follow` and `cancellations_are_packed_after_their_retention`.
+Cost: 36 bytes per copy for every key that was ever cancelled, which only an export into a new cluster frees.
 The name of a cancelled key can no longer be reused after a day.
 
 ## A restore loses a cancellation: no fix is possible

@@ -22,5 +22,13 @@ A proxy that holds a query is invisible to a server, so the caller's comparison 
 
 Tests: `aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit` and `stall_is_reported_until_the_sockets_are_drained`.
 
-**Open.** A model tester found two ways in which `aborted` becomes `expired`, too late for a fix. A caller that polls on one connection has its pause counted as a delay
-(`polling_connection_expires_aborted_key`). Storing the first answer raises the cancellation's version past a later import (`recorded_answer_expires_aborted_key`).
+## Idle connections
+
+Model testers saw `aborted` become `expired` or 504 on a connection that was idle for 4 s or 62 s, because the gateway counted that time as a delay
+(`polling_connection_expires_aborted_key`). The query now takes the bound on the delay itself:
+
+- A doubt is always 504, never `expired`. It closes the connection, or a caller's pause before each repetition would renew the doubt.
+- A [stored answer](aborted-for-an-unknown-period.md#an-answer-is-stored) is not tested against losses again. It is still tested against the retention, because the key may have been reused.
+- A stated retention and the minute after it add up.
+
+The first test above has these cases.

@@ -37,3 +37,9 @@ Test: `expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused`.
 
 A model tester of that fix found three gaps. A failure left no tombstone, so it now stays for the minute (`failure_stays_recorded_for_a_request_that_is_delayed_beyond_its_retention`).
 A key could expire while its write waited for a failover, so the timeout now ends with the retention. And a long idle time gave a final `expired` where a repetition settles the doubt.
+
+## Pipelined requests
+
+A model tester suspected that a pipelined write escapes the bound, and it did: the response to the request before it restarted the time. A response now counts only
+once a read has found no input after it (`expired_key_refuses_a_pipelined_request`, which failed before). A caller that pipelines without a pause for a minute longer
+than its keys' retention gets 504 and must reconnect. A pipelined request that the network delivers only after that response is the same input as a new one.

@@ -1,23 +1,22 @@
 //! Refuses the requests that may have been delayed beyond the life of their idempotency key.
 //!
-//! An HTTP request has no time of sending, but is no older than the previous response on its connection.
+//! An HTTP request has no time of sending, but is no older than the last response after which its connection was idle.
 //! A refusal is `outcome_unknown`, because another copy may have committed. A caller that still waits resends.
 
 use std::time::{Duration, Instant};
 
-use stampede_client::{Error, ErrorCode, IdempotencyKey, Settings, Status, Target, Transaction};
+use stampede_client::{Error, ErrorCode, IdempotencyKey, Settings, Target, Transaction};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport};
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, create_delay_error,
+};
 use stampede_protocol::limits::MAX_KEY_BYTES;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
 use crate::Gateway;
 use crate::budget::Account;
-
-/// The pause before a caller repeats a query, which counts as a delay on its connection too.
-const MAX_REPETITION_DELAY: Duration = Duration::from_secs(5);
 
 /// Returns the longest time for which the current request of `account` can have been under way.
 pub(crate) fn compute_max_delay(gateway: &Gateway, account: &Account) -> Duration {
@@ -51,27 +50,6 @@ pub(crate) async fn check_write(
     }
 }
 
-/// Returns `status`, unless a commit of `age` may have been forgotten within `max_delay`.
-pub(crate) fn restrict_status(
-    status: Status,
-    age: Duration,
-    max_delay: Duration,
-) -> Result<Status, Error> {
-    match status {
-        Status::Aborted { covered_period: covered_period @ Some(period), .. }
-            if age + max_delay > period.max(KEY_GRACE_PERIOD) =>
-        {
-            let can_repetition_help = max_delay > MAX_REPETITION_DELAY;
-            if can_repetition_help {
-                Err(create_delay_error(max_delay))
-            } else {
-                Ok(Status::Expired { covered_period })
-            }
-        }
-        status => Ok(status),
-    }
-}
-
 /// Returns whether `key` has expired within [`KEY_GRACE_PERIOD`], or has a row, which may expire at any time.
 async fn is_recently_used(
     gateway: &Gateway,
@@ -92,33 +70,4 @@ async fn is_recently_used(
         ErrorCode::Unavailable,
         format!("partition {partition} did not report on the key"),
     ))
-}
-
-fn create_delay_error(max_delay: Duration) -> Error {
-    let message = format!(
-        "the request may have been delayed by {} ms, too long for the retention of its key; send it again",
-        max_delay.as_millis()
-    );
-    Error::new(ErrorCode::OutcomeUnknown, message)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit() {
-        for (times_s, expected) in [
-            ([3, 1, 58], Some(true)),
-            ([70, 1, 70], None),
-            ([70, 69, 2], Some(false)),
-            ([86_400, 1, 70], Some(true)),
-        ] {
-            let [period, age, delay] = times_s.map(Duration::from_secs);
-            let error = Error::new(ErrorCode::Cancelled, "");
-            let status = Status::Aborted { error, covered_period: Some(period) };
-            let answer = restrict_status(status.clone(), age, delay).ok();
-            assert_eq!(answer.map(|answer| answer == status), expected);
-        }
-    }
 }

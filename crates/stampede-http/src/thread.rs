@@ -25,7 +25,7 @@ use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
-use crate::socket::watch_input_end;
+use crate::socket::{watch_empty_input, watch_input_end};
 use crate::stall_detector::StallDetector;
 use crate::{EventLoop, Gateway, HttpOptions};
 
@@ -160,13 +160,14 @@ impl Session {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
         let Self { dispatcher, account, refusal, watcher } = self;
+        let stream = watch_empty_input(stream, Arc::clone(&account.connection));
         let (dispatcher, account, refusal) = (&dispatcher, &account, &refusal);
         let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
                 let error = ApiError::from(error.clone()).with_path(request.uri().path());
                 return Ok::<_, Infallible>(error.into_response());
             }
-            account.connection.end_wait();
+            account.connection.record_request();
             let response = dispatcher.handle_request(request, account).await;
             account.connection.record_response();
             Ok(response)

@@ -1,7 +1,6 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -14,7 +13,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
-use crate::delayed_requests::{check_write, compute_max_delay, restrict_status};
+use crate::delayed_requests::{check_write, compute_max_delay};
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -52,7 +51,9 @@ pub(crate) async fn execute_transaction(
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         };
         let max_delay = compute_max_delay(&gateway, &account);
-        options.timeout = Some(check_write(&gateway, key, max_delay, options.timeout).await?);
+        let timeout = (check_write(&gateway, key, max_delay, options.timeout).await)
+            .map_err(|error| ApiError::from_delayed_request(error, max_delay))?;
+        options.timeout = Some(timeout);
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
@@ -128,12 +129,9 @@ pub(crate) async fn query_status(
         caller?.0.require_level(AccessLevel::ReadWrite)?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-        let (start, max_delay) = (Instant::now(), compute_max_delay(&gateway, &account));
-        let age = query.age_ms.map(Duration::from_millis);
-        let mut status = query.query_status(&gateway.client).await?;
-        if let Some(age) = age {
-            status = restrict_status(status, age, max_delay + start.elapsed())?;
-        }
+        let max_delay = compute_max_delay(&gateway, &account);
+        let status = (query.query_status(&gateway.client, max_delay).await)
+            .map_err(|error| ApiError::from_delayed_request(error, max_delay))?;
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };
     run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))

@@ -75,8 +75,8 @@ pub struct StatusRequest {
 }
 
 impl StatusRequest {
-    /// Validates the request and settles its transaction.
-    pub async fn query_status(self, client: &Client) -> Result<Status, Error> {
+    /// Validates the request and settles its transaction. `age_ms` was measured up to `max_delay` ago.
+    pub async fn query_status(self, client: &Client, max_delay: Duration) -> Result<Status, Error> {
         let has_key_options =
             self.age_ms.or(self.key_retention_ms).is_some() || self.key_scope.is_some();
         let query = match (self.idempotency_key, self.transaction_id) {
@@ -98,15 +98,16 @@ impl StatusRequest {
                 return Err(create_invalid_error(message));
             }
         };
-        client.get_status_with(query, convert_timeout(self.timeout_ms)?).await.map_err(
-            |mut error| {
+        client
+            .get_delayed_status(query, max_delay, convert_timeout(self.timeout_ms)?)
+            .await
+            .map_err(|mut error| {
                 // "aborted" would be read as the outcome of the transaction instead of that of the query.
                 if error.code.is_retryable() {
                     error.code = ErrorCode::OutcomeUnknown;
                 }
                 error
-            },
-        )
+            })
     }
 }
 

@@ -24,6 +24,25 @@ pub fn is_key_group(group: &[u8]) -> bool {
     group.starts_with(b"\x05$keys")
 }
 
+/// Returns the error with which a status query closes an unused key.
+pub fn create_cancellation() -> Error {
+    Error::new(ErrorCode::Cancelled, "a status query settled the key first")
+}
+
+/// Returns the refusal of a request whose key may have been used and forgotten within `max_delay`.
+pub fn create_delay_error(max_delay: Duration) -> Error {
+    let message = format!(
+        "the request may have been delayed by {} ms, too long for the retention of its key; send it again",
+        max_delay.as_millis()
+    );
+    Error::new(ErrorCode::OutcomeUnknown, message)
+}
+
+/// Returns whether `row`, of [`KEY_TABLE`], records a failure or a cancellation instead of a commit.
+pub fn is_failure(row: RowRef) -> bool {
+    row.get_field("error").is_some()
+}
+
 /// Returns whether `row`, of [`KEY_TABLE`], records that a status query has cancelled its key.
 pub fn is_cancellation(row: RowRef) -> bool {
     let error = row.get_field("error").and_then(ValueRef::as_bytes).map(decode::<Error>);

@@ -3,13 +3,10 @@
 //! Each copy derives the index from its rows, so neither entries nor images hold it. It is one group,
 //! whose sort keys are the time (big-endian), the length of the row's group (`u16`) and the row's key.
 
-use std::ops::{Bound, Range};
+use std::ops::Bound;
 
 use smallvec::SmallVec;
-use stampede_protocol::mutation::Space;
 use stampede_store::{Key, Record, Store};
-
-use crate::PartitionState;
 
 const INDEX_GROUP: &[u8] = b"";
 
@@ -41,22 +38,6 @@ pub(crate) fn iterate_expiry_index(index: &Store) -> impl Iterator<Item = (u64, 
     index
         .scan(INDEX_GROUP, (Bound::Unbounded, Bound::Unbounded), false)
         .filter_map(|record| decode_expiry_key(record.key.sort_key))
-}
-
-impl PartitionState {
-    /// Returns up to `max_count` rows that expire within `range_ms` and pass `filter`, the latest first.
-    pub fn list_expiring_rows(
-        &self,
-        range_ms: Range<u64>,
-        max_count: usize,
-        filter: impl FnMut(&Key) -> bool,
-    ) -> Vec<Key<'_>> {
-        let [start, end] = [range_ms.start, range_ms.end].map(u64::to_be_bytes);
-        let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
-        let records = self.get_store(Space::Expiry).scan(INDEX_GROUP, range, true);
-        let rows = records.filter_map(|record| Some(decode_expiry_key(record.key.sort_key)?.1));
-        rows.filter(filter).take(max_count).collect()
-    }
 }
 
 /// Returns the expiry time and the row in a sort key of the index.

@@ -4,14 +4,18 @@
 //! is stored here instead of among the rows: as a fingerprint of its key, its expiry time and its digest,
 //! without a version or an entry in the expiry index. Undo records and images hold it as a *packed
 //! record*, whose sort key is the fingerprint.
+//!
+//! A cancellation takes the same form once its row has expired, and is never deleted.
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;
 use std::ops::Bound;
 
 use siphasher::sip128::{Hasher128, SipHasher13};
+use stampede_protocol::Row;
+use stampede_protocol::frame::encode;
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::idempotency::is_key_group;
+use stampede_protocol::idempotency::{create_cancellation, is_key_group};
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::{Key, Record};
 
@@ -22,6 +26,9 @@ const DIGEST_BYTES: usize = 16;
 const PACKED_GROUP: &[u8] = b"\x02$k";
 /// The encoding of a row whose only field, `digest`, holds the 16 bytes that follow.
 const ROW_PREFIX: &[u8; 9] = b"\x06digest\x06\x10";
+/// The value of a packed cancellation: a reserved digest, and the highest expiry time.
+const CANCELLATION_VALUE: [u8; DIGEST_BYTES + size_of::<u32>()] =
+    *b"$key_cancelled__\xff\xff\xff\xff";
 /// The version that every packed row reports.
 const PACKED_VERSION: LogIndex = 1;
 /// A full bucket is split.
@@ -72,7 +79,7 @@ impl Fingerprint {
     }
 }
 
-/// The row of one committed key.
+/// The row of one committed or cancelled key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PackedKey {
     fingerprint: [u8; FINGERPRINT_BYTES],
@@ -95,6 +102,20 @@ impl PackedKey {
         value[..DIGEST_BYTES].copy_from_slice(digest);
         value[DIGEST_BYTES..].copy_from_slice(&expiry_seconds.to_le_bytes());
         Some(Self { fingerprint, value })
+    }
+
+    /// Returns the packed cancellation of `key`, or `None` if that is no row of `$keys`.
+    pub fn from_cancelled_key(key: Key) -> Option<Self> {
+        Some(Self {
+            fingerprint: Fingerprint::from_key(key)?.to_bytes(),
+            value: CANCELLATION_VALUE,
+        })
+    }
+
+    /// Returns whether the key was cancelled instead of committed.
+    #[inline]
+    pub fn is_cancellation(&self) -> bool {
+        self.value == CANCELLATION_VALUE
     }
 
     /// Returns whether `key` and `value` are those of a packed record.
@@ -128,6 +149,7 @@ pub struct KeyTable {
     /// Sorted, non-empty runs of keys, each under a lower bound of its fingerprints.
     buckets: BTreeMap<Fingerprint, Vec<PackedKey>>,
     key_count: usize,
+    cancellation_count: usize,
 }
 
 impl KeyTable {
@@ -139,6 +161,11 @@ impl KeyTable {
         self.key_count
     }
 
+    /// Returns whether any key, even an overdue one, records a commit.
+    pub fn has_commits(&self) -> bool {
+        self.key_count > self.cancellation_count
+    }
+
     pub(crate) fn get_byte_count(&self) -> usize {
         self.key_count * Self::BYTES_PER_KEY
     }
@@ -147,11 +174,14 @@ impl KeyTable {
     #[inline(always)]
     pub fn find_row<'a>(&self, key: Key<'a>, buffer: &'a mut Vec<u8>) -> Option<Record<'a>> {
         let packed = self.find_key(Fingerprint::from_key(key)?)?;
-        let stored =
-            StoredRow { expiry_ms: Some(packed.get_expiry_ms()), version: None, row: ROW_PREFIX };
         buffer.clear();
-        stored.encode(buffer);
-        buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
+        if packed.is_cancellation() {
+            encode_cancellation(buffer);
+        } else {
+            StoredRow { expiry_ms: Some(packed.get_expiry_ms()), version: None, row: ROW_PREFIX }
+                .encode(buffer);
+            buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
+        }
         Some(Record { key, version: PACKED_VERSION, value: buffer })
     }
 
@@ -161,7 +191,7 @@ impl KeyTable {
         let fingerprint = Fingerprint::from_key(key)?;
         Some(PackedKey {
             fingerprint: fingerprint.to_tombstone().to_bytes(),
-            ..*self.find_key(fingerprint)?
+            ..*self.find_key(fingerprint).filter(|key| !key.is_cancellation())?
         })
     }
 
@@ -191,8 +221,12 @@ impl KeyTable {
             Some((_, bucket)) => bucket,
             None => self.buckets.entry(Fingerprint::default()).or_default(),
         };
+        self.cancellation_count += usize::from(key.is_cancellation());
         let index = match search_bucket(bucket, fingerprint) {
-            Ok(index) => return Some(std::mem::replace(&mut bucket[index], key)),
+            Ok(index) => {
+                self.cancellation_count -= usize::from(bucket[index].is_cancellation());
+                return Some(std::mem::replace(&mut bucket[index], key));
+            }
             Err(index) => index,
         };
         if bucket.len() == bucket.capacity() {
@@ -214,6 +248,7 @@ impl KeyTable {
         let (&bound, bucket) = self.buckets.range_mut(..=fingerprint).next_back()?;
         let key = bucket.remove(search_bucket(bucket, fingerprint).ok()?);
         self.key_count -= 1;
+        self.cancellation_count -= usize::from(key.is_cancellation());
         if bucket.is_empty() {
             self.buckets.remove(&bound);
         } else if get_capacity(bucket.len() + 2) < bucket.capacity() {
@@ -221,6 +256,15 @@ impl KeyTable {
         }
         Some(key)
     }
+}
+
+/// Appends the [`StoredRow`] of a packed cancellation, which has no expiry time, to `buffer`.
+#[cold]
+fn encode_cancellation(buffer: &mut Vec<u8>) {
+    let mut error = Vec::new();
+    encode(&mut error, &create_cancellation());
+    let row = Row::new().with("error", error);
+    StoredRow { expiry_ms: None, version: None, row: row.to_ref().as_bytes() }.encode(buffer);
 }
 
 /// A linear search, because the cache misses of its loads overlap and those of a binary one do not.

@@ -37,7 +37,7 @@ pub(crate) fn write_changes(
 pub(crate) fn watch_expiring_rows(context: &mut Context, execution: &Execution) {
     for access in execution.get_accesses() {
         if let Some(expiry_ms) = access.get_expiry_ms() {
-            expiry::record_expiring_row(context, access.key, expiry_ms);
+            expiry::record_expiring_row(context, access.key, access.get_staged_row(), expiry_ms);
         }
     }
 }

@@ -212,8 +212,8 @@ impl Engine {
                     Ok(())
                 }
                 TransactionRequest::HasCommittedKeys => {
-                    let key_count = context.primary.get_state().get_keys().get_key_count();
-                    bulk_requests::hold_value(context, caller, key_count > 0);
+                    let has_commits = context.primary.get_state().get_keys().has_commits();
+                    bulk_requests::hold_value(context, caller, has_commits);
                     Ok(())
                 }
                 TransactionRequest::RecordImport => {

@@ -4,13 +4,14 @@ pub(crate) mod key_lifetimes;
 
 use std::time::Duration;
 
+use stampede_protocol::RowRef;
 use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
+use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_failure, is_key_group};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::PackedKey;
 use stampede_store::{Key, Record};
 
-use self::key_lifetimes::{has_cancellations, list_excess_cancellations};
+use self::key_lifetimes::pack_cancellation;
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::claims::Mode;
@@ -40,7 +41,6 @@ const WORK_BYTES_PER_DELETION: usize = 1 << 10;
 /// this many is overdue, the next sweep follows at once.
 const MAX_OVERDUE_KEY_DIVISOR: usize = 32;
 const KEY_SWEEP_PERIOD: Duration = Duration::from_secs(4);
-const CANCELLATION_SWEEP_PERIOD: Duration = Duration::from_secs(60);
 const KEY_GRACE_PERIOD_MS: u64 = KEY_GRACE_PERIOD.as_millis() as u64;
 
 /// Logs the clock if that is due for a row that expires at `expiry_ms`, and sets the timer for that row.
@@ -58,11 +58,13 @@ pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
     context.service.advance_timer(Timer::Expiry, deadline);
 }
 
-/// Notes that the open entry gives the row `key` the expiry time `expiry_ms`, at once or as an intent.
-pub(crate) fn record_expiring_row(context: &mut Context, key: Key, expiry_ms: u64) {
+/// Notes that the open entry writes `row` under `key` with `expiry_ms`, at once or as an intent.
+pub(crate) fn record_expiring_row(context: &mut Context, key: Key, row: RowRef, expiry_ms: u64) {
     let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
     if is_key_group(key.group) {
-        if history.record_key(key, expiry_ms.saturating_sub(clock_ms), clock_ms) {
+        // Only the expiry of a commit limits the covered period.
+        if !is_failure(row) && history.record_key(key, expiry_ms.saturating_sub(clock_ms), clock_ms)
+        {
             write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
         }
         context.service.advance_timer(Timer::KeyExpiry, context.now + KEY_SWEEP_PERIOD);
@@ -97,32 +99,6 @@ fn is_unlocked(context: &Context, key: Key) -> bool {
     let requester = Requester { partition: context.service.partition, ..Requester::default() };
     let hash = context.primary.get_state().get_store(Space::Rows).hash_group(key.group);
     context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
-}
-
-/// Deletes a bounded number of the cancellations that exceed their budget.
-fn evict_cancellations(context: &mut Context) {
-    let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
-    if !has_cancellations(state) {
-        return;
-    }
-    let partition_count = context.get_partition_count();
-    let keys: Vec<_> =
-        list_excess_cancellations(state, clock_ms, partition_count, MAX_SWEEP_ROW_COUNT)
-            .into_iter()
-            .filter(|&key| is_key_group(key.group) && is_unlocked(context, key))
-            .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
-            .collect();
-    for (group, sort_key) in &keys {
-        delete_record(&mut context.primary, Space::Rows, Key { group, sort_key });
-    }
-    context.primary.finish_entry();
-    context.policies.budget.charge_work(keys.len() * WORK_BYTES_PER_DELETION);
-    let deadline = if keys.len() == MAX_SWEEP_ROW_COUNT {
-        context.now + Duration::from_millis(1)
-    } else {
-        context.now + context.messenger.turn.add_jitter(CANCELLATION_SWEEP_PERIOD)
-    };
-    context.service.advance_timer(Timer::KeyExpiry, deadline);
 }
 
 /// Deletes a bounded number of overdue rows, except those that are locked (R14).
@@ -166,10 +142,9 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     if defer_sweep(context, Timer::KeyExpiry) {
         return;
     }
-    evict_cancellations(context);
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     // An inherited intent may insert a key.
-    if state.get_keys().get_key_count() == 0 && state.count_records(Space::Intents) == 0 {
+    if !state.get_keys().has_commits() && state.count_records(Space::Intents) == 0 {
         return;
     }
     let keys = state.get_keys().iterate_after(context.service.expiry.key_cursor);
@@ -178,7 +153,8 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
         keys.get(MAX_SWEEP_ROW_COUNT - 1).map(PackedKey::get_fingerprint);
     let visited_count = keys.len();
     let get_deletion_ms = |key: &PackedKey| key.get_expiry_ms() + KEY_GRACE_PERIOD_MS;
-    for key in keys.extract_if(.., |key| get_deletion_ms(key) <= clock_ms) {
+    for key in keys.extract_if(.., |key| get_deletion_ms(key) <= clock_ms && !key.is_cancellation())
+    {
         delete_record(&mut context.primary, Space::Rows, key.to_record().key);
     }
     if let Some(expiry_ms) = keys.iter().map(get_deletion_ms).min() {
@@ -195,13 +171,20 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.primary.finish_entry();
 }
 
+fn write_packed_key(context: &mut Context, key: PackedKey) {
+    let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
+    let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
+    context.primary.open_entry().write_mutation(mutation);
+}
+
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry.
 pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
     let state = context.primary.get_state();
-    if let Some(tombstone) = state.get_keys().create_tombstone(key) {
-        let Record { key: Key { group, sort_key }, value, .. } = tombstone.to_record();
-        let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
-        context.primary.open_entry().write_mutation(mutation);
+    if let Some(cancellation) = pack_cancellation(state, key) {
+        delete_record(&mut context.primary, Space::Rows, key);
+        write_packed_key(context, cancellation);
+    } else if let Some(tombstone) = state.get_keys().create_tombstone(key) {
+        write_packed_key(context, tombstone);
         delete_record(&mut context.primary, Space::Rows, key);
     } else if state.get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;

@@ -3,21 +3,20 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use stampede_protocol::Operation;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
-use stampede_protocol::id::{ClientGeneration, LogIndex};
+use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, KeyHorizon, KeyReport, KeyRow, is_cancellation, is_key_group,
+    DEFAULT_KEY_RETENTION, KeyHorizon, KeyReport, KeyRow, is_key_group,
 };
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
-use stampede_protocol::{Operation, RowRef};
 use stampede_store::Key;
 
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::execution::decode_row;
-use crate::expiry::key_lifetimes::compute_remaining_retention_ms;
 use crate::expiry::{log_clock, watch_expiry};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::records::{read_metadata, write_metadata};
@@ -28,16 +27,14 @@ pub(crate) const CREATION_GROUP: &[u8] = b"created";
 pub(crate) const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
 /// That record is renewed after this many generations, so that their regular advance is no skip.
 const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
-/// The group of the metadata record with the [`Import`]s, the oldest first.
-pub(crate) const IMPORTS_GROUP: &[u8] = b"imports";
-const MAX_LISTED_IMPORT_COUNT: usize = 16;
+/// The group of the metadata record with the last [`Import`].
+pub(crate) const IMPORTS_GROUP: &[u8] = b"last_import";
 /// Exceeds the size of every valid `get`.
 const MAX_INSPECTION_BYTES: usize = 4 << 10;
 
 /// The start of an import into a cluster without committed keys.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Import {
-    index: LogIndex,
     unix_ms: u64,
     clock_ms: u64,
 }
@@ -86,28 +83,17 @@ pub(crate) fn record_generation_skip(context: &mut Context) {
 /// Adds to the open entry that keys from before now may be missing.
 pub(crate) fn record_loss(context: &mut Context) {
     let clock_ms = context.get_clock_ms();
-    context.service.key_history.record_loss(context.primary.get_next_index(), clock_ms);
+    context.service.key_history.record_loss(clock_ms);
     write_history(context);
 }
 
 /// Logs that requests from before now may have gone to another cluster.
 pub(crate) fn record_import(context: &mut Context) {
-    let mut imports = read_imports(context);
-    if imports.len() >= MAX_LISTED_IMPORT_COUNT {
-        imports[0].index = imports.remove(0).index;
-    }
-    imports.push(Import {
-        index: context.primary.get_next_index(),
-        unix_ms: read_unix_time(context).as_millis() as u64,
-        clock_ms: context.get_clock_ms(),
-    });
-    write_metadata(&mut context.primary, IMPORTS_GROUP, &imports);
+    let unix_ms = read_unix_time(context).as_millis() as u64;
+    let import = Import { unix_ms, clock_ms: context.get_clock_ms() };
+    write_metadata(&mut context.primary, IMPORTS_GROUP, &import);
     log_clock(context);
     context.primary.finish_entry();
-}
-
-fn read_imports(context: &Context) -> Vec<Import> {
-    read_metadata(context.primary.get_state(), IMPORTS_GROUP).unwrap_or_default()
 }
 
 fn write_history(context: &mut Context) {
@@ -155,18 +141,14 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
         let stored = decode_row(record.value);
         KeyRow {
             version: stored.version.unwrap_or(record.version),
-            ttl_ms: compute_remaining_retention_ms(stored.expiry_ms.unwrap_or(u64::MAX), clock_ms),
+            // A packed cancellation has no room for an answer until a renewal makes it a row again.
+            ttl_ms: stored.expiry_ms.map_or(1, |expiry_ms| expiry_ms.saturating_sub(clock_ms)),
             fields: stored.row,
         }
     });
-    let history = &context.service.key_history;
-    let mut horizon = history.get_key_horizon(key, clock_ms);
-    // A loss or an import after the cancellation does not change the answer that its query gave.
-    let cancellation = row.filter(|row| is_cancellation(RowRef::from_trusted_bytes(row.fields)));
-    let end_index = cancellation.map_or(LogIndex::MAX, |row| row.version);
-    horizon.time_since_key_loss = history.get_time_since_loss(end_index, clock_ms);
+    let horizon = context.service.key_history.get_key_horizon(key, clock_ms);
     let (has_expired_commit, cluster_age) =
-        (state.get_keys().has_tombstone(key), get_cluster_age(context, end_index));
+        (state.get_keys().has_tombstone(key), get_cluster_age(context));
     let results = &mut Vec::new();
     encode(results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
     caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
@@ -176,16 +158,14 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
 /// Returns the horizon of all keys of the partition. The creation of the cluster counts as a loss.
 pub(crate) fn get_partition_horizon(context: &Context) -> KeyHorizon {
     let horizon = context.service.key_history.get_horizon(context.get_clock_ms());
-    let periods =
-        horizon.time_since_key_loss.into_iter().chain(get_cluster_age(context, LogIndex::MAX));
+    let periods = horizon.time_since_key_loss.into_iter().chain(get_cluster_age(context));
     KeyHorizon { time_since_key_loss: periods.min(), ..horizon }
 }
 
-/// Returns the time since the last [`Import`] up to the entry `end_index`, or else since the creation.
-fn get_cluster_age(context: &Context, end_index: LogIndex) -> Option<Duration> {
-    let import = read_imports(context).into_iter().rfind(|import| import.index <= end_index);
-    let (unix_ms, clock_ms) = match import {
-        Some(import) => (import.unix_ms, import.clock_ms),
+/// Returns the time since the last [`Import`], or else since the creation.
+fn get_cluster_age(context: &Context) -> Option<Duration> {
+    let (unix_ms, clock_ms) = match read_metadata(context.primary.get_state(), IMPORTS_GROUP) {
+        Some(Import { unix_ms, clock_ms }) => (unix_ms, clock_ms),
         None => (read_metadata(context.primary.get_state(), CREATION_GROUP)?, 0),
     };
     // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.

@@ -17,7 +17,6 @@ const DEFAULT_RETENTION_MS: u64 = DEFAULT_KEY_RETENTION.as_millis() as u64;
 const USE_PERIOD_MS: u64 = 60_000;
 /// Each change logs the whole history, so it lists only this many keys.
 const MAX_LISTED_KEY_COUNT: usize = 64;
-const MAX_LISTED_LOSS_COUNT: usize = 64;
 
 /// The retentions with one binary logarithm. Grouping them bounds the size of the history.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -40,9 +39,6 @@ pub(crate) struct KeyHistory {
     /// The hashes of all keys that `classes` still limit the period for, or `None` if they are too many.
     #[serde(deserialize_with = "deserialize_trailing_field")]
     short_key_hashes: Option<Vec<u32>>,
-    /// The log index of each recent loss, with the value that `lost_at_ms` had before it.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
-    earlier_losses: Vec<(LogIndex, Option<u64>)>,
 }
 
 /// The records of earlier versions end before this field.
@@ -66,19 +62,9 @@ impl KeyHistory {
         is_new
     }
 
-    /// Records a loss in the entry `index`.
-    pub fn record_loss(&mut self, index: LogIndex, clock_ms: u64) {
-        if self.earlier_losses.len() >= MAX_LISTED_LOSS_COUNT {
-            self.earlier_losses.remove(0);
-        }
-        self.earlier_losses.push((index, self.lost_at_ms.replace(clock_ms)));
-    }
-
-    /// Returns a lower bound on the time since the last loss up to the entry `index`.
-    pub fn get_time_since_loss(&self, index: LogIndex, clock_ms: u64) -> Option<Duration> {
-        let next_loss = self.earlier_losses.iter().find(|&&(loss_index, _)| loss_index > index);
-        let lost_at_ms = next_loss.map_or(self.lost_at_ms, |&(_, lost_at_ms)| lost_at_ms)?;
-        Some(Duration::from_millis(clock_ms.saturating_sub(lost_at_ms)))
+    /// Records that keys from before `clock_ms` may be missing.
+    pub fn record_loss(&mut self, clock_ms: u64) {
+        self.lost_at_ms = Some(clock_ms);
     }
 
     /// Records that `key` is written with `retention_ms`. Returns whether the history changed.

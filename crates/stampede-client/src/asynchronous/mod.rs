@@ -23,6 +23,7 @@ pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
 pub use self::resend::ResendPolicy;
 use crate::handshake::create_transport_error;
 use crate::key::MAX_CLOCK_SKEW;
+use crate::machine::QueryTiming;
 use crate::machine::{PreparedId, Reply};
 use crate::options::{ClientOptions, Settings, TransactionOptions};
 use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
@@ -122,19 +123,31 @@ impl Client {
     /// Like [`Self::get_status`], with a timeout.
     pub async fn get_status_with(
         &self,
-        mut query: StatusQuery,
+        query: StatusQuery,
         timeout: Option<Duration>,
     ) -> Result<Status, Error> {
-        let mut skew_margin = Duration::ZERO;
+        self.get_delayed_status(query, Duration::ZERO, timeout).await
+    }
+
+    /// Like [`Self::get_status_with`], for a forwarded query whose age was measured up to `max_delay` ago.
+    /// Fails with `outcome_unknown` if the answer depends on that delay.
+    #[doc(hidden)]
+    pub async fn get_delayed_status(
+        &self,
+        mut query: StatusQuery,
+        max_delay: Duration,
+        timeout: Option<Duration>,
+    ) -> Result<Status, Error> {
+        let now = SystemTime::now();
+        let start_unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let mut timing = QueryTiming { start_unix_time, ..QueryTiming::default() };
         if let StatusQuery::Key { key, age: age @ None } = &mut query {
-            (*age, skew_margin) = (key.compute_max_age(SystemTime::now()), MAX_CLOCK_SKEW);
+            (*age, timing.skew_margin) = (key.compute_max_age(now), MAX_CLOCK_SKEW);
+        } else {
+            timing.max_delay = max_delay;
         }
-        await_reply!(self, Status, move |machine, reply| machine.query_status_with_margin(
-            &query,
-            skew_margin,
-            timeout,
-            reply
-        ))
+        await_reply!(self, Status, move |machine, reply| machine
+            .query_status_with_timing(&query, timing, timeout, reply))
     }
 
     /// Sends a raw request that has one response. It is resent if the response may have been lost,

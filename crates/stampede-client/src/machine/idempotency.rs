@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyHorizon};
+use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
@@ -61,9 +61,9 @@ impl KeyClaim {
         }
     }
 
-    /// Returns the period for which a partition with `horizon` would have this key.
-    pub fn get_covered_period(&self, horizon: KeyHorizon) -> Duration {
-        horizon.get_covered_period(self.key.retention)
+    /// Returns the retention that the key itself states, or else zero.
+    pub fn get_stated_retention(&self) -> Duration {
+        self.key.retention.unwrap_or_default()
     }
 
     pub fn get_row_key(&self) -> RowKey<'_> {

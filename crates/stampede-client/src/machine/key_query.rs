@@ -4,22 +4,25 @@
 //! expired or been lost. So the partition also reports how far back it has every key, and the query
 //! answers `aborted` only for a transaction that was sent within that period.
 //!
-//! The time since a loss omits outages, and the age of a transaction does not. So a query that answers
-//! `aborted` after a recent loss stores the Unix time at which the period began in the key's row. Later
-//! queries trust a wall clock only to repeat that answer.
+//! That period can shrink. So every `aborted` is first stored in the key's row, as a Unix time since
+//! which nothing has committed under the key. Later queries trust a wall clock only to repeat that answer.
 
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::idempotency::{KeyHorizon, KeyReport, PERIOD_START_FIELD};
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, PERIOD_START_FIELD, create_cancellation,
+    create_delay_error,
+};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{RowRef, Transaction, ValueRef};
 
 use super::executor::Submission;
 use super::idempotency::{KeyClaim, Verdict, create_unsettled_error};
 use super::requests::{Kind, Session};
+use crate::key::MAX_CLOCK_SKEW;
 use crate::outcome::{Commit, Failure, Status};
 
 /// The rates of two machines' clocks differ by less than one part in this many.
@@ -40,30 +43,25 @@ enum Step {
     },
 }
 
+/// When a status query starts, and how exact the age that it states is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct QueryTiming {
+    /// The client's wall clock.
+    pub start_unix_time: Duration,
+    /// The part of the age that allows for the skew of the clock that dated a UUID.
+    pub skew_margin: Duration,
+    /// The longest time between the measurement of the age and the start.
+    pub max_delay: Duration,
+}
+
 pub(super) struct KeyQuery {
     claim: KeyClaim,
     session: Session,
     started_at: Timestamp,
-    /// The client's wall clock at `started_at`.
-    start_unix_time: Duration,
     /// An upper bound on the age of the transaction at `started_at`, if known.
     max_age: Option<Duration>,
-    /// The part of `max_age` that allows for the skew of the clock that dated a UUID.
-    skew_margin: Duration,
+    timing: QueryTiming,
     step: Step,
-}
-
-fn create_cancellation() -> Error {
-    Error::new(ErrorCode::Cancelled, "a status query settled the key first")
-}
-
-/// Returns `horizon` for a key that no loss within `period` has affected.
-fn extend_horizon(horizon: KeyHorizon, period: Duration) -> KeyHorizon {
-    KeyHorizon {
-        time_since_recovery: horizon.time_since_recovery.map(|time| time.max(period)),
-        time_since_key_loss: horizon.time_since_key_loss.map(|time| time.max(period)),
-        ..horizon
-    }
 }
 
 impl KeyQuery {
@@ -72,19 +70,10 @@ impl KeyQuery {
         max_age: Option<Duration>,
         session: Session,
         now: Timestamp,
-        start_unix_time: Duration,
-        skew_margin: Duration,
+        timing: QueryTiming,
     ) -> Self {
         let session = session.to_settling();
-        Self {
-            claim,
-            session,
-            started_at: now,
-            start_unix_time,
-            max_age,
-            skew_margin,
-            step: Step::Inspect,
-        }
+        Self { claim, session, started_at: now, max_age, timing, step: Step::Inspect }
     }
 
     /// Returns the next request, whose operations overwrite `buffer`.
@@ -117,8 +106,7 @@ impl KeyQuery {
         now: Timestamp,
     ) -> Result<Option<Status>, Error> {
         match (std::mem::replace(&mut self.step, Step::Inspect), result) {
-            // The answer is true even if the write has failed.
-            (Step::RecordAnswer { status, .. }, _) => Ok(Some(status)),
+            (Step::RecordAnswer { status, .. }, Ok(_)) => Ok(Some(status)),
             (_, Err(failure)) if failure.error.code != ErrorCode::ConditionFailed => {
                 Err(create_unsettled_error(failure.error))
             }
@@ -148,20 +136,27 @@ impl KeyQuery {
             Verdict::Unknown(error) => return Err(error),
             // A client resends a request for half of its retention.
             Verdict::Aborted(error) if ttl > self.claim.get_row_lifetime() / 2 => {
-                let unix_time = self.start_unix_time + (now - self.started_at);
-                let start_ms = fields.get_field(PERIOD_START_FIELD).and_then(ValueRef::as_integer);
-                let recorded_period = start_ms.map(|start_ms| {
-                    unix_time.saturating_sub(Duration::from_millis(start_ms as u64))
-                });
-                let horizon = extend_horizon(report.horizon, recorded_period.unwrap_or_default());
-                let is_limited_by_loss = self.claim.get_covered_period(horizon)
-                    < self.claim.get_covered_period(extend_horizon(horizon, Duration::MAX));
-                match self.compute_status(error, KeyReport { horizon, ..report }, now) {
-                    status @ Status::Aborted { .. } if is_limited_by_loss && start_ms.is_none() => {
-                        let period = self.claim.get_covered_period(horizon);
-                        let period_start_ms =
-                            unix_time.saturating_sub(period).as_micros().div_ceil(1000) as i64;
-                        Step::RecordAnswer { version: row.version, period_start_ms, status }
+                let elapsed = now - self.started_at;
+                let unix_time = self.timing.start_unix_time + elapsed;
+                // An unknown age exceeds every period.
+                let age = (self.max_age.unwrap_or(Duration::MAX))
+                    .saturating_sub(self.timing.skew_margin)
+                    .saturating_add(elapsed);
+                let recorded_period =
+                    self.read_recorded_period(fields, unix_time).filter(|&period| age <= period);
+                let retention = self.claim.get_stated_retention();
+                match compute_status(error, report, retention, self.timing, age, recorded_period)? {
+                    status @ Status::Aborted { covered_period: Some(period), .. }
+                        if recorded_period.is_none() =>
+                    {
+                        // A backup can hold the answer, so the key stays closed for as long as that counts.
+                        if ttl + age < self.claim.get_row_lifetime() {
+                            Step::Renew(row.version)
+                        } else {
+                            let start = unix_time.saturating_sub(period.min(age + MAX_CLOCK_SKEW));
+                            let period_start_ms = start.as_millis() as i64;
+                            Step::RecordAnswer { version: row.version, period_start_ms, status }
+                        }
                     }
                     status => return Ok(Some(status)),
                 }
@@ -171,21 +166,90 @@ impl KeyQuery {
         Ok(None)
     }
 
-    /// Returns the status of a key whose row records `error`.
-    fn compute_status(&self, error: Error, report: KeyReport, now: Timestamp) -> Status {
-        let is_within = |age: Option<Duration>, period: Duration| {
-            let max_age = period - period / CLOCK_RATE_DIVISOR;
-            age.is_some_and(|age| age.saturating_add(now - self.started_at) < max_age)
-        };
-        let period = self.claim.get_covered_period(report.horizon);
-        let cluster_age = report.cluster_age.unwrap_or(Duration::MAX);
-        let covered_period = Some(period.min(cluster_age));
-        // With the margin for clock skew, no UUID of a cluster's first minute could be `aborted`.
-        let is_covered = is_within(self.max_age, period)
-            && is_within(self.max_age.map(|age| age.saturating_sub(self.skew_margin)), cluster_age);
-        if is_covered && !report.has_expired_commit {
-            return Status::Aborted { error, covered_period };
+    /// Returns the period up to `unix_time` that an answer in `fields` covers, unless it exceeds the retention.
+    fn read_recorded_period(&self, fields: RowRef, unix_time: Duration) -> Option<Duration> {
+        let start_ms = fields.get_field(PERIOD_START_FIELD).and_then(ValueRef::as_integer)?;
+        let period = unix_time.checked_sub(Duration::from_millis(start_ms as u64))?;
+        (period < self.claim.get_stated_retention().max(DEFAULT_KEY_RETENTION)).then_some(period)
+    }
+}
+
+/// Returns the status of a key whose row records `error`. `age` omits the margin for clock skew, and
+/// `recorded_period` is that of an earlier `aborted` for a transaction of this age.
+fn compute_status(
+    error: Error,
+    report: KeyReport,
+    retention: Duration,
+    timing: QueryTiming,
+    age: Duration,
+    recorded_period: Option<Duration>,
+) -> Result<Status, Error> {
+    let QueryTiming { skew_margin, max_delay, .. } = timing;
+    let is_within = |age, period: Duration| age < period - period / CLOCK_RATE_DIVISOR;
+    let period = report.horizon.get_covered_period(Some(retention));
+    let cluster_age = report.cluster_age.unwrap_or(Duration::MAX);
+    let covered_period = Some(period.min(cluster_age));
+    // With the margin for clock skew, no UUID of a cluster's first minute could be `aborted`.
+    let is_covered =
+        is_within(age.saturating_add(skew_margin), period) && is_within(age, cluster_age);
+    if report.has_expired_commit || !is_covered && recorded_period.is_none() {
+        return Ok(Status::Expired { covered_period });
+    }
+    // Within `max_delay`, a commit may have been forgotten or, before the first answer, lost.
+    let known_period = report.horizon.unexpired_period.max(retention + KEY_GRACE_PERIOD);
+    let lossless_period = report.horizon.get_covered_period(Some(Duration::MAX)).min(cluster_age);
+    let max_delayed_age = match recorded_period {
+        Some(recorded_period) => known_period.max(recorded_period),
+        None => known_period.min(lossless_period.max(KEY_GRACE_PERIOD)),
+    };
+    if age.saturating_add(max_delay) > max_delayed_age {
+        return Err(create_delay_error(max_delay));
+    }
+    Ok(Status::Aborted { error, covered_period: covered_period.max(recorded_period) })
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::idempotency::KeyHorizon;
+
+    use super::*;
+
+    #[test]
+    fn aborted_is_withheld_only_if_the_delay_could_hide_an_expired_commit() {
+        const DAY: u64 = 86_400;
+        for (times_s, recorded_s, expected) in [
+            ([3, 0, DAY, 1, 58], None, Some(true)),
+            ([70, 0, DAY, 1, 70], None, None),
+            ([70, 0, DAY, 69, 2], None, None),
+            ([70, 0, DAY, 70, 2], None, Some(false)),
+            ([70, 70, DAY, 1, 128], None, Some(true)),
+            ([70, 70, DAY, 1, 130], None, None),
+            ([DAY, 0, DAY, 1, 70], None, Some(true)),
+            ([DAY, 0, 70, 69, 2], None, None),
+            ([DAY, 0, 70, 69, 2], Some(70), Some(true)),
+            ([1, 1, DAY, 1, 70], Some(5), None),
+        ] {
+            let [unexpired_period, retention, time_since_loss, age, max_delay] =
+                times_s.map(Duration::from_secs);
+            let horizon = KeyHorizon {
+                unexpired_period,
+                time_since_recovery: None,
+                time_since_key_loss: Some(time_since_loss),
+            };
+            let report =
+                KeyReport { row: None, has_expired_commit: false, horizon, cluster_age: None };
+            let timing = QueryTiming { max_delay, ..QueryTiming::default() };
+            let recorded_period = recorded_s.map(Duration::from_secs);
+            let status = compute_status(
+                create_cancellation(),
+                report,
+                retention,
+                timing,
+                age,
+                recorded_period,
+            );
+            let is_aborted = status.ok().map(|status| matches!(status, Status::Aborted { .. }));
+            assert_eq!(is_aborted, expected, "{times_s:?} {recorded_s:?}");
         }
-        Status::Expired { covered_period }
     }
 }

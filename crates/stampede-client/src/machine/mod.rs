@@ -55,6 +55,7 @@ use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
 use self::key_query::KeyQuery;
+pub(crate) use self::key_query::QueryTiming;
 pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
@@ -210,14 +211,19 @@ impl<T> ClientMachine<T> {
 
     /// Settles the outcome of a transaction: if it has none, it is cancelled.
     pub fn query_status(&mut self, query: &StatusQuery, timeout: Option<Duration>, token: T) {
-        self.query_status_with_margin(query, Duration::ZERO, timeout, token);
+        let unix_us = self.executor.now.0.wrapping_add(self.wall_clock_offset_us);
+        let timing = QueryTiming {
+            start_unix_time: Duration::from_micros(unix_us),
+            ..QueryTiming::default()
+        };
+        self.query_status_with_timing(query, timing, timeout, token);
     }
 
-    /// Like [`Self::query_status`], for an age of which `skew_margin` allows for clock skew.
-    pub(crate) fn query_status_with_margin(
+    /// Like [`Self::query_status`], for an age that `timing` qualifies.
+    pub(crate) fn query_status_with_timing(
         &mut self,
         query: &StatusQuery,
-        skew_margin: Duration,
+        timing: QueryTiming,
         timeout: Option<Duration>,
         token: T,
     ) {
@@ -230,11 +236,7 @@ impl<T> ClientMachine<T> {
             StatusQuery::Key { key, age } => {
                 match KeyClaim::new(key, None, self.settings.key_retention) {
                     Ok(claim) => {
-                        let now = self.executor.now;
-                        let unix_time =
-                            Duration::from_micros(now.0.wrapping_add(self.wall_clock_offset_us));
-                        let query =
-                            KeyQuery::new(claim, *age, session, now, unix_time, skew_margin);
+                        let query = KeyQuery::new(claim, *age, session, self.executor.now, timing);
                         self.submit_key_query(token, Box::new(query));
                     }
                     Err(error) => self.replies.push_back((token, Reply::Status(Err(error)))),

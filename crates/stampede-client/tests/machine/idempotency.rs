@@ -40,7 +40,7 @@ fn answer_inspection(
     assert!(matches!(request.get_body(), TransactionRequest::InspectKey(_)));
     let row = writer.and_then(|writer| {
         let insert = iterate_operations(writer.get_execute().operations).last()?;
-        Some(KeyRow { version: 1, ttl_ms: insert.ttl_ms?, fields: insert.get_row()?.as_bytes() })
+        Some(KeyRow { version: 2, ttl_ms: insert.ttl_ms?, fields: insert.get_row()?.as_bytes() })
     });
     let horizon = KeyHorizon {
         unexpired_period: DEFAULT_KEY_RETENTION,
@@ -104,6 +104,8 @@ fn status_query_cancels_an_unused_key() {
     let cancellation = harness.take_request();
     harness.commit(&cancellation, &[]);
     answer_inspection(&mut harness, Some(&cancellation), None);
+    let answer = harness.take_request();
+    harness.commit(&answer, &[]);
     let Reply::Status(Ok(Status::Aborted { error, covered_period })) = harness.take_reply() else {
         panic!("expected an aborted status");
     };

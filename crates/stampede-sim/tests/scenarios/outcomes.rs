@@ -1,6 +1,7 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
 mod delayed_requests;
+mod final_answers;
 mod key_reserve;
 mod lifetimes;
 mod records;

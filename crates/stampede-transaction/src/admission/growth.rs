@@ -2,7 +2,7 @@
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
-use stampede_protocol::idempotency::is_key_group;
+use stampede_protocol::idempotency::{PERIOD_START_FIELD, is_key_group};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{
     OperationKind, is_reserved_table, iterate_operations, split_group,
@@ -50,7 +50,7 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
     }
     let max_reserve_bytes = KEY_RESERVE_BYTES / u32::from(context.get_partition_count());
     let mut used_bytes = context.service.load.key_reserve_used_bytes;
-    for access in execution.get_accesses().iter().filter(|access| access.is_growth()) {
+    for access in execution.get_accesses().iter().filter(|access| is_charged_growth(access)) {
         if !split_group(access.key.group).is_some_and(|(table, _)| is_reserved_table(table)) {
             return Err(create_growth_error(server, limit, "larger rows"));
         }
@@ -62,6 +62,15 @@ pub(crate) fn check_growth(context: &mut Context, execution: &Execution) -> Resu
     Ok(())
 }
 
+/// A status query stores its answer in an existing key's row. That adds about as much as the outcome of
+/// the write, so the outcome reserve bounds it.
+fn is_charged_growth(access: &Access) -> bool {
+    let is_answer = is_key_group(access.key.group)
+        && access.stored_length > 0
+        && access.get_staged_row().get_field(PERIOD_START_FIELD).is_some();
+    access.is_growth() && !is_answer
+}
+
 /// Charges the reserve for the idempotency keys of `execution`, which commits, and refunds the rows that
 /// it deletes. An attempt that waits or aborts takes nothing.
 #[inline]
@@ -70,8 +79,9 @@ pub(crate) fn charge_key_reserve(context: &mut Context, execution: &Execution) {
         return;
     }
     let accesses = execution.get_accesses().iter();
-    let keys =
-        accesses.clone().filter(|access| is_key_group(access.key.group) && access.is_growth());
+    let keys = accesses
+        .clone()
+        .filter(|access| is_key_group(access.key.group) && is_charged_growth(access));
     let key_bytes: usize = keys.map(Access::count_staged_bytes).sum();
     let deleted_bytes: usize = accesses.map(Access::count_deleted_bytes).sum();
     let used_bytes = &mut context.service.load.key_reserve_used_bytes;

@@ -54,7 +54,7 @@ pub(crate) struct Access<'a> {
     fields: SmallVec<[FieldClaim<'a>; 1]>,
     pub(super) staged: Staged<'a>,
     /// The length of the stored record's value, or 0 if the row is absent.
-    pub(super) stored_length: u32,
+    pub stored_length: u32,
     /// Whether it is an addition that locks the row only because it creates its field.
     pub creates_field: bool,
     /// Whether a result holds the version of the staged row.
@@ -122,6 +122,13 @@ impl<'a> Access<'a> {
     #[inline]
     pub fn get_expiry_ms(&self) -> Option<u64> {
         if let Staged::Written { expiry_ms, .. } = self.staged { expiry_ms } else { None }
+    }
+
+    /// Returns the after-image, or an empty row if there is none.
+    #[inline]
+    pub fn get_staged_row(&self) -> RowRef<'_> {
+        let Staged::Written { row, .. } = &self.staged else { return RowRef::default() };
+        RowRef::from_trusted_bytes(row)
     }
 
     /// Returns whether the change needs more memory than the stored row. Additions do not count.

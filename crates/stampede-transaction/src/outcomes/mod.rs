@@ -231,7 +231,7 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
             .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
         Space::Metadata if group == SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
         Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
-        Space::Metadata if group == IMPORTS_GROUP => decode::<Vec<Import>>(value).is_ok(),
+        Space::Metadata if group == IMPORTS_GROUP => decode::<Import>(value).is_ok(),
         _ => true,
     }
 }

@@ -72,7 +72,7 @@ fn cancellation_outlasts_a_retention_that_the_query_omitted() {
 }
 
 #[test]
-fn oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention() {
+fn cancellations_are_packed_after_their_retention() {
     const KEY_COUNT: usize = 1000;
     let mut simulation = create_cluster(Options::new(1, 3));
     let create_name = |index| format!("{index:01000}");
@@ -86,16 +86,17 @@ fn oldest_cancellations_beyond_the_budget_are_deleted_after_their_retention() {
     // This query renews the oldest cancellation.
     query_key(&mut simulation, &create_name(0), Duration::ZERO);
     skip_time(&mut simulation, 2 * HOUR);
-    let row_count = simulation.count_records(HOME, Space::Rows);
-    assert!((KEY_COUNT / 4..KEY_COUNT / 2).contains(&row_count), "{row_count}");
-    for name in ["stated", &create_name(0), &create_name(KEY_COUNT - 1)] {
+    assert_eq!(simulation.count_records(HOME, Space::Rows), 2);
+    simulation.kill_server(simulation.get_members(HOME)[0]);
+    let status = query_key(&mut simulation, &create_name(1), Duration::ZERO);
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    for name in ["stated", &create_name(0), &create_name(1), &create_name(KEY_COUNT - 1)] {
         let failure = execute_deposit(&mut simulation, name, 48 * HOUR).unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::Cancelled);
     }
 }
 
 #[test]
-#[should_panic = "the cancelled key has committed"]
 fn cancelled_key_never_commits_however_many_follow() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let names = Vec::from_iter((0..1000).map(|index| format!("{index:01000}")));

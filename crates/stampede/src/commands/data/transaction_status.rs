@@ -1,5 +1,7 @@
 //! `stampede transaction-status`.
 
+use std::time::Duration;
+
 use clap::{ArgGroup, Args};
 use stampede_client::{IdempotencyKey, Status};
 use stampede_json::{StatusRequest, TransactionResponse};
@@ -45,7 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         key_retention_ms,
         timeout_ms: request.timeout_ms,
     };
-    let status = body.query_status(&client).await.inspect_err(|error| {
+    let status = body.query_status(&client, Duration::ZERO).await.inspect_err(|error| {
         if request.json {
             // The exit code reports the failure even if standard output is closed.
             _ = print_json(&TransactionResponse::from_query_error(error));

@@ -9,6 +9,15 @@ use crate::harness::{TestCluster, read_counter, wait_until};
 
 #[tokio::test]
 async fn expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused() {
+    assert_delayed_write_refused(false).await;
+}
+
+#[tokio::test]
+async fn expired_key_refuses_a_pipelined_request() {
+    assert_delayed_write_refused(true).await;
+}
+
+async fn assert_delayed_write_refused(is_pipelined: bool) {
     let cluster = TestCluster::start().await;
     let (http, client) = (HttpClient::connect(&cluster, 0).await, cluster.connect().await);
     let mut socket = TcpStream::connect(&http.address).await.unwrap();
@@ -35,6 +44,7 @@ async fn expired_key_refuses_a_request_on_an_older_connection_and_can_be_reused(
          Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{text}",
         text.len()
     );
+    let request = if is_pipelined { probe + &request } else { request };
     socket.write_all(request.as_bytes()).await.unwrap();
     socket.read_to_string(&mut response).await.unwrap();
     assert!(response.contains("HTTP/1.1 504"), "{response}");
