@@ -1,6 +1,7 @@
 //! Receives an image: from another replica, or from a client that restores a backup.
 
 use rand::Rng;
+use stampede_base::Settings;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{Epoch, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImageMessage, ImagePart, ImageRequest};
@@ -19,9 +20,12 @@ use crate::shared::disk::DiskRecord;
 
 /// How many failure timeouts a receiver waits for the first part of an image.
 const START_TIMEOUT_FACTOR: u32 = 3;
-/// The acknowledgement of a part waits until the part this many before it is durable. So the disk's
+/// An acknowledgement waits until fewer than this many parts of the pass are unsynced. So the disk's
 /// bandwidth paces the source, but its latency does not.
 const UNSYNCED_PART_COUNT: usize = 16;
+/// The unsynced changes between those parts may fill this many replication windows, like the entries
+/// of a follower that catches up. With fewer, an image would fail at a write rate that a follower sustains.
+const UNSYNCED_WINDOW_COUNT: u64 = 2;
 
 /// The image that one replica fetches or is queued to fetch, if any.
 #[derive(Default)]
@@ -50,8 +54,12 @@ struct Stream {
     /// The segment of the write-ahead log in which the stream began.
     start_segment: u64,
     last_activity: Timestamp,
-    /// The disk batches that hold the last parts, oldest first.
+    /// The disk batches that hold the last parts of the pass, oldest first.
     part_batches: [u64; UNSYNCED_PART_COUNT],
+    /// The disk batches that hold the last changes, sampled at equal byte intervals, oldest first.
+    change_batches: [u64; UNSYNCED_PART_COUNT],
+    /// The size of the changes since the last sample in `change_batches`.
+    unsampled_change_bytes: u64,
 }
 
 /// A fetched image whose last part has arrived.
@@ -72,7 +80,30 @@ impl Stream {
             start_segment,
             last_activity: context.turn.now,
             part_batches: [0; UNSYNCED_PART_COUNT],
+            change_batches: [0; UNSYNCED_PART_COUNT],
+            unsampled_change_bytes: 0,
         }
+    }
+
+    /// Records that the disk `batch` holds a part of the pass.
+    fn record_pass_part(&mut self, batch: u64) {
+        self.part_batches[0] = batch;
+        self.part_batches.rotate_left(1);
+    }
+
+    /// Records that the disk `batch` holds `byte_count` bytes of changes.
+    fn record_changes(&mut self, batch: u64, byte_count: u64, settings: &Settings) {
+        let max_bytes = UNSYNCED_WINDOW_COUNT * settings.replication_window_bytes;
+        self.unsampled_change_bytes += byte_count;
+        if self.unsampled_change_bytes >= max_bytes / UNSYNCED_PART_COUNT as u64 {
+            (self.change_batches[0], self.unsampled_change_bytes) = (batch, 0);
+            self.change_batches.rotate_left(1);
+        }
+    }
+
+    /// Returns the disk batch that must be durable before the next acknowledgement.
+    fn get_awaited_batch(&self) -> u64 {
+        self.part_batches[0].max(self.change_batches[0])
     }
 }
 
@@ -186,6 +217,7 @@ impl ImageReceiver {
             return None;
         };
         let stream = stream.as_mut().filter(|stream| stream.id == message.stream_id)?;
+        let previous_index = image.progress.index;
         if message.offset != image.progress.received_bytes
             || matches!(message.part, ImagePart::Aborted)
             || image.apply_part(&message.part).is_err()
@@ -200,8 +232,12 @@ impl ImageReceiver {
         stream.last_activity = context.turn.now;
         let action = ImageAction::Acknowledge(image.progress.received_bytes);
         records.write_record(&DiskRecord::Image(message.part), &mut context.shared.disk);
-        stream.part_batches[0] = records.get_last_batch();
-        stream.part_batches.rotate_left(1);
+        let batch = records.get_last_batch();
+        if image.progress.index > previous_index {
+            stream.record_changes(batch, message.part.get_size(), &context.turn.settings);
+        } else {
+            stream.record_pass_part(batch);
+        }
         self.send_request(action, records, context);
         None
     }
@@ -279,7 +315,7 @@ impl ImageReceiver {
         }) = self.fetch.as_deref()
         {
             let message = PeerMessage::ImageRequest(ImageRequest { stream_id: stream.id, action });
-            let (batch, partition) = (stream.part_batches[0], records.get_partition());
+            let (batch, partition) = (stream.get_awaited_batch(), records.get_partition());
             context.shared.disk.send_after_sync(
                 batch,
                 *server,

@@ -5,6 +5,8 @@
 //! and then votes, so the last commit and the election share one round trip. The primary itself votes
 //! once its held outputs have left.
 
+use std::time::Duration;
+
 use stampede_base::Turn;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::membership::Member;
@@ -18,12 +20,17 @@ use crate::{Context, LocalCopy, View};
 /// that it has waited, divided by this, so it waits out a backlog but not a longer path. It
 /// gives up when the tolerance reaches the handover timeout.
 const LAG_TOLERANCE_DIVISOR: u32 = 16;
+/// The wait starts again whenever a lag above this has fallen by an eighth. Otherwise the tolerance would
+/// overtake a backlog that drains slowly, because the writes take most of the successor's capacity.
+const SHORT_LAG: Duration = Duration::from_millis(10);
 
 /// A handover in progress.
 pub struct Handover {
     pub successor: Member,
     start_time: Timestamp,
     deadline: Timestamp,
+    /// The successor's lag at `start_time`.
+    start_lag: Duration,
     stage: Stage,
 }
 
@@ -44,6 +51,7 @@ impl Handover {
             successor,
             start_time: turn.now,
             deadline: turn.now + turn.settings.handover_timeout * LAG_TOLERANCE_DIVISOR,
+            start_lag: Duration::MAX,
             stage: Stage::Preparing { sample_index: commit_index, sample_time: turn.now },
         }
     }
@@ -77,9 +85,14 @@ impl Handover {
         let Turn { now, ref settings, .. } = *context.turn;
         match self.stage {
             Stage::Preparing { sample_index, sample_time } if match_index >= sample_index => {
+                let lag = now - sample_time;
+                if lag > SHORT_LAG && lag < self.start_lag / 8 * 7 {
+                    (self.start_time, self.start_lag) = (now, lag);
+                    self.deadline = now + settings.handover_timeout * LAG_TOLERANCE_DIVISOR;
+                }
                 let tolerated_lag = (now - self.start_time) / LAG_TOLERANCE_DIVISOR;
                 self.stage = Stage::Preparing { sample_index: commit_index, sample_time: now };
-                if match_index >= commit_index || now - sample_time <= tolerated_lag {
+                if match_index >= commit_index || lag <= tolerated_lag {
                     // The log's tail and the election each need a round trip.
                     let round_trip = context.peers.compute_round_trip(self.successor.server);
                     self.deadline = now

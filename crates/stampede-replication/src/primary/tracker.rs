@@ -201,15 +201,29 @@ impl ProgressTracker {
         }
     }
 
+    /// Returns the source of the next image that `target` starts. Its images take the caught-up
+    /// followers and then the primary in turn, because one source or link may be slower than the writes.
+    fn choose_image_source(
+        &self,
+        target: &Progress,
+        log: &ReplicatedLog,
+        view: View<'_>,
+    ) -> ServerId {
+        // A running image keeps its source, so the result applies only once that one has failed.
+        let is_starting = target.get_image().is_some_and(|image| image.received_bytes == 0);
+        let failure_count = target.get_image_count() - u32::from(is_starting);
+        (self.followers.iter())
+            .filter(|follower| follower.server != target.server)
+            .skip(failure_count as usize % self.followers.len())
+            .find(|follower| follower.is_caught_up(log, view))
+            .map_or(view.turn.member.server, |follower| follower.server)
+    }
+
     /// Tells each follower that the log does not reach where to copy an image from.
     pub fn request_images(&self, round: u64, copy: &LocalCopy, context: &mut Context<'_>) {
         let epoch = copy.get_epoch();
         for target in self.followers.iter().filter(|follower| follower.get_image().is_some()) {
-            let source = self
-                .followers
-                .iter()
-                .find(|follower| follower.is_caught_up(&copy.log, context.get_view()));
-            let source = source.map_or(context.turn.member.server, |follower| follower.server);
+            let source = self.choose_image_source(target, &copy.log, context.get_view());
             let minimum = if target.is_diverged() {
                 LogPosition { epoch, index: 0 }
             } else {

@@ -1,29 +1,132 @@
-//! A move whose link is slower than the partition's write rate.
+//! Moves under writes that are close to, or above, what a link or a disk sustains.
 
 use std::time::Duration;
 
-use stampede_sim::Options;
+use stampede_protocol::error::Error;
+use stampede_protocol::{Row, Transaction};
+use stampede_sim::{Options, Simulation};
 
 use super::{Migration, PARTITION};
+use crate::support::to_millis;
 
-/// Expected to fail: writers are not throttled, so the move ends after three attempts.
-#[test]
-#[should_panic(expected = "slower than the partition's write rate")]
-fn move_finishes_when_the_write_rate_exceeds_the_link_bandwidth() {
+const ROW_BYTES: u32 = 10_000;
+const LINK_BYTES_PER_S: u32 = 2_000_000;
+
+/// What became of the writes of [`write_until`].
+#[derive(Debug, Default)]
+struct WriteSummary {
+    failed_count: usize,
+    max_latency: Duration,
+}
+
+/// Creates a partition of 2 MB that retains 2 MiB of log.
+fn create_migration() -> Migration {
     let mut options = Options::new(5, 5);
     options.settings.max_log_bytes = 2 << 20;
     let mut migration = Migration::new(options);
-    migration.simulation.load_rows(PARTITION, 200, 10_000);
-    migration.throttle_target(500_000);
+    migration.simulation.load_rows(PARTITION, 200, ROW_BYTES as usize);
+    migration
+}
+
+/// Limits both directions of the links between the target and the members.
+fn throttle_target_links(Migration { simulation, target, .. }: &mut Migration) {
+    for member in simulation.get_members(PARTITION) {
+        simulation.throttle_link(member, *target, LINK_BYTES_PER_S.into());
+        simulation.throttle_link(*target, member, LINK_BYTES_PER_S.into());
+    }
+}
+
+/// Offers `bytes_per_s` in an open loop until `is_complete` holds, and waits for every reply.
+fn write_until(
+    simulation: &mut Simulation,
+    bytes_per_s: u32,
+    is_complete: impl Fn(&Simulation) -> bool,
+) -> WriteSummary {
+    let (key, mut put) = (simulation.find_key(PARTITION), Transaction::new());
+    put.put(("writes", &key), &Row::new().with("padding", "x".repeat(ROW_BYTES as usize)));
+    let (deadline, mut writes) = (simulation.get_time() + Duration::from_secs(90), Vec::new());
+    while !is_complete(simulation) {
+        assert!(simulation.get_time() < deadline, "timed out\n{}", simulation.describe_cluster());
+        writes.push((simulation.get_time(), simulation.start_transaction(1, &put)));
+        simulation.run_for(Duration::from_secs(1) * ROW_BYTES / bytes_per_s);
+    }
+    let mut summary = WriteSummary::default();
+    for (start_time, ticket) in writes {
+        summary.failed_count += usize::from(simulation.wait_for_transaction(ticket).is_err());
+        let latency = simulation.get_reply_time(ticket) - start_time;
+        summary.max_latency = summary.max_latency.max(latency);
+    }
+    summary
+}
+
+/// Moves the partition under writes of `bytes_per_s`, all of which must commit within `max_latency`.
+fn move_under_writes(
+    migration: &mut Migration,
+    bytes_per_s: u32,
+    max_latency: Duration,
+) -> Result<(), Error> {
     let ticket = migration.start();
+    let Migration { simulation, source, target, .. } = migration;
+    let summary = write_until(simulation, bytes_per_s, |simulation| simulation.has_reply(ticket));
+    let result = simulation.wait_for_planner(ticket).map(drop);
+    assert!(summary.failed_count == 0 && summary.max_latency < max_latency, "{summary:?}");
+    let expected_primary = if result.is_ok() { *target } else { *source };
+    assert_eq!(simulation.find_primary(PARTITION), Some(expected_primary));
+    result
+}
+
+#[test]
+fn cutover_is_short_when_writes_take_nine_tenths_of_the_link_bandwidth() {
+    let mut migration = create_migration();
+    throttle_target_links(&mut migration);
+    move_under_writes(&mut migration, LINK_BYTES_PER_S * 9 / 10, to_millis(50)).unwrap();
+}
+
+#[test]
+fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_backups() {
+    for backup_indexes in [&[1][..], &[2], &[1, 2]] {
+        let mut migration = create_migration();
+        let Migration { simulation, target, .. } = &mut migration;
+        let members = simulation.get_members(PARTITION);
+        for &index in backup_indexes {
+            simulation.throttle_link(members[index], *target, LINK_BYTES_PER_S.into());
+        }
+        let result = move_under_writes(&mut migration, 4 * LINK_BYTES_PER_S, to_millis(20));
+        assert_eq!(result, Ok(()), "backup_indexes = {backup_indexes:?}");
+    }
+}
+
+#[test]
+fn move_finishes_at_a_high_write_rate_when_syncs_are_slow() {
+    for (max_sync_latency, bytes_per_s) in
+        [(to_millis(50), 45_000_000), (to_millis(150), 12_000_000)]
+    {
+        let mut options = Options { max_sync_latency, ..Options::new(5, 5) };
+        options.settings.max_log_bytes = 32 << 20;
+        options.log.segment_bytes = 4 << 20;
+        options.log.min_checkpoint_interval_bytes = 32 << 20;
+        let mut migration = Migration::new(options);
+        migration.simulation.load_rows(PARTITION, 1000, ROW_BYTES as usize);
+        let result = move_under_writes(&mut migration, bytes_per_s, 8 * max_sync_latency);
+        assert_eq!(result, Ok(()), "max_sync_latency = {max_sync_latency:?}");
+    }
+}
+
+#[test]
+fn move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none() {
+    let mut migration = create_migration();
+    throttle_target_links(&mut migration);
+    let error = move_under_writes(&mut migration, 4 * LINK_BYTES_PER_S, to_millis(20)).unwrap_err();
+    assert!(error.message.contains("slower than the partition's write rate"), "{error}");
     let Migration { mut simulation, target, .. } = migration;
-    // The writer offers up to 2 MB/s, four times the bandwidth of the link.
-    while !simulation.has_reply(ticket) {
-        simulation.load_rows(PARTITION, 2, 10_000);
-        simulation.run_for(Duration::from_millis(10));
-    }
-    if let Err(error) = simulation.wait_for_planner(ticket) {
-        panic!("the move failed: {error}");
-    }
-    assert_eq!(simulation.find_primary(PARTITION), Some(target));
+    assert!(simulation.is_partition_healthy(PARTITION));
+
+    // The control: the idle partition moves, and the same writes then cost it a copy.
+    simulation.migrate(PARTITION, target);
+    let end_time = simulation.get_time() + Duration::from_secs(5);
+    let is_complete = |simulation: &Simulation| {
+        simulation.get_time() >= end_time && !simulation.is_partition_healthy(PARTITION)
+    };
+    let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, is_complete);
+    assert!(summary.max_latency > to_millis(200), "{summary:?}");
 }
