@@ -19,3 +19,13 @@ first. Waiting with a part of the results could deadlock, and a grant for the la
 
 **A regression.** A model tester of this fix starved a scan whose range grew by more than its share in each round, because each announcement was outdated on arrival.
 A participant may now send twice what it announced, so growing results can take twice their budget (`scan_in_a_participant_commits_while_its_range_grows`).
+
+## A stalled participant
+
+A task with a stalled participant counted as zero, so that an outage would not block other reads. But for the first second of the outage it still collected
+the results of the other participants.
+
+Such a task now counts. Instead of taking room, it restarts and prepares only the stalled participant. One that has room gives it up in the same way. If the
+silent participant has itself announced results, that waits for one second, because a slow transfer would otherwise restart without end.
+
+**Test:** `reads_that_await_a_silent_participant_hold_a_bounded_size_of_results` (at most 34 results of 1 MB instead of 112). **Cost.** One more attempt for such a read.

@@ -252,6 +252,7 @@ impl Coordinator {
                     |task, context, budget| {
                         if let CommitBody::Oversized { result_bytes } = *body
                             && task.votes.get_voters()[index].is_awaited()
+                            && task.stalled_participant.is_none_or(|id| id == sender.partition)
                             && budget.try_defer(context, task, result_bytes as usize)
                         {
                             return Progress::Running;

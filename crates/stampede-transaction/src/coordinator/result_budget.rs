@@ -1,7 +1,8 @@
 //! Bounds the results that the homes of one worker hold while they await further votes.
 //!
 //! A participant announces large results before it sends them, and the home then grants them room. If
-//! there is none, the attempt aborts, and its task waits here without locks or results.
+//! there is none, the attempt aborts, and its task waits here without locks or results. An attempt
+//! with a stalled participant gives up its room, and asks again once that participant has answered.
 
 use std::collections::BTreeMap;
 

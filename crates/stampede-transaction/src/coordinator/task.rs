@@ -131,8 +131,7 @@ impl Task {
     /// Returns the room that the task takes in the [budget for results](super::result_budget).
     #[inline]
     pub fn count_granted_bytes(&self) -> usize {
-        let is_waiting = self.stalled_participant.is_some() || self.phase == Phase::Deferred;
-        if is_waiting { 0 } else { self.votes.get_granted_bytes() }
+        if self.phase == Phase::Deferred { 0 } else { self.votes.get_granted_bytes() }
     }
 
     /// Aborts the attempt. The next one starts once there is room for results of `expected_bytes`.
@@ -323,6 +322,10 @@ impl Task {
                     check_results_length(self.votes.record_oversized(index, result_bytes))
                 {
                     return self.abort_transaction(context, error);
+                }
+                if let Some(stalled) = self.stalled_participant {
+                    self.votes.select_suspects(|partition| partition == stalled);
+                    return self.restart_attempt(context, results);
                 }
                 self.votes.send_prepare(context, &self.plan, index);
                 Progress::Running
@@ -529,7 +532,10 @@ impl Task {
         });
         let may_await_itself =
             self.follows_foreign_attempt && context.now - self.start_time < ISOLATION_DELAY;
-        if is_stalled && !may_await_itself && self.isolate_participant(context, index) {
+        if is_stalled
+            && !may_await_itself
+            && (self.isolate_participant(context, index) || self.count_granted_bytes() > 0)
+        {
             return self.restart_attempt(context, results);
         }
         let progress = self.yield_intents(context);
@@ -582,13 +588,20 @@ impl Task {
         let address = self.votes.get_voters()[index].get_address(self.votes.attempt);
         let unresponsive = context.policies.unresponsive_partitions.entry(address.partition);
         // A partition that is merely overloaded sends other messages meanwhile.
-        if context.now - *unresponsive.or_insert(context.now) >= MIN_VOTE_TIMEOUT {
+        let outage = context.now - *unresponsive.or_insert(context.now);
+        if outage >= MIN_VOTE_TIMEOUT {
             self.stalled_participant = Some(address.partition);
         }
         context.messenger.report_timeout(address);
-        if self.votes.record_timeout(context, index) >= ISOLATION_DELAY
-            && self.isolate_participant(context, index)
-        {
+        // A voter that has announced large results may only be slow to send them.
+        let holds_other_results = self.votes.get_announced_bytes() > 0
+            && self.votes.get_voters()[index].announced_bytes == 0;
+        let max_outage = if holds_other_results { MIN_VOTE_TIMEOUT } else { ISOLATION_DELAY };
+        let must_free_budget = self.count_granted_bytes() > 0 && outage >= max_outage;
+        let must_isolate =
+            self.votes.record_timeout(context, index) >= ISOLATION_DELAY || must_free_budget;
+        let holds_other_intents = must_isolate && self.isolate_participant(context, index);
+        if holds_other_intents || must_free_budget {
             self.timeout_count = (self.timeout_count + 1).min(MAX_TIMEOUT_DOUBLING_COUNT);
             return self.restart_attempt(context, results);
         }

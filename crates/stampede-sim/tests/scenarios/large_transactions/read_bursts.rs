@@ -1,6 +1,8 @@
 //! Many reads with large results from several partitions, at once.
 
 use stampede_client::TransactionOptions;
+use stampede_protocol::mutation::Space;
+use stampede_sim::Body;
 
 use super::*;
 
@@ -57,4 +59,42 @@ fn scan_in_a_participant_commits_while_its_range_grows() {
     }
     assert!(simulation.has_reply(ticket.unwrap()));
     simulation.wait_for_transaction(ticket.unwrap()).unwrap();
+}
+
+/// One participant returns 1 MB. The other receives no `Prepare` for two seconds.
+#[test]
+fn reads_that_await_a_silent_participant_hold_a_bounded_size_of_results() {
+    let (mut simulation, keys) = create_large_rows();
+    let home = simulation.list_partitions().into_iter().max().unwrap();
+    for (partition, server) in [HOME, PARTICIPANT, home].into_iter().zip(simulation.list_servers())
+    {
+        simulation.migrate(partition, server);
+    }
+    let mut other_read = create_deposit(&simulation, &[home]);
+    other_read.get((TABLE, &keys[0]));
+    let mut read = other_read.clone();
+    read.check((TABLE, &keys[1])).if_exists(true);
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT
+            && (get_commit_body(message).is_some() || matches!(message.body, Body::Request(_)))
+    });
+    let options = TransactionOptions::default().with_timeout(to_millis(20_000));
+    let (mut tickets, mut max_held_count) = (Vec::new(), 0);
+    for _ in 0..READ_COUNT {
+        tickets.push(
+            simulation.start_request(1, |machine, token| machine.execute(&read, &options, token)),
+        );
+        simulation.run_for(to_millis(8));
+        max_held_count = max_held_count.max(simulation.count_records(HOME, Space::Intents));
+    }
+    assert!(max_held_count <= 34, "the home held {max_held_count} results of 1 MB");
+
+    let start_time = simulation.get_time();
+    simulation.execute(0, &other_read).unwrap();
+    let latency = simulation.get_time() - start_time;
+    assert!(latency < to_millis(200), "a read of the other partitions took {latency:?}");
+    simulation.run_for(to_millis(1000));
+    assert!(!tickets.iter().any(|&ticket| simulation.has_reply(ticket)));
+    simulation.clear_filter();
+    tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
 }
