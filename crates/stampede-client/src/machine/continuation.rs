@@ -170,7 +170,10 @@ impl<T> ClientMachine<T> {
             }
             Step::Reserve(check_index) => {
                 let partition_count = self.get_partition_count();
-                let (reads, check_index) = state.restart(check_index, partition_count);
+                let (reads, check_index) = match state.restart(check_index, partition_count) {
+                    Ok(reservation) => reservation,
+                    Err(step) => return self.run_step(token, transaction, step),
+                };
                 return self.start_reservation(token, transaction, session, reads, check_index);
             }
             Step::Emit(event) => {

@@ -2,8 +2,6 @@
 //!
 //! The state is a sequence of [`Step`]s. It sends nothing itself.
 
-use std::collections::BTreeSet;
-
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
@@ -14,7 +12,7 @@ use super::diagnosis::{
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
-use super::reserved_reads::select_reserved_reads;
+use super::reserved_reads::{ReadHistory, select_reserved_reads};
 use super::validate_user_operations;
 use super::workspace::Workspace;
 use crate::options::TransactionOptions;
@@ -158,8 +156,7 @@ pub(super) struct InteractiveState {
     pub has_unconfirmed_reads: bool,
     attempt_count: u32,
     workspace: Workspace,
-    /// The encoded reads whose checks have failed in any attempt.
-    outdated_reads: BTreeSet<Vec<u8>>,
+    read_history: ReadHistory,
     /// The number of requests from which the cached reads stem. One request reads atomically.
     fetch_count: u32,
     /// The number of the attempt's calls of [`Self::start_read`].
@@ -378,23 +375,27 @@ impl InteractiveState {
     }
 
     /// Begins the next attempt. Returns the reads of the last one that it reserves, and the index among
-    /// them of the read whose check had `check_index`.
+    /// them of the read whose check had `check_index`, or else the step that ends the transaction.
     pub fn restart(
         &mut self,
         check_index: Option<u32>,
         partition_count: u16,
-    ) -> (Transaction, Option<u32>) {
-        let workspace = std::mem::take(&mut self.workspace);
+    ) -> Result<(Transaction, Option<u32>), Step> {
+        let workspace = &self.workspace;
         let outdated =
             check_index.and_then(|index| workspace.iterate_used_reads().nth(index as usize));
         let outdated = outdated.map(|(read, _)| read.bytes);
-        self.outdated_reads.extend(outdated.map(<[u8]>::to_vec));
-        let reads = select_reserved_reads(&workspace, &self.outdated_reads, partition_count);
+        let history = &mut self.read_history;
+        let reads = match select_reserved_reads(workspace, outdated, history, partition_count) {
+            Ok(reads) => reads,
+            Err(error) => return Err(self.finish_with_failure(error.into(), None)),
+        };
         let check_index = reads.iterate().position(|read| Some(read.bytes) == outdated);
+        self.workspace = Workspace::default();
         self.attempt_count += 1;
         self.write_failure = None;
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
-        (reads, check_index.map(|index| index as u32))
+        Ok((reads, check_index.map(|index| index as u32)))
     }
 
     /// Caches the rows that a reservation returned. Without them the attempt reads them itself.

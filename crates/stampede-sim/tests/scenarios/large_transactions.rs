@@ -1,5 +1,6 @@
 //! Small requests that would keep a worker busy for longer than the failure timeout.
 
+mod changing_reads;
 mod mass_expiry;
 mod read_bursts;
 
