@@ -53,13 +53,13 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
 
 #[test]
 fn fast_disk_gets_a_log_of_about_five_times_the_data() {
-    let cycle_count = count_cycles_under_load(32, 1, 6.5);
+    let cycle_count = count_cycles_under_load(32, 1, 6.0);
     assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
 }
 
 #[test]
 fn slow_disk_gets_a_log_of_about_five_times_the_data() {
-    let cycle_count = count_cycles_under_load(32, 10, 6.5);
+    let cycle_count = count_cycles_under_load(32, 10, 6.0);
     assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
 }
 

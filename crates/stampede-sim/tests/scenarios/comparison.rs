@@ -1,5 +1,7 @@
 //! The comparison of copies, and the rebuilding of one that has diverged.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use stampede_client::Target;
@@ -13,7 +15,7 @@ use stampede_protocol::replication::ReplicationMessage;
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use crate::support::{
-    HOME, assert_commits_continue, create_cluster, create_loaded_cluster, intercept,
+    HOME, assert_commits_continue, create_cluster, create_deposit, create_loaded_cluster,
 };
 
 /// Adds a record that no transaction reads to the copy of [`HOME`] on `server`.
@@ -124,23 +126,36 @@ fn large_partition_is_hashed_at_the_pace_while_writes_continue() {
     let mut options = Options::new(5, 3);
     options.settings.comparison_period = Duration::from_secs(3);
     let mut simulation = create_cluster_with_large_partition(options);
-    let [start_time, end_time] = [true, false].map(|is_start| {
-        let count = intercept(&mut simulation, Verdict::Deliver, move |message| {
-            let Body::Peer(PeerMessage::Replication(ReplicationMessage::Comparison(step))) =
-                &message.body
-            else {
-                return false;
-            };
-            message.partition == HOME
-                && match step {
-                    ComparisonMessage::Start(..) => is_start,
-                    step => !is_start && matches!(step, ComparisonMessage::Finish(_)),
-                }
-        });
-        assert!(simulation.run_until(Duration::from_secs(4), |_| count.get() > 0));
-        simulation.get_time()
+    let steps = Rc::new(RefCell::new(Vec::new()));
+    let recorded_steps = Rc::clone(&steps);
+    simulation.set_filter(move |message| {
+        if let Body::Peer(PeerMessage::Replication(ReplicationMessage::Comparison(step))) =
+            &message.body
+            && message.partition == HOME
+        {
+            recorded_steps.borrow_mut().push(step.clone());
+        }
+        Verdict::Deliver
     });
-    let duration_ms = (end_time - start_time).as_millis();
+    assert!(simulation.run_until(Duration::from_secs(4), |_| !steps.borrow().is_empty()));
+    let ComparisonMessage::Start(id, ..) = steps.borrow()[0] else {
+        panic!("the first message is not a Start");
+    };
+    let start_time = simulation.get_time();
+    for _ in 0..10 {
+        simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+        simulation.run_for(Duration::from_millis(20));
+    }
+    let find_result = || {
+        steps.borrow().iter().find_map(|step| match step {
+            ComparisonMessage::Finish(result) => Some((result.id, result.get_outcome())),
+            _ => None,
+        })
+    };
+    assert_eq!(find_result(), None, "the writes have waited for the comparison");
+    simulation.wait_until("the comparison ends", |_| find_result().is_some());
+    assert_eq!(find_result(), Some((id, ComparisonOutcome::Equal)));
+    let duration_ms = (simulation.get_time() - start_time).as_millis();
     assert!((250..400).contains(&duration_ms), "8 MB took {duration_ms} ms");
     assert_eq!(simulation.count_marks("copies diverged"), 0);
 }
