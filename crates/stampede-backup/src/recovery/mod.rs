@@ -56,6 +56,7 @@ impl RecoveryPlan {
     pub async fn prepare_recovery(&self, options: ClientOptions) -> Result<Client, Error> {
         share_addresses(&options, self.cluster_id, &self.reachable_servers).await?;
         let client = Client::new(options)?;
+        client.pin_cluster();
         // A client may not become ready without a planner.
         client.get_routing().await?;
         let (expected_id, actual_id) = (self.cluster_id, client.get_known_cluster_id().await?);

@@ -30,6 +30,12 @@ impl Client {
     pub fn bind_cluster(&self, binding: ClusterBinding) {
         self.send_command(move |machine| machine.bind_cluster(binding));
     }
+
+    /// Makes the client accept no other cluster than its first, not even a restore of it.
+    #[doc(hidden)]
+    pub fn pin_cluster(&self) {
+        self.send_command(|machine| machine.pin_cluster());
+    }
 }
 
 /// Starts the task, which ends when every sender has been dropped.

@@ -36,6 +36,8 @@ pub(super) struct ClusterChange {
     phase: Phase,
     binding: Option<ClusterBinding>,
     next_publication_at: Timestamp,
+    /// Whether a restore of the own cluster is refused too.
+    is_pinned: bool,
 }
 
 #[derive(Default)]
@@ -82,6 +84,12 @@ impl<T> ClientMachine<T> {
             self.expect_known_cluster();
         }
         self.cluster_change.binding = Some(binding);
+    }
+
+    /// Makes the client refuse even a restore of its cluster.
+    #[doc(hidden)]
+    pub fn pin_cluster(&mut self) {
+        self.cluster_change.is_pinned = true;
     }
 
     /// No request may be outstanding.
@@ -217,10 +225,13 @@ impl<T> ClientMachine<T> {
     }
 
     fn start_restore_check(&mut self, own: ClusterId, successor: ClusterId) {
-        let message = format!(
-            "expected cluster {own}, found cluster {successor}; this client continues once a backup of \
-             cluster {own} is restored there, and a new client uses it as it is"
-        );
+        let mut message = format!("expected cluster {own}, found cluster {successor}");
+        if !self.cluster_change.is_pinned {
+            message = format!(
+                "{message}; this client continues once a backup of cluster {own} is restored there, \
+                 and a new client uses it as it is"
+            );
+        }
         let error = Error::new(ErrorCode::ClusterChanged, message);
         // Without a table no request has been sent, so each can wait for the result of the check.
         if !self.executor.router.get_table().routes.is_empty() {
@@ -247,7 +258,8 @@ impl<T> ClientMachine<T> {
         let Phase::Checking(mut check) = std::mem::take(&mut self.cluster_change.phase) else {
             return;
         };
-        let is_own = |id: &ClusterId| self.cluster_change.known.ids.contains(id);
+        let ClusterChange { known, is_pinned, .. } = &self.cluster_change;
+        let is_own = |id: &ClusterId| !is_pinned && known.ids.contains(id);
         let is_restored = |results: &[u8]| {
             decode(results).is_ok_and(|ids: Vec<ClusterId>| ids.iter().any(is_own))
         };

@@ -175,3 +175,19 @@ async fn recovery_plan_is_not_applied_to_another_cluster() {
     let error = plan.prepare_recovery(options).await.map(drop).unwrap_err();
     assert!(error.message.contains("not in that cluster"), "{error}");
 }
+
+#[tokio::test]
+async fn client_of_a_recovery_does_not_follow_a_restore() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = create_backup(&cluster, &directory).await;
+    let options = ClientOptions::new(cluster.get_addresses());
+    let plan = plan_recovery(&options, &|_, _, _| {}).await.unwrap();
+    let client = plan.prepare_recovery(options).await.unwrap();
+    cluster.kill_all();
+    let replacement = OtherCluster::start(cluster.get_servers()).await;
+    replacement.run_command(&["restore", "--input", &path]).await;
+    // The first failure precedes the check of the new cluster, and a result is cached for 500 ms.
+    wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
+}
