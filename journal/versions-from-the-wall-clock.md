@@ -28,3 +28,19 @@ the servers, so no single clock matters, whether it is behind or ahead. The maxi
 The test is `restore_by_a_command_with_a_wrong_clock_continues_above_the_earlier_restore`. A server that does not answer delays the command by a second.
 
 No fix is possible if most clocks are wrong. A second restore gets the same file and an equally empty cluster as the first, so only the clocks tell it that it is the second.
+
+## The order of restores wrapped
+
+A model developer found this by reading the code. The backup of a restored cluster is ahead of the clock, so the low 43 bits of the clock ordered its restores. Those wrap every 102 days, and a
+second restore after that moment continued below the first. The age of the backup now gives the order, for 8.9 years, if the clock of the backup was at most 30 days ahead. That margin costs
+2.6e12 more versions for each restore in a chain. The test is `restores_of_a_restored_cluster_are_ordered_for_eight_years`.
+
+## A second restore after a recovery of the first
+
+A model tester restored a backup, ran `recover --trust-disks`, and restored the backup into another cluster, whose versions were 6e9 lower. No fix is possible while `recover` reuses no version with any clock:
+
+- `recover` cannot tell a cluster that is seconds old from one whose disks and clocks were rolled back by 12 hours. So it must skip 2^32 versions, or 2^39, in the second that it takes.
+- The second restore has the same input whether or not the first cluster ran `recover`, and however often. So its first version would have to grow by 2^39 a second.
+- That exhausts 64 bits in 388 days, and the 53 bits that JSON readers keep in five hours.
+
+The other choice, a recovery that skips only up to the clock, is the bug at the top of this entry: it reuses versions within one cluster.

@@ -15,7 +15,7 @@ use stampede_core::transaction::Snapshot;
 use stampede_protocol::client::{RequestBody, SOURCE_CLUSTERS_GROUP};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{ClientGeneration, ClusterId, LogPosition, PartitionId};
+use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{ReplicaStatus, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
@@ -27,7 +27,7 @@ use crate::cluster::{
     fetch_client_generation, inspect_replica, query_primary, wait_for_generation,
 };
 use crate::versions::fetch_median_time;
-use crate::{Backup, BackupError, ReportProgress, choose_first_index};
+use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
 const PART_BYTES: usize = 128 << 10;
@@ -118,7 +118,7 @@ pub async fn restore_backup(
     let unix_time = fetch_median_time(client).await?;
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
-        Ok(encode_image(&snapshot, source.get_position(partition), info.cluster.id, unix_time))
+        Ok(encode_image(&snapshot, source.get_position(partition), info, unix_time))
     });
     let mut row_counts = restorations
         .map_ok(|loaded| async move {
@@ -274,10 +274,11 @@ async fn inspect_image(
 fn encode_image(
     snapshot: &Snapshot,
     cut: LogPosition,
-    source: ClusterId,
+    info: BackupInfo,
     unix_time: Duration,
 ) -> Image {
-    let index = choose_first_index(cut.index, unix_time, &mut rand::rng());
+    let backup_time = Duration::from_millis(info.created_unix_ms);
+    let index = choose_first_index(cut.index, backup_time, unix_time, &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
     let mut add_record = |record: VersionedMutation| {
         let record_offset = part.len();
@@ -295,7 +296,7 @@ fn encode_image(
             add_record(record);
         }
     }
-    sources.push(source);
+    sources.push(info.cluster.id);
     encode(&mut value, &sources);
     let mutation = Mutation { space, group, sort_key: &[], value: Some(&value) };
     add_record(VersionedMutation { version: index, mutation });

@@ -27,6 +27,10 @@ const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
 const MAX_CLOCK_JITTER_US: u64 = 1 << 18;
 /// The year 2112. A later clock is wrong, and would use up the versions.
 const MAX_CLOCK_US: u64 = 1 << 52;
+/// 8.9 years. It limits the indexes that a wrong time in a backup can use up.
+const MAX_BACKUP_AGE_US: u64 = 1 << 48;
+/// Restores stay ordered if the clock of the backup was ahead by at most this.
+const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
 
 /// Returns the first index after a recovery by `quorum`, whose highest known index is `known_index`.
 pub(crate) fn choose_recovery_index(
@@ -41,13 +45,22 @@ pub(crate) fn choose_recovery_index(
     known_index.saturating_add(rng.random_range(TRUSTED_SKIPPED_COUNT))
 }
 
-/// Returns the first index after the restore of a log that ends at `known_index`.
+/// Returns the first index after the restore of a log that ended at `known_index` at `backup_time`.
 pub fn choose_first_index(
     known_index: LogIndex,
+    backup_time: Duration,
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    skip_indexes(known_index, RESTORE_SKIPPED_COUNT, unix_time, rng)
+    // After a recent skip the log is ahead of the clock, and the age of the backup gives the order.
+    let age_us = (unix_time + MAX_BACKUP_CLOCK_SKEW).saturating_sub(backup_time).as_micros();
+    let base_index = known_index.saturating_add(age_us.min(MAX_BACKUP_AGE_US.into()) as u64);
+    let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
+    base_index.max(to_clock_us(unix_time)).saturating_add(skipped_count)
+}
+
+fn to_clock_us(unix_time: Duration) -> u64 {
+    (unix_time.as_micros() % u128::from(MAX_CLOCK_US)) as u64
 }
 
 /// Returns an index at least `min_count` above `known_index`, for every `unix_time`. The time only
@@ -58,7 +71,7 @@ fn skip_indexes(
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    let clock_us = (unix_time.as_micros() % u128::from(MAX_CLOCK_US)) as u64;
+    let clock_us = to_clock_us(unix_time);
     // After a recent skip the log is ahead of the clock, whose low bits then give the order.
     let base_index = known_index.saturating_add(clock_us % min_count).max(clock_us);
     base_index.saturating_add(min_count + rng.random_range(0..MAX_CLOCK_JITTER_US))
@@ -72,10 +85,11 @@ mod tests {
     use super::*;
 
     const NOW_US: u64 = 1_800_000_000_000_000;
+    const BACKUP_TIME: Duration = Duration::from_micros(NOW_US);
 
     fn choose_at(known_index: LogIndex, clock_us: u64) -> LogIndex {
         let rng = &mut SmallRng::seed_from_u64(clock_us);
-        choose_first_index(known_index, Duration::from_micros(clock_us), rng)
+        choose_first_index(known_index, BACKUP_TIME, Duration::from_micros(clock_us), rng)
     }
 
     #[test]
@@ -85,6 +99,15 @@ mod tests {
                 choose_at(known_index, NOW_US + 1_000_000)
                     > choose_at(known_index, NOW_US) + 700_000
             );
+        }
+    }
+
+    #[test]
+    fn restores_of_a_restored_cluster_are_ordered_for_eight_years() {
+        let known_index = choose_at(50, NOW_US);
+        let choose_on_day = |day: u64| choose_at(known_index, NOW_US + day * 86_400_000_000);
+        for day in 0..8 * 366 {
+            assert!(choose_on_day(day + 1) > choose_on_day(day) + 86_000_000_000, "day {day}");
         }
     }
 
@@ -102,6 +125,8 @@ mod tests {
     fn restore_with_a_late_clock_continues_above_a_lossy_recovery_of_its_source() {
         let (now, rng) = (Duration::from_micros(NOW_US), &mut SmallRng::seed_from_u64(1));
         let source_index = skip_indexes(50, LOSSY_SKIPPED_COUNT, now, rng);
-        assert!(choose_first_index(50, now - Duration::from_secs(80 * 86_400), rng) > source_index);
+        assert!(
+            choose_first_index(50, now, now - Duration::from_secs(80 * 86_400), rng) > source_index
+        );
     }
 }

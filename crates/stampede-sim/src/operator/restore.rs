@@ -8,7 +8,7 @@ use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 
-use super::{PartitionImage, get_unix_time, start_call};
+use super::{PartitionImage, START_UNIX_TIME, get_unix_time, start_call};
 use crate::{Simulation, Ticket};
 
 /// One attempt at restoring one partition, which takes two requests.
@@ -36,7 +36,7 @@ impl RestoreStream<'_> {
 
     fn choose_index(self, simulation: &Simulation) -> LogIndex {
         let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
-        choose_first_index(self.image.cut_index, get_unix_time(simulation), rng)
+        choose_first_index(self.image.cut_index, START_UNIX_TIME, get_unix_time(simulation), rng)
     }
 
     fn send_part(self, simulation: &mut Simulation, sequence: u64, part: RestorePart) -> Ticket {
