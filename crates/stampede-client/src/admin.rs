@@ -1,5 +1,6 @@
 //! Creating, inspecting and resizing a cluster.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stampede_protocol::admin::layout::{AUTOMATIC_SCATTER_WIDTH, plan_cluster};
@@ -13,6 +14,7 @@ use stampede_protocol::control::ServerReport;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
 use stampede_protocol::limits::DEFAULT_PARTITION_COUNT;
+use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::routing::ClusterInfo;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -176,6 +178,17 @@ impl Client {
             }
             // The requests of the operation retry or report any other error.
             _ => Ok(()),
+        }
+    }
+
+    /// Returns the [`ClusterSnapshot::capacities`] of the planner.
+    #[doc(hidden)]
+    pub async fn fetch_reported_capacities(
+        &self,
+    ) -> Result<BTreeMap<ServerId, (u64, GrowthLimit)>, Error> {
+        match self.call_planner(PlannerRequest::GetSnapshot, None).await? {
+            PlannerResponse::Snapshot(snapshot) => Ok(snapshot.capacities),
+            response => Err(create_transport_error(format!("unexpected response {response:?}"))),
         }
     }
 

@@ -38,6 +38,7 @@ pub(crate) fn take_snapshot(
             snapshot.hot_rows.extend_from_slice(&server.hot_rows);
             snapshot.in_doubt_rows.extend_from_slice(&server.in_doubt_rows);
         }
+        snapshot.capacities.extend(server.capacity.map(|capacity| (info.id, capacity)));
         snapshot.servers.push(ServerSnapshot { info, state, workers });
     }
     let is_from_running_server = |report: &&PartitionReport| {

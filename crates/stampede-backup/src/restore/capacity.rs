@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::TryStreamExt;
-use futures_util::future::try_join_all;
+use futures_util::future::join_all;
 use stampede_client::{Client, Target};
 use stampede_protocol::admin::{ServerRequest, ServerResponse};
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::control::ServerReport;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 
@@ -38,8 +39,8 @@ pub(super) async fn measure_partitions(
     sizes.try_collect().await
 }
 
-/// Fails unless each server that answers has room for its copies of `partitions`. `partition_sizes` is the
-/// result of [`measure_partitions`].
+/// Fails unless each server has room for its copies of `partitions`. For one that does not answer, its last
+/// report to the planner counts, if there is one. `partition_sizes` is the result of [`measure_partitions`].
 pub(super) async fn check_capacity(
     client: &Client,
     partitions: &[PartitionId],
@@ -52,28 +53,41 @@ pub(super) async fn check_capacity(
             *added_sizes.entry(server).or_default() += partition_sizes[usize::from(partition.0)];
         }
     }
-    let checks = added_sizes.into_iter().map(|(server, size)| check_server(client, server, size));
-    try_join_all(checks).await.map(drop)
+    let reports = join_all(added_sizes.keys().map(|&server| fetch_report(client, server))).await;
+    let mut last_capacities = BTreeMap::new();
+    if reports.iter().any(Option::is_none) {
+        last_capacities = client.fetch_reported_capacities().await?;
+    }
+    for ((server, added_bytes), report) in added_sizes.into_iter().zip(reports) {
+        if let Some(report) = report {
+            let data_bytes: u64 = report.workers.iter().map(|worker| worker.load.byte_count).sum();
+            check_server(server, report.capacity, data_bytes + added_bytes)?;
+        } else if let Some(&capacity) = last_capacities.get(&server) {
+            check_server(server, capacity, added_bytes)?;
+        }
+    }
+    Ok(())
 }
 
-async fn check_server(
-    client: &Client,
-    server: ServerId,
-    added_bytes: u64,
-) -> Result<(), BackupError> {
+async fn fetch_report(client: &Client, server: ServerId) -> Option<ServerReport> {
     let body = RequestBody::Server(ServerRequest::GetReport);
-    if let Ok(response) =
-        client.call_with(Target::Server(server), &body, Some(REPORT_TIMEOUT)).await
-        && let ResponseBody::Server(ServerResponse::Report(report)) = response.decode()
-        && let (max_bytes, limit) = report.capacity
-        && let data_bytes = report.workers.iter().map(|worker| worker.load.byte_count).sum::<u64>()
-        && let required_bytes = data_bytes + added_bytes
-        && let allowance_bytes = match limit {
-            GrowthLimit::Disk => max_bytes / DISK_ALLOWANCE_DIVISOR,
-            _ => MEMORY_ALLOWANCE_BYTES,
-        }
-        && required_bytes.saturating_sub(max_bytes) > allowance_bytes
+    match client.call_with(Target::Server(server), &body, Some(REPORT_TIMEOUT)).await.ok()?.decode()
     {
+        ResponseBody::Server(ServerResponse::Report(report)) => Some(*report),
+        _ => None,
+    }
+}
+
+fn check_server(
+    server: ServerId,
+    (max_bytes, limit): (u64, GrowthLimit),
+    required_bytes: u64,
+) -> Result<(), BackupError> {
+    let allowance_bytes = match limit {
+        GrowthLimit::Disk => max_bytes / DISK_ALLOWANCE_DIVISOR,
+        _ => MEMORY_ALLOWANCE_BYTES,
+    };
+    if required_bytes.saturating_sub(max_bytes) > allowance_bytes {
         return Err(BackupError::InsufficientCapacity { server, limit, required_bytes, max_bytes });
     }
     Ok(())

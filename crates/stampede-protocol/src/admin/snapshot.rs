@@ -18,6 +18,7 @@ use crate::control::{PartitionLoad, PartitionReport, ServerDiagnostics, ServerRe
 use crate::frame::read_trailing_field;
 use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
+use crate::peer::GrowthLimit;
 use crate::routing::{Route, RoutingTable, ServerInfo};
 
 /// In a snapshot, a [`PartitionReport::failure`] with this id, which no move has, says why the repair
@@ -58,6 +59,9 @@ pub struct ClusterSnapshot {
     /// The [`ServerReport::diagnostics`] of each running server.
     #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: BTreeMap<ServerId, ServerDiagnostics>,
+    /// The last [`ServerReport::capacity`] that the planner has of each server, even of one that is down.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub capacities: BTreeMap<ServerId, (u64, GrowthLimit)>,
 }
 
 /// What is known of one server.

@@ -1,5 +1,7 @@
 //! A final checkpoint that lacks disk space, or could.
 
+use stampede_protocol::id::PartitionId;
+
 use super::*;
 use crate::harness::{assert_command_fails, run_on_cluster};
 
@@ -32,6 +34,30 @@ async fn restore_beyond_the_disk_limit_is_refused_before_it_closes_a_partition()
     let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
     assert_command_fails(&arguments, "its disk limit allows 6291456").await;
     target.connect().await.execute(&create_increment("key")).await.unwrap();
+}
+
+#[tokio::test]
+async fn restore_checks_the_last_reported_limit_of_a_silent_server() {
+    let (_, path, _directory) = create_backup_and_target(100).await;
+    let mut target =
+        TestCluster::start_with(|options| options.durability = Durability::Memory).await;
+    let client = target.connect().await;
+    let routing = client.get_routing().await.unwrap();
+    let planner = routing.get_route(PartitionId::SYSTEM).unwrap().primary;
+    let index = target.get_servers().iter().rposition(|server| Some(server.id) != planner).unwrap();
+    target.stop_server(index).await;
+    let server = &target.get_servers()[index];
+    let mut arguments = build_arguments(server, &target.get_addresses(), &server.data_dir);
+    arguments.push("--disk-limit=72MiB".to_owned());
+    let mut small_server = ExtraServer::spawn(&arguments);
+    wait_until("the planner knows the disk limit", async || {
+        let capacities = client.fetch_reported_capacities().await.unwrap_or_default();
+        capacities.get(&server.id).is_some_and(|&(max_bytes, _)| max_bytes == 6 << 20)
+    })
+    .await;
+    small_server.process.kill().await.unwrap();
+    let arguments = ["restore", "--input", &path, "--cluster", &target.get_addresses().join(",")];
+    assert_command_fails(&arguments, "its disk limit allows 6291456").await;
 }
 
 #[tokio::test]
