@@ -24,10 +24,17 @@ const BACKLOGGED_CHUNKS_PER_TURN: u64 = 16;
 const FREED_RECORDS_PER_TURN: usize = 1024;
 /// How often a worker returns to a stream or a checkpoint that no message wakes.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// The bounds of the pause after the second and each further fetch in a row for which the disk had no space.
+const MIN_FETCH_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_FETCH_BACKOFF: Duration = Duration::from_secs(10);
 
 /// The queues of a worker's bulk work.
 pub struct BackgroundWork {
     running_fetches: Vec<PartitionId>,
+    /// No fetch starts before this time. The primaries repeat their requests, so it needs no timer.
+    next_fetch_at: Timestamp,
+    /// The pause after the next fetch for which the disk has no space.
+    fetch_backoff: Duration,
     /// The replicas that may owe a checkpoint, ordered by the oldest segment that each needs. The
     /// first few write theirs.
     checkpoints: VecDeque<(u64, PartitionId)>,
@@ -44,6 +51,8 @@ impl BackgroundWork {
     pub fn new(now: Timestamp) -> Self {
         Self {
             running_fetches: Vec::new(),
+            next_fetch_at: now,
+            fetch_backoff: Duration::ZERO,
             checkpoints: VecDeque::new(),
             first_replayed_segments: FxHashMap::default(),
             checkpoint_pace: CheckpointPace::new(now),
@@ -103,12 +112,23 @@ impl BackgroundWork {
     }
 
     fn run_fetches(&mut self, partitions: &mut PartitionTable, environment: &mut Environment) {
+        let running_count = self.running_fetches.len();
         self.running_fetches.retain(|&id| {
             partitions.get_without_flush(id).is_some_and(|p| {
                 p.replica.get_local_copy_mut().check_fetch(&mut environment.borrow_context())
             })
         });
+        if self.running_fetches.len() < running_count {
+            if environment.turn.pressure.log.is_space_exhausted {
+                self.next_fetch_at = environment.turn.now + self.fetch_backoff;
+                self.fetch_backoff =
+                    (2 * self.fetch_backoff).clamp(MIN_FETCH_BACKOFF, MAX_FETCH_BACKOFF);
+            } else {
+                self.fetch_backoff = Duration::ZERO;
+            }
+        }
         while self.running_fetches.len() < environment.turn.settings.max_concurrent_images
+            && self.next_fetch_at <= environment.turn.now
             && !environment.turn.pressure.log.is_space_exhausted
             && let Some(id) = environment.replication.queued_fetches.pop_front()
         {
