@@ -54,9 +54,6 @@ that much space first.
 **Cost.** 8 MiB of disk for each server. A replay inspects each record once more, which was not measured. A destroyed fragment is a longer gap than a destroyed write, so it
 can cost the copies of all partitions.
 
-**Open.** A model tester showed that a program which keeps appending takes the space that a compaction frees, because files are truncated before new ones are
-allocated (`reproductions/recovery/growing_file_takes_log_reserve.py`). A fix must rewrite within allocated files. There was no time to try it.
-
 ## A failed allocation keeps its blocks
 
 **Found by** a model tester of the log. On ext4, a directory that c14ded4 had filled did not start if no block at all was free.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use stampede_core::{Durability, ReplayError};
 use stampede_credentials::CredentialsError;
 use stampede_protocol::id::{ClusterId, ServerId};
-use stampede_wal::WalError;
+use stampede_wal::{FinishError, OsFileSystem, WalError};
 
 /// A failure that ends the server process.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +30,9 @@ pub enum ServerError {
     /// The data directory is locked, unreadable or unwritable.
     #[error(transparent)]
     Log(#[from] WalError),
+    /// The log was replayed, but cannot be made writable.
+    #[error("{}", .0.cause)]
+    LogOpening(FinishError<OsFileSystem>),
     /// The cluster record has a valid checksum but does not decode.
     #[error("cannot load the cluster record: {0}")]
     ClusterRecord(ReplayError),

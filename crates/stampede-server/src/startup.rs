@@ -3,16 +3,17 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use mio::Poll;
 use stampede_core::{Durability, Worker};
 use stampede_credentials::Credentials;
 use stampede_protocol::id::Incarnation;
 use stampede_protocol::routing::ServerInfo;
-use stampede_wal::WalError;
+use stampede_wal::{FinishError, ManifestRollback, OsFileSystem, Recovery, WalError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::allocator::postpone_purging;
 use crate::budgets::Budgets;
@@ -24,12 +25,14 @@ use crate::mailbox::{Mailbox, create_mailbox};
 use crate::net::join::verify_cluster;
 use crate::net::listener::{BoundPort, accept_connections};
 use crate::options::ServerOptions;
-use crate::signals::ServerSignals;
+use crate::signals::{ServerSignals, ShutdownSignals};
 use crate::state::{ServerState, WorkerHandle};
 use crate::supervisor::Supervisor;
 use crate::system::{raise_descriptor_limit, restrict_to_cpus};
 use crate::thread::spawn_thread;
 use crate::worker::{Message, WorkerLoop};
+
+const ROLLBACK_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs a server until a signal has stopped it gracefully, or until it fails.
 ///
@@ -53,13 +56,47 @@ pub fn run_server(options: ServerOptions) -> Result<(), ServerError> {
 async fn run_until_stopped(options: ServerOptions, budgets: Budgets) -> Result<(), ServerError> {
     let mut signals = ServerSignals::register()?;
     let supervisor = tokio::select! {
-        supervisor = start_threads(options, budgets) => supervisor?,
+        result = start_threads(options, budgets) => match result {
+            Err(ServerError::LogOpening(FinishError { cause, rollback: Some(rollback) })) => {
+                retry_rollback(*rollback, &cause, &mut signals.shutdown).await?;
+                return Err(cause.into());
+            }
+            result => result?,
+        },
         () = signals.shutdown.wait_for_signal() => {
             tracing::info!("server stopped before it served");
             return Ok(());
         }
     };
     supervisor.run(signals).await
+}
+
+/// Repeats `rollback` until it succeeds, or until a signal gives the final checkpoint up.
+async fn retry_rollback(
+    mut rollback: ManifestRollback<OsFileSystem>,
+    cause: &WalError,
+    signals: &mut ShutdownSignals,
+) -> Result<(), ServerError> {
+    tracing::error!(
+        error = %cause,
+        "the start has failed, and may have invalidated the final checkpoint; retrying its rollback. \
+         Repair the disk, or send SIGTERM to discard this server's rows"
+    );
+    loop {
+        let signal = timeout(ROLLBACK_RETRY_DELAY, signals.wait_for_interrupt()).await;
+        match rollback.write_manifest() {
+            Ok(()) => {
+                tracing::info!("the final checkpoint is valid again");
+                return Ok(());
+            }
+            Err(error) if signal.is_ok() => {
+                return Err(ServerError::Disk(format!(
+                    "the final checkpoint may be lost: {error}"
+                )));
+            }
+            Err(_) => {}
+        }
+    }
 }
 
 /// Wherever it waits, a stop leaves the data directory valid.
@@ -152,11 +189,8 @@ async fn start_threads(
         }
     }
 
-    if recovery.reclaim_damaged_segments(read_free_bytes(&state.options.data_directory))? {
-        tracing::warn!("removed the damaged-* files, because the log needs their space");
-    }
     // With memory durability this invalidates the saved checkpoint, so nothing after it may fail.
-    state.disk.open_log(recovery.finish()?, state.info.worker_count);
+    open_writable_log(&state, recovery)?;
     state.join.record_start();
     let ServerInfo { address, http_address, zone, worker_count, .. } = &state.info;
     tracing::info!(
@@ -169,6 +203,21 @@ async fn start_threads(
     );
     http.monitor.state.get_or_init(|| Arc::clone(&state));
     Ok(Supervisor { state, failures, http, acceptor, worker_exits, disk_exit })
+}
+
+fn open_writable_log(
+    state: &ServerState,
+    recovery: Recovery<OsFileSystem>,
+) -> Result<(), ServerError> {
+    if recovery.reclaim_damaged_segments(read_free_bytes(&state.options.data_directory))? {
+        tracing::warn!("removed the damaged-* files, because the log needs their space");
+    }
+    let mut log = recovery.finish().map_err(ServerError::LogOpening)?;
+    if let Err(error) = log.reopen_last_segment(read_free_bytes(&state.options.data_directory)) {
+        tracing::warn!(%error, "cannot continue the last segment; starting a new one");
+    }
+    state.disk.open_log(log, state.info.worker_count);
+    Ok(())
 }
 
 /// The threads run once the log is open.

@@ -46,6 +46,6 @@ pub use file_system::os::OsFileSystem;
 pub use file_system::{BlockFile, DiskFeatures, FileSystem};
 pub use format::batch::EncodedBatch;
 pub use options::LogOptions;
-pub use recovery::{Recovery, Segment};
+pub use recovery::{FinishError, ManifestRollback, Recovery, Segment};
 pub use space::{SpaceBudget, SpaceSample};
 pub use writer::{LogMetrics, Maintenance, MaintenanceResult, WalWriter, WriteRequest};

@@ -12,6 +12,7 @@ use crate::options::LogOptions;
 const ALLOCATION_DIVISOR: u64 = 128;
 const MIN_ALLOCATED_BYTES: u64 = 1024;
 
+#[derive(Debug)]
 pub(crate) struct MirroredFile {
     /// The copy that a read prefers, then the other.
     names: [String; 2],

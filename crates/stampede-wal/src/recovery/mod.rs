@@ -2,12 +2,14 @@
 
 mod damage;
 mod reader;
+mod rollback;
 mod segment;
 
 use std::sync::Arc;
 
 use self::damage::DamageMap;
 use self::reader::read_segments;
+pub use self::rollback::{FinishError, ManifestRollback};
 pub use self::segment::Segment;
 use crate::abandoned_images::AbandonedImages;
 use crate::error::{IoContext, WalError};
@@ -167,7 +169,7 @@ impl<F: FileSystem> Recovery<F> {
     /// # Panics
     ///
     /// If [`Self::replay`] has not succeeded.
-    pub fn finish(self) -> Result<WalWriter<F>, WalError> {
+    pub fn finish(self) -> Result<WalWriter<F>, FinishError<F>> {
         let Self {
             file_system, options, mut manifest_file, mut cluster_file, mut manifest, ..
         } = self;
@@ -186,9 +188,13 @@ impl<F: FileSystem> Recovery<F> {
         if !options.is_durable && !manifest.sealed_segments.is_empty() {
             // This is the last step that can fail. A failed write may still have reached one copy.
             manifest.drop_segments(manifest.sealed_segments.len());
-            (manifest_file.write_payload(&file_system, &manifest.encode_payload())).inspect_err(
-                |_| drop(manifest_file.write_payload(&file_system, &saved_manifest)),
-            )?;
+            if let Err(cause) =
+                manifest_file.write_payload(&file_system, &manifest.encode_payload())
+            {
+                let mut rollback = ManifestRollback { file_system, manifest_file, saved_manifest };
+                let rollback = rollback.write_manifest().is_err().then(|| Box::new(rollback));
+                return Err(FinishError { cause, rollback });
+            }
         }
         let directory = Directory { file_system, manifest_file, cluster_file, watermark_file };
         if !options.is_durable {

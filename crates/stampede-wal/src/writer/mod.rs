@@ -4,6 +4,7 @@ mod checkpoints;
 mod compaction;
 mod maintenance;
 mod pressure;
+mod reopening;
 mod request;
 mod segments;
 

@@ -32,6 +32,12 @@ impl<F: FileSystem> OpenSegment<F> {
         Self { entry, file: Arc::new(file), length: 0, used_bytes: 0 }
     }
 
+    /// Counts durable groups of `length` bytes, from which compression has removed `saved_bytes`.
+    pub(super) fn record_bytes(&mut self, length: u64, saved_bytes: u64) {
+        self.length += length;
+        self.used_bytes += length.max((length + saved_bytes) * 2 / 3);
+    }
+
     /// Returns a multiple of the block size.
     pub(super) fn get_free_bytes(&self) -> u64 {
         self.entry.length.saturating_sub(self.used_bytes.next_multiple_of(F::BLOCK_BYTES as u64))
@@ -154,9 +160,13 @@ impl<F: FileSystem> SegmentManager<F> {
     /// Appends a durable group of `length` bytes, from which compression has removed `saved_bytes`.
     pub(super) fn record_group(&mut self, length: u64, saved_bytes: u64) {
         let active = self.active.as_mut().expect("a segment stays active during its write");
-        active.length += length;
-        active.used_bytes += length.max((length + saved_bytes) * 2 / 3);
+        active.record_bytes(length, saved_bytes);
         self.end_group += 1;
+    }
+
+    /// Continues in `active`, which was the last sealed segment. `manifest` is durable and lists it as open.
+    pub(super) fn set_reopened_segment(&mut self, manifest: Manifest, active: OpenSegment<F>) {
+        (self.manifest, self.active) = (manifest, Some(active));
     }
 
     /// Ends the active segment after its durable groups, and gives up the next one. So no group is

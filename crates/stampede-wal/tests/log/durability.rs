@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
     DiskBatch, FileSystem, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem,
-    OsFileSystem, SpaceSample, SyncReport, WalError, WalWriter,
+    OsFileSystem, Recovery, SpaceSample, SyncReport, WalError, WalWriter,
 };
 
 use crate::support::*;
@@ -135,15 +135,20 @@ impl Worker {
 
 #[test]
 fn no_durable_batch_is_lost_at_any_failure_point() {
-    check_failure_points(false);
+    check_failure_points(false, u64::MAX);
 }
 
 #[test]
 fn no_durable_batch_is_lost_while_the_spare_files_change() {
-    check_failure_points(true);
+    check_failure_points(true, u64::MAX);
 }
 
-fn check_failure_points(varies_space: bool) {
+#[test]
+fn no_durable_batch_is_lost_in_reopened_segments() {
+    check_failure_points(true, 0);
+}
+
+fn check_failure_points(varies_space: bool, free_bytes: u64) {
     for seed in 0..300 {
         let disk = MemoryFileSystem::new(seed);
         let rng = SmallRng::seed_from_u64(seed);
@@ -160,6 +165,9 @@ fn check_failure_points(varies_space: bool) {
                     assert!(numbers.first() <= Some(&worker.recover_checkpoints()), "seed {seed}");
                     // The server acts on whatever it has replayed.
                     worker.durable_number = worker.last_number;
+                    if log.reopen_last_segment(free_bytes).is_err() {
+                        disk.fail_after(worker.rng.random_range(0..30));
+                    }
                     worker.run_until_failure(&mut log, &disk);
                 }
                 Err(error) => assert!(matches!(error, WalError::Io { .. }), "seed {seed}: {error}"),
@@ -291,5 +299,28 @@ fn start_that_fails_at_any_operation_keeps_the_final_checkpoint() {
             [1, 2, 3, 4, 5],
             "operation {operation_count}"
         );
+    }
+}
+
+#[test]
+fn rollback_keeps_the_final_checkpoint_after_a_persistent_failure_at_any_operation() {
+    for seed in 0..20 {
+        let original = MemoryFileSystem::new(seed);
+        write_batches(original.clone(), false, 5).close().unwrap();
+        for operation_count in 0.. {
+            let disk = original.duplicate();
+            let mut recovery = Recovery::open(disk.clone(), create_options(false, 2)).unwrap();
+            recovery.replay(drop).unwrap();
+            disk.fail_after(operation_count);
+            let Err(error) = recovery.finish() else { break };
+            if let Some(mut rollback) = error.rollback {
+                rollback.write_manifest().unwrap_err();
+                disk.set_failing(false);
+                rollback.write_manifest().unwrap();
+            }
+            disk.lose_power();
+            let numbers = read_numbers(&disk, false).unwrap();
+            assert_eq!(numbers, [1, 2, 3, 4, 5], "seed {seed}, operation {operation_count}");
+        }
     }
 }

@@ -3,5 +3,6 @@
 mod compaction;
 mod damage;
 mod durability;
+mod reopening;
 mod space;
 mod support;

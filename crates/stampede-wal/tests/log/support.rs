@@ -98,3 +98,22 @@ pub fn write_batches<F: FileSystem>(file_system: F, is_durable: bool, count: u64
 pub fn read_numbers(disk: &MemoryFileSystem, is_durable: bool) -> Result<Vec<u64>, WalError> {
     open_log(disk.clone(), create_options(is_durable, 2)).map(|(_, numbers)| numbers)
 }
+
+/// Returns whether the batches of `log` become durable, while another program takes the free space of
+/// `disk` after each maintenance.
+pub fn flush_beside_growing_file(
+    log: &mut WalWriter<MemoryFileSystem>,
+    disk: &MemoryFileSystem,
+) -> bool {
+    for _ in 0..40 {
+        while let Some(mut request) = log.poll_write() {
+            let result = request.write_blocking();
+            log.handle_completion(request, result).unwrap();
+        }
+        if let Some(maintenance) = log.poll_maintenance() {
+            log.handle_maintenance(maintenance.change_files()).ok();
+        }
+        while disk.open_file("filler", disk.get_file_length("filler").unwrap_or(0) + 64).is_ok() {}
+    }
+    log.get_metrics().pending_bytes == 0
+}
