@@ -22,3 +22,6 @@ still pass it, and so can a restore by an earlier release's command.
 
 A model tester of this fix could not restore the backup of a full cluster into an identical one, because growth stops only above the limit. The command now allows an eighth
 more, and the servers leave the disk limit to it (`backup_from_just_above_the_disk_limit_restores_with_the_same_limit`).
+
+The manual's systemd unit and Kubernetes manifest still killed such a server after 300 s. They now set no limit and one year. A failed liveness probe keeps the 300 s,
+so that a server which hangs is replaced. No test runs either file.

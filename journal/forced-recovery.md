@@ -78,3 +78,6 @@ failed, and could reopen the other partitions. It now inspects again. No test fo
 Reading the other commands for the same kind of fault found two more. An interrupted `init` left servers that had joined without a copy, and
 could not be repeated; a second one now fetches the first one's plan. A half-restored cluster reported the missing rows as absent; a restore now
 first makes every empty partition refuse work.
+
+An `init` that is killed after every server has its plan has created the cluster, so its repetition is refused like any second `init`. Of 24 that were killed after 2 to 18 ms,
+4 ended that way, and all 24 clusters were healthy.
