@@ -15,3 +15,7 @@
 
 A model tester later got such a label in a quarter of all answers beside a concurrent writer. Once the server's failed operation passed, the search went on to later ones and
 skipped those whose rows it had not read. It now stops there, and the transaction runs again (`operation_after_the_failed_one_is_not_named_because_those_between_were_not_read`).
+
+A third model tester repeated an acknowledged order beside 3 ms of jitter, and got a later label in 40% of the calls. The client skipped the read if all earlier operations had the
+failed one's partition key, but a server reports a failure without waiting for the intents on other rows. It now skips the read only for the same row
+(`earlier_row_with_the_same_partition_key_is_read`, which failed before). That costs such failures one read.

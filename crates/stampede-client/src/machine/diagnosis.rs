@@ -66,14 +66,15 @@ pub(super) fn create_fallible_reads(operations: &Transaction, count: u32) -> Tra
     reads
 }
 
-/// If `operations` have labels, returns the reads for those that precede the one of `error`, unless its
-/// server has tested them all.
+/// If `operations` have labels, returns the reads for those that precede the one of `error`, unless they
+/// all concern its row. A server reports a failure without waiting for the intents on other rows.
 pub(super) fn create_earlier_reads(operations: &Transaction, error: &Error) -> Transaction {
     let failed = find_failed_operation(operations, error).filter(|_| operations.has_labels());
     let reads = failed.zip(error.operation_index).and_then(|(failed, index)| {
         let reads = create_fallible_reads(operations, index);
-        let has_other_key = reads.iterate().any(|read| read.key != failed.key);
-        has_other_key.then_some(reads)
+        let failed_row = (failed.group, failed.sort_key);
+        let has_other_row = reads.iterate().any(|read| (read.group, read.sort_key) != failed_row);
+        has_other_row.then_some(reads)
     });
     reads.unwrap_or_default()
 }

@@ -95,3 +95,18 @@ fn operation_after_the_failed_one_is_not_named_because_those_between_were_not_re
     assert!(!harness.machine.has_completions());
     assert_eq!(harness.take_request().list_operations(), "delete delete delete delete");
 }
+
+/// A server reports a failure without waiting for the intents on the other rows.
+#[test]
+fn earlier_row_with_the_same_partition_key_is_read() {
+    let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
+    transaction.insert(("orders", "ada"), &Row::new()).set_label("duplicate_order");
+    transaction.check(("carts", "ada")).if_exists(true).set_label("cart_expired");
+    let request = harness.execute(&transaction);
+    harness.fail_condition(&request, 1);
+    let (read, mut results) = (harness.take_request(), Vec::new());
+    write_get_result(&mut results, Some(VersionedRow { row: Row::new().to_ref(), version: 1 }));
+    write_get_result(&mut results, None);
+    harness.commit(&read, &results);
+    assert_eq!(harness.take_outcome().unwrap_err().label.as_deref(), Some("duplicate_order"));
+}
