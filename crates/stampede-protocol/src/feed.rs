@@ -158,7 +158,8 @@ impl ChangePosition {
 pub struct Receipt {
     /// The end of the page.
     pub position: ChangePosition,
-    /// The partition's [`FeedStatus::lost_count`] at the time of the page.
+    /// The partition's [`FeedStatus::lost_count`] at the time of the page, plus the index of its last
+    /// restore or forced recovery. Those can reset the count.
     pub total_lost_count: u64,
 }
 

@@ -143,9 +143,10 @@ impl FeedCursor {
         }
     }
 
-    /// A receipt may date from before a restore, so it moves the cursor only to a change that exists.
-    pub fn apply_receipt(&mut self, state: &PartitionState, receipt: Receipt) {
-        let previous_bytes = self.backlog_bytes;
+    /// A receipt may date from before a restore, so it moves the cursor only to a change that exists, and
+    /// acknowledges losses only if it follows the last restore or forced recovery.
+    pub fn apply_receipt(&mut self, primary: &PrimaryHandle, receipt: Receipt) {
+        let (state, previous_bytes) = (primary.get_state(), self.backlog_bytes);
         let is_last = |item: &QueueItem| item.get_position() == receipt.position;
         // The position of a restored change does not give its number in the queue.
         let search_backlog = || {
@@ -161,7 +162,9 @@ impl FeedCursor {
         }
         self.old_backlog_bytes =
             self.old_backlog_bytes.saturating_sub(previous_bytes - self.backlog_bytes);
-        let lost_count = receipt.total_lost_count.min(self.lost_count);
+        let lost_count = (receipt.total_lost_count.checked_sub(primary.get_recovery_index()))
+            .filter(|&count| count <= self.lost_count)
+            .unwrap_or(0);
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
     }
 
@@ -215,10 +218,11 @@ impl FeedCursor {
         let next_change_bytes =
             items.next().map(|(_, item)| *item.estimate_page_bytes().end() as u32);
         let has_backlog = !changes.is_empty() || next_change_bytes.is_some();
+        let total_lost_count = primary.get_recovery_index().saturating_add(self.lost_count);
         let page = ChangePage {
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
             changes: &changes,
-            receipt: Receipt { position, total_lost_count: self.lost_count },
+            receipt: Receipt { position, total_lost_count },
             has_more: next_change_bytes.is_some(),
             feed_id: self.incarnation.id,
             next_change_bytes: next_change_bytes.unwrap_or(0),

@@ -203,7 +203,7 @@ impl Feeds {
                     }
                 }
                 if let Some(receipt) = receipt {
-                    cursor.apply_receipt(primary.get_state(), receipt);
+                    cursor.apply_receipt(primary, receipt);
                     cursor.record_receipt(partition_count, now);
                     cursor.log_state(primary);
                 }

@@ -3,10 +3,13 @@
 use std::collections::BTreeMap;
 
 use stampede_protocol::commit::CommitBody;
-use stampede_protocol::feed::ChangePosition;
+use stampede_protocol::feed::{ChangePage, ChangePosition, FeedRequest, ReadOptions};
+use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{Capture, FeedContent, RestoreStream, create_feed, drain_feed};
+use stampede_sim::operator::{
+    Capture, FeedContent, RestoreStream, call_feed, create_feed, drain_feed,
+};
 use stampede_sim::{Options, Simulation, Verdict};
 
 use super::{capture_backup_of, count_whole_deposits, create_source_cluster, send_image};
@@ -151,4 +154,32 @@ fn position_names_the_same_change_in_the_source_and_after_a_restore() {
         }
     }
     assert!(gap_count > 0 && diverged_count > 0, "{gap_count} gaps, {diverged_count} diverged");
+}
+
+#[test]
+fn receipt_from_the_source_acknowledges_no_loss_of_the_restored_feed() {
+    let mut source = create_source_cluster(1);
+    create_feed(&mut source, "orders", &["orders"], 4000);
+    let (backup, _) = capture_backup_of(&mut source, 1);
+    let mut target = create_cluster(Options::new(1, 3));
+    for image in &backup.images {
+        assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+    }
+    let mut receipt = None;
+    for mut simulation in [source, target] {
+        let (key, mut orders) = (simulation.find_key(HOME), Transaction::new());
+        for number in 0..300 {
+            orders.put(("orders", &key, &number.to_string()), &Row::new());
+        }
+        simulation.execute(1, &orders).unwrap();
+        simulation.run_for(to_millis(62_000));
+        let (name, options) = ("orders".to_owned(), ReadOptions::default());
+        let request = FeedRequest::Advance { name, receipt, needs_page: true, options };
+        let results = call_feed(&mut simulation, HOME, &request);
+        let page: ChangePage = decode(&results).unwrap();
+        let content = drain_feed(&mut simulation, HOME, "orders");
+        assert!(page.lost_count > 0, "receipt {receipt:?}");
+        assert_eq!(content.positions.len() as u64 + content.lost_count, 300);
+        receipt = Some(page.receipt);
+    }
 }
