@@ -103,3 +103,17 @@ def test_ended_attempt_can_neither_read_nor_write(client, table):
     for attempt in attempts:
         assert_attempt_has_ended(attempt, table)
     assert client.get(table, "account") == {"balance": -30}
+
+
+def test_index_of_an_invalid_write_counts_the_writes_before_a_read(client, table):
+    def write_rows(transaction):
+        transaction.put(table, "a", row={}).put(table, "b", row={})
+        transaction.get(table, "c")
+        if transaction.attempt_count == 1:
+            client.execute(Transaction().put(table, "c", row={}))
+        else:
+            transaction.put(table, "d", row={}, ttl=0)
+
+    with pytest.raises(stampede.StampedeError) as raised:
+        client.transact(write_rows)
+    assert (raised.value.code, raised.value.operation_index) == ("invalid_request", 2)

@@ -95,6 +95,7 @@ impl Client {
             steps,
             open_attempt: Some(1),
             writes: Transaction::new(),
+            write_count: 0,
             keeps_key_open: false,
         };
         TransactionHandle { state: Arc::new(state.into()), attempt: AtomicU32::new(1) }
@@ -126,6 +127,8 @@ struct SharedState {
     open_attempt: Option<u32>,
     /// The validated writes since the last step was queued.
     writes: Transaction,
+    /// The number of validated writes in the open attempt.
+    write_count: u32,
     keeps_key_open: bool,
 }
 
@@ -212,8 +215,13 @@ impl TransactionHandle {
     pub fn write(&self, build: impl FnOnce(&mut Transaction)) -> Result<(), Failure> {
         let mut writes = Transaction::new();
         build(&mut writes);
-        InteractiveTransaction::validate_writes(&writes)?;
-        self.lock_open_attempt()?.writes.append(&writes);
+        let mut state = self.lock_open_attempt()?;
+        InteractiveTransaction::validate_writes(&writes).map_err(|error| {
+            let operation_index = error.operation_index.map(|index| state.write_count + index);
+            Error { operation_index, ..error }
+        })?;
+        state.write_count += writes.get_operation_count() as u32;
+        state.writes.append(&writes);
         Ok(())
     }
 
@@ -240,7 +248,7 @@ impl TransactionHandle {
             InteractiveEvent::Restart => {
                 let mut state = self.lock_state();
                 state.open_attempt = Some(self.attempt.fetch_add(1, Ordering::Relaxed) + 1);
-                state.keeps_key_open = false;
+                (state.write_count, state.keeps_key_open) = (0, false);
                 Ok(AttemptEnd::Restart)
             }
             InteractiveEvent::Finished(result) => result.map(AttemptEnd::Committed),
