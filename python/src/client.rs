@@ -16,7 +16,7 @@ use crate::feed::export_feed_page;
 use crate::operations::{Operations, create_ended_error};
 use crate::options::{KeyArgument, Options, ResendPolicy};
 use crate::outcome::{create_exception, export_commit, export_results, export_status};
-use crate::request::{Request, Runtime, lock_mutex};
+use crate::request::{Request, Runtime, create_closed_failure, lock_mutex};
 use crate::table_scan::TableScan;
 use crate::value::convert_seconds;
 
@@ -76,6 +76,7 @@ impl Client {
     }
 
     fn close(&self) {
+        self.client.reject_requests(create_closed_failure().error);
         self.runtime.close();
     }
 
@@ -276,7 +277,7 @@ impl Handle {
         future: impl Future<Output = Result<(Attempt, AttemptEnd), Failure>> + Send + 'static,
     ) -> Request {
         let runtime = Arc::downgrade(&self.runtime);
-        self.runtime.create_request(future, move |py, (attempt, end)| match end {
+        let request = self.runtime.create_request(future, move |py, (attempt, end)| match end {
             AttemptEnd::Committed(commit) => export_commit(py, &commit, &[]),
             AttemptEnd::Restart => {
                 Self::new(py, upgrade_runtime(&runtime)?, attempt.handle)?.into_bound_py_any(py)
@@ -285,7 +286,8 @@ impl Handle {
                 "aborted_with_open_key".into_bound_py_any(py)
             }
             AttemptEnd::Aborted => "aborted".into_bound_py_any(py),
-        })
+        });
+        request.into_transaction_request()
     }
 }
 
@@ -329,5 +331,7 @@ fn create_commit_request(
     runtime: &Arc<Runtime>,
     future: impl Future<Output = DecodedCommit> + Send + 'static,
 ) -> Request {
-    runtime.create_request(future, |py, (results, commit)| export_commit(py, &commit, &results))
+    runtime
+        .create_request(future, |py, (results, commit)| export_commit(py, &commit, &results))
+        .into_transaction_request()
 }

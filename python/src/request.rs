@@ -58,7 +58,7 @@ impl Runtime {
         self.process != get_process_identity()
     }
 
-    /// Requests that are running end with `outcome_unknown`.
+    /// Requests that are running end with `outcome_unknown`. The runtime stops after the last transaction.
     pub fn close(&self) {
         if self.is_inherited() {
             return;
@@ -66,8 +66,8 @@ impl Runtime {
         if let Some(idle_thread) = lock_mutex(&self.idle_thread).take() {
             idle_thread.stop_thread();
         }
-        if let Some(runtime) = lock_mutex(&self.runtime).take().and_then(Arc::into_inner) {
-            runtime.shutdown_background();
+        if let Some(runtime) = lock_mutex(&self.runtime).take() {
+            release_runtime(runtime);
         }
     }
 
@@ -91,7 +91,18 @@ impl Runtime {
             let export: Export = Box::new(move |py| export(py, value));
             Ok(export)
         };
-        Request { runtime: self.clone(), future: Mutex::new(Some(Box::pin(future))) }
+        Request {
+            runtime: self.clone(),
+            future: Mutex::new(Some(Box::pin(future))),
+            is_transaction: false,
+        }
+    }
+}
+
+/// Drops `runtime` without blocking, as its own tasks must.
+fn release_runtime(runtime: Arc<tokio::runtime::Runtime>) {
+    if let Some(runtime) = Arc::into_inner(runtime) {
+        runtime.shutdown_background();
     }
 }
 
@@ -125,7 +136,7 @@ impl<F: FnOnce(Outcome)> Drop for Delivery<F> {
     }
 }
 
-fn create_closed_failure() -> Failure {
+pub fn create_closed_failure() -> Failure {
     Error::new(ErrorCode::OutcomeUnknown, "the client was closed during the request").into()
 }
 
@@ -136,9 +147,15 @@ type PendingOutcome = Pin<Box<dyn Future<Output = Outcome> + Send>>;
 pub struct Request {
     runtime: Arc<Runtime>,
     future: Mutex<Option<PendingOutcome>>,
+    is_transaction: bool,
 }
 
 impl Request {
+    /// Lets the request outlast [`Runtime::close`], so that its failure has the transaction id.
+    pub fn into_transaction_request(self) -> Self {
+        Self { is_transaction: true, ..self }
+    }
+
     fn take_future(&self) -> PyResult<PendingOutcome> {
         let future = lock_mutex(&self.future).take();
         future.ok_or_else(|| PyRuntimeError::new_err("the request was already sent"))
@@ -146,9 +163,12 @@ impl Request {
 
     fn start(&self, deliver: impl FnOnce(Outcome) + Send + 'static) -> PyResult<()> {
         let (future, mut delivery) = (self.take_future()?, Delivery(Some(deliver)));
-        self.runtime
-            .get_open_runtime()?
-            .spawn(async move { delivery.deliver_outcome(future.await) });
+        let runtime = self.runtime.get_open_runtime()?;
+        let retained_runtime = self.is_transaction.then(|| runtime.clone());
+        runtime.spawn(async move {
+            delivery.deliver_outcome(future.await);
+            retained_runtime.into_iter().for_each(release_runtime);
+        });
         Ok(())
     }
 }
@@ -165,7 +185,7 @@ impl Request {
                 return outcome.map_err(create_exception)?(py);
             }
             py.check_signals()?;
-            if self.runtime.get_open_runtime().is_err() {
+            if !self.is_transaction && self.runtime.get_open_runtime().is_err() {
                 return Err(create_exception(create_closed_failure()));
             }
         }

@@ -214,6 +214,12 @@ impl Client {
             .await
     }
 
+    /// Fails the running and all later requests with `error`. A write that was sent keeps its id.
+    #[doc(hidden)]
+    pub fn reject_requests(&self, error: Error) {
+        self.send_command(|machine| machine.reject_requests(error));
+    }
+
     async fn access_machine<R: Send + 'static>(
         &self,
         access: impl FnOnce(&mut Machine) -> R + Send + 'static,

@@ -363,6 +363,12 @@ impl<T> ClientMachine<T> {
         self.replies.pop_front()
     }
 
+    /// Fails the running and all later requests with `error`.
+    pub(crate) fn reject_requests(&mut self, error: Error) {
+        self.executor.forget_cluster(&error);
+        self.executor.rejection = Some((error, Timestamp::NEVER));
+    }
+
     /// Returns whether [`Self::poll_completion`] would return a request.
     pub fn has_completions(&self) -> bool {
         !self.replies.is_empty()
