@@ -11,7 +11,10 @@ use stampede_protocol::peer::GrowthLimit;
 
 use crate::context::Context;
 use crate::execution::{Access, Execution};
+use crate::records::write_metadata;
 
+/// The group of the metadata record with the size of the outcomes when a current limit was reached.
+pub(crate) const OUTCOME_BASELINE_GROUP: &[u8] = b"outcome_baseline";
 /// The idempotency keys that all partitions together admit while they are at a limit.
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
 /// The same for recorded outcomes and their replies. Deletions may use as much again, and status
@@ -93,7 +96,7 @@ pub(crate) fn charge_key_reserve(context: &mut Context, execution: &Execution) {
 #[inline]
 pub(crate) fn check_reserves(context: &mut Context, operations: &[u8]) -> Result<(), Error> {
     let Some((server, limit)) = find_reached_limit(context) else {
-        context.service.load.min_outcome_bytes = None;
+        clear_outcome_baseline(context);
         return Ok(());
     };
     find_refused_growth(context, operations)
@@ -122,7 +125,7 @@ fn find_refused_growth(context: &mut Context, operations: &[u8]) -> Option<&'sta
 /// before that takes the part of the reserve that is kept for deletions.
 pub(crate) fn check_query_reserve(context: &mut Context) -> Result<(), Error> {
     let Some((server, limit)) = find_reached_limit(context) else {
-        context.service.load.min_outcome_bytes = None;
+        clear_outcome_baseline(context);
         return Ok(());
     };
     let max_bytes = OUTCOME_RESERVE_BYTES / 2 * 3 / u32::from(context.get_partition_count());
@@ -137,9 +140,27 @@ fn measure_outcome_growth(context: &mut Context) -> u32 {
     let count_bytes = |space| context.primary.get_state().get_store(space).get_byte_count();
     let byte_count = count_bytes(Space::Outcomes) + count_bytes(Space::Replies);
     let byte_count = u32::try_from(byte_count).unwrap_or(u32::MAX);
+    if context.service.load.min_outcome_bytes.is_none() {
+        log_outcome_baseline(context, Some(byte_count));
+    }
     let min_bytes = context.service.load.min_outcome_bytes.get_or_insert(byte_count);
     *min_bytes = byte_count.min(*min_bytes);
     byte_count - *min_bytes
+}
+
+#[inline]
+fn clear_outcome_baseline(context: &mut Context) {
+    if context.service.load.min_outcome_bytes.is_some() {
+        log_outcome_baseline(context, None);
+    }
+}
+
+/// Replicates `byte_count`, so that the next primary does not grant the reserve again.
+#[cold]
+fn log_outcome_baseline(context: &mut Context, byte_count: Option<u32>) {
+    context.service.load.min_outcome_bytes = byte_count;
+    write_metadata(&mut context.primary, OUTCOME_BASELINE_GROUP, &byte_count);
+    context.primary.finish_entry();
 }
 
 /// At a limit, rejects a transaction whose results would be stored for a resend.

@@ -24,7 +24,7 @@ use stampede_store::{Cursor, Key};
 use self::abort_causes::{find_abort_cause, record_abort_causes};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
-use crate::admission::check_query_reserve;
+use crate::admission::{OUTCOME_BASELINE_GROUP, check_query_reserve};
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::key_coverage::{
@@ -230,6 +230,7 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
         Space::Metadata if group == OUTCOME_AGES_GROUP => decode(value)
             .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
         Space::Metadata if group == SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
+        Space::Metadata if group == OUTCOME_BASELINE_GROUP => decode::<Option<u32>>(value).is_ok(),
         Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
         Space::Metadata if group == IMPORTS_GROUP => decode::<Import>(value).is_ok(),
         _ => true,

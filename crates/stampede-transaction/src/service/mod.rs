@@ -21,6 +21,7 @@ use self::load::PartitionLoad;
 use self::outcomes::Outcomes;
 use self::reservations::Reservations;
 use self::scheduler::Scheduler;
+use crate::admission::OUTCOME_BASELINE_GROUP;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::{FeedSlot, Feeds};
@@ -113,7 +114,11 @@ impl PartitionService {
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
             early_test_deadline: Timestamp::default(),
-            load: PartitionLoad::default(),
+            load: PartitionLoad {
+                min_outcome_bytes: read_metadata(primary.get_state(), OUTCOME_BASELINE_GROUP)
+                    .flatten(),
+                ..PartitionLoad::default()
+            },
             earliest_deadline: now,
             completed_decisions: SmallVec::new(),
             completion_deadline: Timestamp::NEVER,

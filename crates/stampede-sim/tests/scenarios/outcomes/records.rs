@@ -127,3 +127,31 @@ fn ids_of_another_history_have_a_budget_at_the_memory_limit() {
         assert_outcomes_are_bounded(Some(ClientGeneration(u32::MAX)), is_read);
     }
 }
+
+#[test]
+fn outcome_reserve_is_renewed_by_the_end_of_the_limit_and_not_by_a_failover() {
+    let mut simulation =
+        create_cluster(Options { partition_count: PARTITION_COUNT, ..Options::new(1, 3) });
+    let (committed_id, servers) = (commit_deposit(&mut simulation), simulation.get_members(HOME));
+    let mut clients = (0..30_000).map(ClientId);
+    let mut count_answered_queries = |simulation: &mut Simulation| {
+        let is_answered = |&client: &ClientId| {
+            let request = TransactionRequest::QueryStatus(TransactionId { client, ..committed_id });
+            simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request)).is_ok()
+        };
+        clients.by_ref().take_while(is_answered).count()
+    };
+    let set_limit = |simulation: &mut Simulation, is_reached| {
+        simulation.set_out_of_memory(servers[1], is_reached);
+        simulation.run_for(to_millis(50));
+    };
+    set_limit(&mut simulation, true);
+    assert!(count_answered_queries(&mut simulation) > 100);
+    simulation.kill_server(servers[0]);
+    assert_eq!(simulation.query_status(2, &StatusQuery::Id(committed_id)), Ok(Status::Committed));
+    assert_eq!(count_answered_queries(&mut simulation), 0);
+    set_limit(&mut simulation, false);
+    commit_deposit(&mut simulation);
+    set_limit(&mut simulation, true);
+    assert!(count_answered_queries(&mut simulation) > 100);
+}
