@@ -43,3 +43,6 @@ A key could expire while its write waited for a failover, so the timeout now end
 A model tester suspected that a pipelined write escapes the bound, and it did: the response to the request before it restarted the time. A response now counts only
 once a read has found no input after it (`expired_key_refuses_a_pipelined_request`, which failed before). A caller that pipelines without a pause for a minute longer
 than its keys' retention gets 504 and must reconnect. A pipelined request that the network delivers only after that response is the same input as a new one.
+
+The check of this fix showed that 2 to 5% of immediate resends got 504 under a retention of one second, before it too: the stall detector's resolution is half of that.
+A used key now runs for the rest of its retention while a quarter remains (`resolution_of_the_stall_detector_refuses_no_resend`).

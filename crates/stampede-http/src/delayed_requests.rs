@@ -32,6 +32,7 @@ pub(crate) async fn check_write(
     max_delay: Duration,
     timeout: Option<Duration>,
 ) -> Result<Duration, Error> {
+    let start = Instant::now();
     let retention = key.get_retention().unwrap_or(DEFAULT_KEY_RETENTION);
     let timeout = timeout.unwrap_or_else(|| Settings::default().timeout);
     // The execution reports an invalid key.
@@ -46,8 +47,15 @@ pub(crate) async fn check_write(
     {
         Ok(timeout.min(retention))
     } else {
-        Err(create_delay_error(max_delay))
+        let remaining = compute_remaining_retention(retention, max_delay + start.elapsed());
+        Ok(timeout.min(remaining.ok_or_else(|| create_delay_error(max_delay))?))
     }
+}
+
+/// Returns the time for which a resend within `max_delay` is certain to keep its key, unless that is too
+/// short for a timeout.
+fn compute_remaining_retention(retention: Duration, max_delay: Duration) -> Option<Duration> {
+    retention.checked_sub(max_delay).filter(|&remaining| remaining >= retention / 4)
 }
 
 /// Returns whether `key` has expired within [`KEY_GRACE_PERIOD`], or has a row, which may expire at any time.
@@ -70,4 +78,17 @@ async fn is_recently_used(
         ErrorCode::Unavailable,
         format!("partition {partition} did not report on the key"),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stall_detector::TICK_INTERVAL;
+
+    #[test]
+    fn resolution_of_the_stall_detector_refuses_no_resend() {
+        let (retention, max_delay) = (Duration::from_secs(1), TICK_INTERVAL + TICK_INTERVAL / 10);
+        assert_eq!(compute_remaining_retention(retention, max_delay), Some(retention - max_delay));
+        assert!(compute_remaining_retention(retention, retention).is_none());
+    }
 }
