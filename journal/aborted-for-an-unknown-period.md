@@ -61,6 +61,14 @@ Counting every import would be safe, but each price list would then take the out
 Tests: `import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys` and `import_of_new_rows_expires_no_key`, which now commits
 a key first. An import reads its rows until one differs, and needs every partition of a cluster without committed keys.
 
+That need stays (`import_needs_every_partition`). A row can be the effect of a commit whose key belongs to any partition. One that is cut off during the import has
+the same state and input as without it, so it would answer `aborted` for that commit. The error now gives this reason.
+
+## Short retentions of other keys
+
+`many_short_retentions_expire_no_recent_key` stays open. To tell an unused key from one whose commit has expired, a partition needs some bits for every
+commit of the last 24 hours, which is the memory that a short retention is meant to free. A filter of fixed size would only move the limit of 64.
+
 ## Outages shorten the period
 
 A model tester of the core stopped a cluster soon after a restore, and a key from in between went from `aborted` to `expired`. The time since a loss runs on

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_backup::ImportRecorder;
+use stampede_backup::{BackupError, ImportRecorder};
 use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
@@ -143,7 +143,14 @@ async fn load_rows(
     while let Some((chunk, is_export)) = chunks.recv().await {
         if let Err(error) = recorder.record_rows(client, &chunk, is_export).await {
             client.check_server_release("an import").await?;
-            return Err(error.into());
+            if !matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable())
+            {
+                return Err(error.into());
+            }
+            return Err(anyhow::Error::new(error).context(
+                "an export, or any file for a cluster without a committed idempotency key, needs every \
+                 partition to record the import; repeat it when all are available",
+            ));
         }
         loader.add(&chunk).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
