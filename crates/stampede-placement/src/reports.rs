@@ -51,7 +51,11 @@ pub(crate) fn record_suspicion(cluster: &mut Cluster, id: ServerId) -> bool {
 /// Returns whether the server list has changed.
 pub(crate) fn record_server(cluster: &mut Cluster, report: &ServerReport) -> bool {
     let (id, now) = (report.info.id, cluster.now);
+    let is_removed = cluster.is_removed_by_operator(id);
     let server = cluster.get_server_mut(id);
+    // An empty server may reuse the id of a removed one.
+    let is_returning =
+        report.has_loaded_cluster_record || server.incarnation == Some(report.incarnation);
     // Servers that keep their data may merely have exchanged addresses.
     let is_successor = server.incarnation != Some(report.incarnation)
         && server.totals.replica_count == 0
@@ -59,7 +63,10 @@ pub(crate) fn record_server(cluster: &mut Cluster, report: &ServerReport) -> boo
     let server = cluster.get_server_mut(id);
     record_process(server, report, now);
     let mut mode = server.mode;
-    if mode == ServerMode::Absent {
+    if is_removed && is_returning {
+        tracing::warn!(server = %id, "a removed server runs; it stays drained until `drain --cancel`");
+        mode = ServerMode::Draining;
+    } else if mode == ServerMode::Absent {
         tracing::info!(server = %id, address = report.info.address, "server joined");
         server.avoided_until = if is_successor { now } else { now + JOIN_DELAY };
         mode = ServerMode::Active;

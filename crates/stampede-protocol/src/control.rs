@@ -158,6 +158,9 @@ pub struct ServerReport {
     /// What only a status needs.
     #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: ServerDiagnostics,
+    /// Whether the process started with a data directory of this cluster, instead of an empty one.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub has_loaded_cluster_record: bool,
 }
 
 /// The observations of a server that affect no decision of the planner.

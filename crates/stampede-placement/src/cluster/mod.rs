@@ -198,6 +198,16 @@ impl Cluster {
         }
     }
 
+    /// Returns whether an operator has deleted the server `id` from the server list.
+    pub fn is_removed_by_operator(&self, id: ServerId) -> bool {
+        // A server that only a route names has no address.
+        self.servers.get(&id).is_some_and(|server| {
+            server.mode == ServerMode::Absent
+                && server.successor.is_none()
+                && !server.info.address.is_empty()
+        })
+    }
+
     /// Counts the configurations that name `server` now, whereas its totals count the intended ones.
     pub fn count_copies(&self, server: ServerId) -> usize {
         self.partitions

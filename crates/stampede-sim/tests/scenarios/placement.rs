@@ -5,6 +5,7 @@ mod failed_links;
 mod manual_placement;
 mod probes;
 mod problems;
+mod removed_servers;
 mod shutdown;
 
 use std::collections::BTreeSet;

@@ -84,6 +84,7 @@ pub(super) struct Reporter {
     addresses: AddressExchange,
     /// The origin of [`ServerReport::uptime`].
     started_at: Option<Timestamp>,
+    has_loaded_cluster_record: bool,
     redundancy: Redundancy,
     /// Of the samples since the last report.
     activity: Activity,
@@ -95,7 +96,12 @@ pub(super) struct Reporter {
 impl Reporter {
     pub fn new(environment: &Environment) -> Self {
         let addresses = AddressExchange::new(environment);
-        Self { started_at: Some(environment.turn.now), addresses, ..Self::default() }
+        Self {
+            started_at: Some(environment.turn.now),
+            has_loaded_cluster_record: environment.view.cluster.is_some(),
+            addresses,
+            ..Self::default()
+        }
     }
 
     /// Returns the planner's last verdict, unless the planner has been silent since.
@@ -320,6 +326,7 @@ impl Reporter {
                 is_unreachable: environment.turn.resources.is_unreachable,
                 schedule_rates,
             },
+            has_loaded_cluster_record: self.has_loaded_cluster_record,
         });
         for (client, request_id) in self.readers.drain(..) {
             let body = ResponseBody::Server(ServerResponse::Report(report.clone()));
