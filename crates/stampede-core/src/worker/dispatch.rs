@@ -97,6 +97,12 @@ impl Worker {
             LocalEvent::Silence(server) => {
                 environment.peers.bypass_peer(server, environment.turn.now)
             }
+            LocalEvent::Suspected(server) => {
+                // A worker that watches the server has its own evidence.
+                if !environment.peers.is_watched(server, environment.turn.now) {
+                    environment.peers.bypass_peer(server, environment.turn.now);
+                }
+            }
             LocalEvent::Agent(event) => {
                 let (agent, mut context) = self.split_agent();
                 agent.handle_event(&mut context, event);

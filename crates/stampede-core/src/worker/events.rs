@@ -37,6 +37,8 @@ pub(crate) enum LocalEvent {
     ResultAcknowledged(ClientHandle, usize),
     /// The peer with this id has sent [`PeerMessage::Silence`](stampede_protocol::peer::PeerMessage).
     Silence(ServerId),
+    /// The sender watches and suspects the peer with this id.
+    Suspected(ServerId),
     /// The peer with this id is at this limit, or no longer at any.
     Limit(ServerId, Option<GrowthLimit>),
     /// For the receiver's agent.

@@ -147,9 +147,12 @@ impl Worker {
     /// A timer that became due during this turn expires in the next, which first reads what has
     /// arrived meanwhile. The failure detector discounts a stall itself.
     fn expire_timers(&mut self) -> Timestamp {
-        let Environment { turn, peers, outbox, .. } = &mut self.environment;
+        let Environment { turn, peers, outbox, events, .. } = &mut self.environment;
         let peer_deadline = peers.check_peers(turn.now, &turn.settings, outbox);
         if peers.take_change() {
+            for server in peers.iterate_suspected(turn.now) {
+                events.broadcast_event(|| LocalEvent::Suspected(server));
+            }
             self.partitions.handle_peer_change(&mut self.environment);
             self.agent.handle_peer_change(&mut self.environment);
         }

@@ -94,6 +94,20 @@ fn home_leaves_a_deposed_primary_for_replicas_that_it_does_not_watch() {
     }
 }
 
+/// Each worker has one partition, so only some workers of a server watch a given peer.
+#[test]
+fn worker_bypasses_a_failed_link_that_only_another_worker_has_detected() {
+    for seed in 1..=40 {
+        let options =
+            Options { worker_counts: vec![6; 6], partition_count: 6, ..Options::new(seed, 6) };
+        let mut simulation = create_cluster(options);
+        let [primary, backups @ ..] = simulation.get_members(PartitionId(4));
+        backups.into_iter().for_each(|backup| simulation.disconnect(primary, backup));
+        let gap = simulation.measure_commit_gap(0, to_millis(0));
+        assert!(gap < to_millis(500), "seed {seed}: {gap:?}");
+    }
+}
+
 /// Slow disks raise the vote timeout to its limit, which must not delay the search for a path.
 #[test]
 fn commits_resume_in_time_after_a_partial_partition_of_a_slow_cluster() {
