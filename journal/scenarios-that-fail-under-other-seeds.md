@@ -1,16 +1,15 @@
 # Scenarios that fail under other seeds
 
-A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vote](slow-peers.md#two-candidates-voted-for-each-other) and a
-[slow backlog](slow-rounds-collapse-baskets.md#the-backlog-drained-slowly), which are fixed. These failures remain, and no bound was changed. The first five scenarios
+A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vote](slow-peers.md#two-candidates-voted-for-each-other), a [lost vote](vote-took-a-failed-link.md) and a
+[slow backlog](slow-rounds-collapse-baskets.md#the-backlog-drained-slowly), which are fixed. These failures remain, and no bound was changed. The first four scenarios
 ran at offsets 1 to 30; the whole suite did not.
 
 | Scenario | Offsets | Result | What the trace shows |
 |---|---|---|---|
 | `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 19, and also 47 and 57 | 1.00 to 1.16 s | The gap starts 95 to 451 ms before the crash, because the slow server is still the probe's home or participant. Those probes commit at most 0.91 s after the crash |
-| `home_leaves_a_deposed_primary_for_replicas_that_it_does_not_watch` | 15, 17, 20, 23, 25 | 501 to 532 ms, against 500 | At 23, a participant that had not monitored the home answers a relayed `Prepare` over the failed link. The lost vote costs 180 ms. Bypassing the sender of every relayed message was not tried, because each cutover relays too |
 | `busy_worker_allows_for_the_network_delay_in_its_limit` | 2 | A gain of 1%, against 10% | The clients send only 85% of the offered load, so their request windows appear to bind before the server's limit |
 | `goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity` | 1 | 83% of the capacity, against 85% | The first burst delays pongs by over 600 ms, which causes ten failovers. Goodput is level from 3.5 s on. Whether the failovers lower that level is not known |
-| `reads_among_equal_additions_are_linearizable_and_delay_none` | 14 | 18.75 ms, against 18 | Not traced. The history is linearizable |
+| `reads_among_equal_additions_are_linearizable_and_delay_none` | 14 | 18.75 ms, against 18 | The client sends one read 4.0 ms after its start, probably because its send policy takes the reads' waits for a network queue. Every response leaves within 16.2 ms of its request, and the history is linearizable |
 | `overload_with_a_migration_causes_refusals_but_no_election` | 9 | Refusals at 80% of the assumed capacity | Direct attempts are declined at the start, and without them the cluster commits about 1,120 of 1,200 a second |
 
 ## Failovers on a degraded cluster
@@ -25,3 +24,25 @@ The longest gap of a probe around one power loss, in ten seeds. It can start bef
 | Over three times the capacity | 0.99 to 1.59 s |
 
 The scenario models packet loss as delays on the links between servers.
+
+**Overload.** [Two causes are fixed](failover-during-an-overload.md). The table has the gaps from before that.
+
+**Jitter.** After the failure, every quorum of a shared partition includes the slow server. A connection keeps its order, so each of its packets takes about 160 ms.
+In the traces of three seeds, a probe whose home or participant is on that server needs the detection and up to five such hops, with no timeout or repeated election:
+
+| Step of seed 3 | ms |
+|---|---|
+| Detection | 214 |
+| The slow server's vote in the election | 177 |
+| Its `Prepare` to the new primary | 148 |
+| Its acknowledgement of the intent | 129 |
+| Its round with the decision | 163 |
+| Its response | 159 |
+| **After the failure** | **990** |
+
+Each step needs the previous one, and the demotion that would remove two takes 1.5 s to confirm. In 40 seeds the probes committed at most 1,001 ms after the failure, and 858 ms on average.
+The gap adds up to 400 ms before it, in which the client's request window for the slow server holds the probe. That window also explains offset 47 above, where it held the probe for 360 ms.
+
+**Slow retransmissions.** No failover can meet the bound in this model. A packet is lost three times in a row with a probability of 0.8%, and then it and all later packets of its connection wait
+for 200 + 400 + 800 = 1,400 ms. At 100 packets a second that happens every 1.25 s on each connection, and after the failure a shared partition has no quorum without one.
+Even without a failure, 2 of 10 seeds had a gap above one second. To the cluster, two servers have failed.

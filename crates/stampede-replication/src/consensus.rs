@@ -514,6 +514,15 @@ impl Consensus {
         if self.timer.is_vote_unsynced {
             return PreVoteDecision::Refuse;
         }
+        // A learner or a former member needs the votes of both remaining members, either of which
+        // can win with the same log. Its campaign would only split their votes.
+        if request.last == own_last
+            && copy.log.get_configuration().is_some_and(|known| {
+                known.has_member(view.turn.member) && !known.has_server(candidate.server)
+            })
+        {
+            return PreVoteDecision::Refuse;
+        }
         // The grant may not arrive, and waiting for this candidate would then block every election.
         if view.peers.is_unreachable(candidate.server) {
             if copy.log.has_copy() && matches!(self.role, Role::Follower(_)) {

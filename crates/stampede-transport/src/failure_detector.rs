@@ -42,6 +42,8 @@ struct Peer {
     /// The last proof that the peer hears this worker.
     last_pong: Timestamp,
     last_ping: Timestamp,
+    /// The checks that have pinged the peer since its last frame.
+    unanswered_ping_count: u8,
     watched_until: Timestamp,
     known_until: Timestamp,
     is_probed: bool,
@@ -67,6 +69,8 @@ pub struct FailureDetector {
     worker_index: u16,
     peers: FxHashMap<ServerId, Peer>,
     next_check: Timestamp,
+    /// The CPU time of the worker's long turns since the last check.
+    long_turn_time: Duration,
     has_changed: bool,
     ping_delay: Duration,
     queueing_delay: Duration,
@@ -85,6 +89,7 @@ impl FailureDetector {
             worker_index,
             peers,
             next_check: now,
+            long_turn_time: Duration::ZERO,
             has_changed: false,
             ping_delay,
             queueing_delay: Duration::ZERO,
@@ -222,7 +227,7 @@ impl FailureDetector {
     #[inline]
     pub fn record_frame(&mut self, member: Member, now: Timestamp) {
         let Some(peer) = self.peers.get_mut(&member.server) else { return };
-        peer.last_frame = now;
+        (peer.last_frame, peer.unanswered_ping_count) = (now, 0);
         let previous = peer.incarnation.replace(member.incarnation);
         if previous != Some(member.incarnation) {
             peer.is_stopping = false;
@@ -301,6 +306,11 @@ impl FailureDetector {
         }
     }
 
+    /// Records that the worker's previous turn used `cpu_time`, which delays the next check.
+    pub fn record_long_turn(&mut self, cpu_time: Duration) {
+        self.long_turn_time += cpu_time;
+    }
+
     /// Sends the pings that are due and suspects the silent peers. Returns the next deadline.
     pub fn check_peers(
         &mut self,
@@ -312,12 +322,20 @@ impl FailureDetector {
             return self.next_check;
         }
         // While this worker was stalled it neither pinged nor read, so that time proves nothing.
-        let stall = now - self.next_check;
+        let check_delay = now - self.next_check;
+        // The turns of an overload delay every check, which would multiply the timeout. One turn
+        // counts for less than the timeout, since the peers may be executing the same large request.
+        let long_turn_time = std::mem::take(&mut self.long_turn_time);
+        let busy_time = long_turn_time.min(check_delay).min(settings.failure_timeout / 2);
         self.next_check = now + settings.ping_interval / 2;
         self.peers.retain(|&server, peer| {
             if !peer.is_monitored(now) {
                 return now < peer.known_until;
             }
+            // A ping leaves at the end of its turn, so only a second one proves that the peer had
+            // `busy_time` to answer.
+            let stall =
+                if peer.unanswered_ping_count > 1 { check_delay - busy_time } else { check_delay };
             peer.last_frame = now.min(peer.last_frame + stall);
             peer.last_pong = now.min(peer.last_pong + stall);
             let (silence, pong_age) = (now - peer.last_frame, now - peer.last_pong);
@@ -334,6 +352,7 @@ impl FailureDetector {
             }
             let needs_pong = silence >= settings.ping_interval
                 || pong_age >= settings.failure_timeout
+                || !busy_time.is_zero()
                 || peer.is_suspected
                 || peer.is_bypassed;
             let is_watched = now < peer.watched_until;
@@ -345,6 +364,7 @@ impl FailureDetector {
                     self.awaiting_pong_since = self.awaiting_pong_since.min(now);
                 }
                 peer.last_ping = now;
+                peer.unanswered_ping_count = peer.unanswered_ping_count.saturating_add(1);
                 write_ping(self.worker_index, server, now, outbox);
             }
             if silence >= settings.failure_timeout
@@ -363,11 +383,15 @@ impl FailureDetector {
         self.probe_backoff = (settings.failure_timeout / 2
             * (probed_count / FULL_RATE_PROBE_COUNT) as u32)
             .min(MAX_PROBE_BACKOFF);
-        let find_minimum = |compute_delay: fn(&RoundTrips) -> Duration| {
-            watched.clone().map(|peer| compute_delay(&peer.round_trips)).min().unwrap_or_default()
-        };
-        self.ping_delay = find_minimum(RoundTrips::compute_excess);
-        self.queueing_delay = find_minimum(RoundTrips::compute_queueing_delay);
+        // The samples of a suspected peer are outdated, and would hide a later delay. The delay to a
+        // single responsive peer may have its cause at either end.
+        let has_several_responsive = watched.clone().filter(|peer| !peer.is_suspected).count() > 1;
+        let compared =
+            watched.clone().filter(|peer| !(peer.is_suspected && has_several_responsive));
+        self.ping_delay =
+            compared.map(|peer| peer.round_trips.compute_excess()).min().unwrap_or_default();
+        self.queueing_delay =
+            watched.map(|peer| peer.round_trips.compute_queueing_delay()).min().unwrap_or_default();
         self.next_check
     }
 

@@ -20,6 +20,9 @@ use stampede_protocol::time::Timestamp;
 use super::{LocalBatch, LocalEvent, Worker};
 use crate::Environment;
 
+/// The failure detector counts the delay by a shorter turn as a stall.
+const MIN_LONG_TURN_TIME: Duration = Duration::from_millis(20);
+
 /// The output of one turn for one destination. The driver may take, swap or copy a buffer.
 pub enum Output<'a> {
     /// Whole frames for another server.
@@ -88,6 +91,14 @@ impl Worker {
     #[inline]
     pub fn record_stall(&mut self, duration: Duration) {
         self.agent.stalls.record_stall(duration);
+    }
+
+    /// Records the `cpu_time` of the previous turn. A driver may omit turns below 20 ms.
+    #[inline]
+    pub fn record_turn_cpu_time(&mut self, cpu_time: Duration) {
+        if cpu_time >= MIN_LONG_TURN_TIME {
+            self.environment.peers.record_long_turn(cpu_time);
+        }
     }
 
     /// Dates the input that follows. The driver must read `now` after it has received that input.

@@ -177,7 +177,9 @@ impl WorkerLoop {
         let delay = now - self.deadline.max(std::mem::replace(&mut self.last_turn_start, now));
         if delay >= STALL_THRESHOLD {
             // A long turn is work, which another server would need as long for.
-            self.core.record_stall(delay.saturating_sub(self.io.load.measure_period_cpu_time()));
+            let cpu_time = self.io.load.measure_period_cpu_time().min(delay);
+            self.core.record_stall(delay - cpu_time);
+            self.core.record_turn_cpu_time(cpu_time);
         }
         self.io.now = now;
         let deadline = self.core.run_turn(now, &mut self.io);

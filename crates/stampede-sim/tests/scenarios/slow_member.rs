@@ -1,5 +1,7 @@
 //! Any two members commit without waiting for the third, also if one of the two is slow.
 
+mod overloaded_failover;
+
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -130,8 +132,8 @@ fn commits_resume_in_time_after_a_failure_beside_a_newly_slow_server() {
 }
 
 /// Any of several seeds may show a long gap, so a change of timings does not make a test pass.
-fn assert_gaps_within_limit(measure_gap: impl Fn(Options) -> Duration) {
-    for seed in 1..=10 {
+fn assert_gaps_within_limit(seed_count: u64, measure_gap: impl Fn(Options) -> Duration) {
+    for seed in 1..=seed_count {
         let gap = measure_gap(Options::new(seed, 5));
         assert!(
             gap <= FAILOVER_LIMIT,
@@ -144,7 +146,7 @@ fn assert_gaps_within_limit(measure_gap: impl Fn(Options) -> Duration) {
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_beside_jitter_just_below_the_failure_timeout() {
-    assert_gaps_within_limit(|options| {
+    assert_gaps_within_limit(10, |options| {
         let mut simulation = start_loaded_cluster(options);
         simulation.add_jitter(ServerId(1), to_millis(180));
         measure_probe_gap(simulation, ServerId(2), to_millis(1000), |_| {})
@@ -165,21 +167,21 @@ fn measure_gap_beside_packet_loss(options: Options, retransmission_timeout: Dura
 
 #[test]
 fn commits_resume_in_time_beside_packet_loss() {
-    assert_gaps_within_limit(|options| measure_gap_beside_packet_loss(options, to_millis(20)));
+    assert_gaps_within_limit(10, |options| measure_gap_beside_packet_loss(options, to_millis(20)));
 }
 
 /// An expected failure: see "Known issues" in the README. Linux before 6.15 waits for 200 ms.
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_beside_packet_loss_with_slow_retransmissions() {
-    assert_gaps_within_limit(|options| measure_gap_beside_packet_loss(options, to_millis(200)));
+    assert_gaps_within_limit(10, |options| measure_gap_beside_packet_loss(options, to_millis(200)));
 }
 
 /// An expected failure: see "Known issues" in the README.
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_during_an_overload() {
-    assert_gaps_within_limit(|options| {
+    assert_gaps_within_limit(60, |options| {
         let mut options = Options { worker_counts: vec![1; 5], ..options };
         options.cpu.commit_cost = to_millis(2);
         let mut row_index = 0;
