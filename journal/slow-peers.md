@@ -149,8 +149,7 @@ The driver now reports how late each turn starts, less the thread's CPU time. A 
 of the servers say the same. In the simulator those baskets are at their full rate after about 0.6 s (four seeds).
 
 Tests: `server_is_demoted_for_repeated_stalls_but_not_for_one`, restored unchanged, and `server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall`.
-The cost is that half a second of heavy stalls takes a server's primaries for 60 s. Clusters of three or four still demote nobody
-(the expected failure `server_that_rarely_runs_is_demoted_in_a_cluster_of_three_or_four`).
+The cost is that half a second of heavy stalls takes a server's primaries for 60 s. Clusters of three or four [followed later](small-clusters-demoted-no-server.md).
 
 ## Two candidates voted for each other
 

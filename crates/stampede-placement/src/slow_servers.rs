@@ -17,7 +17,7 @@ use crate::record::ServerMode;
 const MEDIAN_FACTOR: u32 = 2;
 const MIN_EXCESS_DELAY: Duration = Duration::from_millis(5);
 /// Fewer delays have no meaningful median.
-const MIN_COMPARED_COUNT: usize = 4;
+const MIN_COMPARED_COUNT: usize = 3;
 /// Load causes delay too, so a server is not judged if its work rate exceeds both this multiple of
 /// the median server's, and [`NEGLIGIBLE_WORK_RATE`].
 const MAX_LOAD_FACTOR: f32 = 10.0;
@@ -28,8 +28,12 @@ const CONFIRMATION_DELAY: Duration = Duration::from_millis(1500);
 /// whenever it is demoted again soon.
 const MIN_DEMOTION_DURATION: Duration = Duration::from_secs(60);
 const MAX_DEMOTION_DURATION: Duration = Duration::from_secs(1000);
-/// One server in this many may be demoted.
+/// One server in this many may be demoted. A smaller cluster may demote one, which keeps its copies:
+/// the cause of its delay may be an overload, and the others would get a third more replication.
 const DEMOTED_SHARE_DIVISOR: usize = 5;
+/// At that limit, a demotion ends in favor of another once its server has not been slow for its
+/// duration divided by this. Two servers that are slow only with roles thus alternate ever more rarely.
+const RECOVERY_DURATION_DIVISOR: u32 = 6;
 /// The shortest time between two reports of a worker that it stalls.
 pub const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How long such a report counts.
@@ -96,10 +100,8 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
     let now = cluster.now;
     let running: Vec<_> = cluster.servers.values().filter(|s| !s.is_down(now)).collect();
     let active = cluster.servers.values().filter(|s| s.mode == ServerMode::Active);
-    let max_count = active.count() / DEMOTED_SHARE_DIVISOR;
-    if max_count == 0 {
-        return;
-    }
+    let active_count = active.count();
+    let max_count = (active_count / DEMOTED_SHARE_DIVISOR).max(1);
     let slow = find_slow_servers(&running);
     let stalling = find_stalling_servers(cluster, max_count);
     let mut confirmed = Vec::new();
@@ -107,6 +109,10 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
         let slow_since = server.slowness.slow_since.take().unwrap_or(now);
         server.slowness.delay = slow.get(&id).copied().unwrap_or_default();
         server.slowness.slow_since = slow.contains_key(&id).then_some(slow_since);
+        server.slowness.can_evacuate = active_count >= DEMOTED_SHARE_DIVISOR;
+        if slow.contains_key(&id) || server.slowness.stall_period.is_some() {
+            server.slowness.last_slow_at = now;
+        }
         let is_confirmed = stalling.contains(&id)
             || slow.contains_key(&id) && now - slow_since >= CONFIRMATION_DELAY;
         if is_confirmed && !server.slowness.is_demoted(now) {
@@ -115,7 +121,10 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
     }
     confirmed.sort_by_key(|&(_, delay)| std::cmp::Reverse(delay));
     let demoted_count = cluster.servers.values().filter(|s| s.slowness.is_demoted(now)).count();
-    for (id, delay) in confirmed.into_iter().take(max_count.saturating_sub(demoted_count)) {
+    for (index, (id, delay)) in confirmed.into_iter().enumerate() {
+        if demoted_count + index >= max_count && !end_obsolete_demotion(cluster) {
+            break;
+        }
         let slowness = &mut cluster.get_server_mut(id).slowness;
         let is_repeat = now - slowness.demoted_until < slowness.demotion_duration;
         let duration = match is_repeat {
@@ -127,6 +136,18 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
         tracing::warn!(server = %id, ?delay, is_stalling, ?duration, "demoting a slow server");
         handle_demotion();
     }
+}
+
+/// Ends the demotion of a server that has recovered or failed. Returns whether there is one.
+fn end_obsolete_demotion(cluster: &mut Cluster) -> bool {
+    let now = cluster.now;
+    let obsolete =
+        cluster.servers.values_mut().map(|server| &mut server.slowness).find(|slowness| {
+            slowness.is_demoted(now)
+                && now - slowness.last_slow_at
+                    >= slowness.demotion_duration / RECOVERY_DURATION_DIVISOR
+        });
+    obsolete.map(|slowness| slowness.demoted_until = now).is_some()
 }
 
 /// Returns a member to take the role of `id` if its primary is demoted. An operator's choice of

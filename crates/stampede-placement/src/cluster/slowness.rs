@@ -16,6 +16,10 @@ pub(crate) struct Slowness {
     pub delay: Duration,
     /// The first and the last of its consecutive reports of stalls.
     pub stall_period: Option<(Timestamp, Timestamp)>,
+    /// When it last had a delay or a current report of stalls.
+    pub last_slow_at: Timestamp,
+    /// Whether the cluster has enough other servers for the load of its copies.
+    pub can_evacuate: bool,
     pub demoted_until: Timestamp,
     pub demotion_duration: Duration,
     /// How often it was asked to take the role of a demoted server.
@@ -31,7 +35,7 @@ impl Slowness {
 
     /// Returns whether its copies move to other servers.
     pub fn is_evacuated(&self, now: Timestamp) -> bool {
-        self.is_demoted(now) && self.delay >= MIN_EVACUATION_DELAY
+        self.can_evacuate && self.is_demoted(now) && self.delay >= MIN_EVACUATION_DELAY
     }
 
     /// Returns whether it gives up its primary roles.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_client::Target;
 use stampede_core::Worker;
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::{Priority, Reserve, TransactionRequest};
@@ -71,6 +72,8 @@ fn large_results_wait_for_the_stalled_worker_of_their_connection() {
     write.put(("rows", &key), &Row::new().with("payload", "x".repeat(ROW_BYTES)));
     read.get(("rows", &key));
     simulation.execute(0, &write).unwrap();
+    // The repeated stalls demote the server, which then keeps only pinned primaries.
+    simulation.call_planner(PlannerRequest::SetPinned(partition, true)).unwrap();
     let server = simulation.find_primary(partition).unwrap();
     let owns_partition = |worker: &Worker| worker.get_replica(partition).is_some();
     let owner_index = simulation.iterate_workers(server).position(owns_partition).unwrap();

@@ -113,9 +113,13 @@ fn list_demoted_after_stalls(server_count: u32, stalled_count: u32) -> Vec<Serve
         servers.clone().for_each(|server| simulation.resume_server(server));
         simulation.run_for(to_millis(3));
     }
-    let mut demoted = simulation.list_servers();
-    demoted.retain(|&server| list_primaries(&simulation, server).is_empty());
-    demoted
+    list_servers_without_primaries(&simulation)
+}
+
+fn list_servers_without_primaries(simulation: &Simulation) -> Vec<ServerId> {
+    let mut servers = simulation.list_servers();
+    servers.retain(|&server| list_primaries(simulation, server).is_empty());
+    servers
 }
 
 #[test]
@@ -124,15 +128,46 @@ fn server_that_rarely_runs_is_demoted_within_a_second_unless_all_stall() {
     assert_eq!(list_demoted_after_stalls(SERVER_COUNT, SERVER_COUNT), []);
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the stalling server has kept its primaries")]
 fn server_that_rarely_runs_is_demoted_in_a_cluster_of_three_or_four() {
     for server_count in [4, 3] {
-        assert!(
-            list_demoted_after_stalls(server_count, 1).contains(&ServerId(1)),
-            "the stalling server has kept its primaries in a cluster of {server_count}"
-        );
+        assert_eq!(list_demoted_after_stalls(server_count, 1), [ServerId(1)]);
+        assert_eq!(list_demoted_after_stalls(server_count, 2), []);
+    }
+}
+
+#[test]
+fn server_with_late_pongs_is_demoted_in_a_cluster_of_three_or_four() {
+    for server_count in [4, 3] {
+        let options = Options { partition_count: 12, ..Options::new(1, server_count) };
+        let mut simulation = Simulation::new(options);
+        simulation.start_workload(WorkloadOptions::default());
+        delay_server(&mut simulation, ServerId(1), to_millis(80));
+        simulation.run_for(Duration::from_secs(5));
+        assert_eq!(list_servers_without_primaries(&simulation), [ServerId(1)]);
+        simulation.audit();
+    }
+}
+
+#[test]
+fn demotion_of_a_recovered_or_failed_server_prevents_no_other() {
+    let (first, second) = (ServerId(2), ServerId(3));
+    for (server_count, has_failed) in [(3, false), (5, false), (5, true)] {
+        let options = Options { partition_count: 15, ..Options::new(1, server_count) };
+        let mut simulation = Simulation::new(options);
+        delay_server(&mut simulation, first, to_millis(27));
+        simulation.run_for(Duration::from_secs(5));
+        assert_eq!(list_servers_without_primaries(&simulation), [first]);
+        delay_server(&mut simulation, first, Duration::ZERO);
+        if has_failed {
+            simulation.kill_server(first);
+        }
+        delay_server(&mut simulation, second, to_millis(27));
+        simulation.run_for(Duration::from_secs(5));
+        assert_eq!(list_servers_without_primaries(&simulation), [first]);
+        simulation.run_for(Duration::from_secs(10));
+        let expected = if has_failed { vec![first, second] } else { vec![second] };
+        assert_eq!(list_servers_without_primaries(&simulation), expected, "of {server_count}");
     }
 }
 

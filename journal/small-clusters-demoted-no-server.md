@@ -1,0 +1,17 @@
+# Small clusters demoted no server
+
+**Found by** a model's check of the promises. In a cluster of three or four, a server that stalled or had late pongs kept its primaries. Among five to nine servers, one
+demotion prevented any other for up to 1,000 s, also after its server had recovered or failed.
+
+**Cause.** The limit was a fifth of the servers, rounded down, and a median needed four delays.
+
+**Fix.** The limit is at least one, and three delays suffice. At the limit, a demotion ends in favor of another once its server has not been slow for a sixth of its duration.
+The new test found a third cause: a worker's delay is the minimum over its peers, so the outdated samples of a failed peer hid it. They no longer count while two peers respond.
+
+**Tests**, which all failed before: `server_that_rarely_runs_is_demoted_in_a_cluster_of_three_or_four`, `server_with_late_pongs_is_demoted_in_a_cluster_of_three_or_four` and
+`demotion_of_a_recovered_or_failed_server_prevents_no_other`. `large_results_wait_for_the_stalled_worker_of_their_connection` stalls one of three servers, and now pins its partition.
+
+**Cost.** After a demotion among three servers, the other two have half as many primaries again.
+
+**A failed attempt.** Moving the copies too, as larger clusters do. When the network of four servers was overloaded, the busiest one looked slow, and without its copies
+the goodput fell to 71% of the capacity (`goodput_holds_when_the_network_is_overloaded`). Below five servers it now keeps them.
