@@ -41,3 +41,7 @@ The count is the primary's, so a new primary starts a new reserve. A status quer
 A caller that sent one byte and stalled kept one of the handshake permits for 5 s, and peers waited behind such callers. A shorter timeout for all would
 abort a burst of valid handshakes, which share one thread and finish together. So the oldest are aborted, a few at a time, and only while no handshake has ended for 10 ms.
 Peers have no priority in a burst of valid clients, because a caller is unknown until its handshake ends.
+
+Stalled callers thus leave at one pool per 500 ms, and a peer waits behind those in the listen queue. With 1,000 of them at each of two servers that had 1,024 descriptors,
+the restarted third server was ready after 9.0 s instead of 1.3 s. With 20,000 descriptors, 4,000 caused no delay (one run each). That remains open, as the expected failure
+`backlog_of_stalled_callers_delays_no_peer`. Counting the time in the queue toward a handshake's age would abort valid callers on a slow network.

@@ -91,4 +91,12 @@ mod tests {
         assert_eq!(run_handshakes(&[400; 6]).await.1, [true; 6]);
         assert_eq!(run_handshakes(&[&[5000], &[5; 200][..]].concat()).await.1, [true; 201]);
     }
+
+    /// An expected failure: see "Known issues" in the README.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "stalled callers have delayed the peer")]
+    async fn backlog_of_stalled_callers_delays_no_peer() {
+        let (delay, _) = run_handshakes(&[&[5000; 40][..], &[1]].concat()).await;
+        assert!(delay <= 2 * MIN_ABORTED_AGE, "stalled callers have delayed the peer by {delay:?}");
+    }
 }
