@@ -15,3 +15,6 @@ The new test found a third cause: a worker's delay is the minimum over its peers
 
 **A failed attempt.** Moving the copies too, as larger clusters do. When the network of four servers was overloaded, the busiest one looked slow, and without its copies
 the goodput fell to 71% of the capacity (`goodput_holds_when_the_network_is_overloaded`). Below five servers it now keeps them.
+
+**Another.** Reporting rare stalls too. On a machine with a load average of 85 on 32 cores, that demoted one of three equal server processes in 2 of 2 sales of 25 s. Below five servers, only stalls that fill most of the time now count.
+Then none of three sales had a demotion, and a server that was stopped for 40 ms in every 43 was demoted each time. Test: `rare_stalls_demote_no_server_of_three`.

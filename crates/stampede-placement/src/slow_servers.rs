@@ -30,7 +30,7 @@ const MIN_DEMOTION_DURATION: Duration = Duration::from_secs(60);
 const MAX_DEMOTION_DURATION: Duration = Duration::from_secs(1000);
 /// One server in this many may be demoted. A smaller cluster may demote one, which keeps its copies:
 /// the cause of its delay may be an overload, and the others would get a third more replication.
-const DEMOTED_SHARE_DIVISOR: usize = 5;
+pub const DEMOTED_SHARE_DIVISOR: usize = 5;
 /// At that limit, a demotion ends in favor of another once its server has not been slow for its
 /// duration divided by this. Two servers that are slow only with roles thus alternate ever more rarely.
 const RECOVERY_DURATION_DIVISOR: u32 = 6;

@@ -137,6 +137,18 @@ fn server_that_rarely_runs_is_demoted_in_a_cluster_of_three_or_four() {
 }
 
 #[test]
+fn rare_stalls_demote_no_server_of_three() {
+    let options =
+        Options { partition_count: 12, network_delay: to_millis(3), ..Options::new(1, 3) };
+    let mut simulation = Simulation::new(options);
+    for _ in 0..8 {
+        simulation.stall_worker(ServerId(2), 0, to_millis(80));
+        simulation.run_for(Duration::from_secs(1));
+    }
+    assert_eq!(list_servers_without_primaries(&simulation), []);
+}
+
+#[test]
 fn server_with_late_pongs_is_demoted_in_a_cluster_of_three_or_four() {
     for server_count in [4, 3] {
         let options = Options { partition_count: 12, ..Options::new(1, server_count) };

@@ -184,7 +184,8 @@ impl Agent {
                 ReporterEvent::RequestReport(Urgency::Saturation),
             );
         }
-        if self.stalls.poll_report(&context.environment.turn) {
+        let server_count = context.environment.view.routing.servers.len();
+        if self.stalls.poll_report(&context.environment.turn, server_count) {
             reporter::send_to_planner(context.environment, PlannerMessage::Stalling);
         }
         let deadline = self.commands.report_changes(context);

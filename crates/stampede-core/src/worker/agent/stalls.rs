@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
-use stampede_placement::STALL_REPORT_INTERVAL;
+use stampede_placement::{DEMOTED_SHARE_DIVISOR, STALL_REPORT_INTERVAL};
 use stampede_protocol::time::Timestamp;
 
 /// A shorter stall is a time slice of another process.
@@ -40,7 +40,7 @@ impl StallMeter {
 
     /// Returns whether to tell the planner in `turn` that the worker stalls.
     #[inline]
-    pub fn poll_report(&mut self, turn: &Turn) -> bool {
+    pub fn poll_report(&mut self, turn: &Turn, server_count: usize) -> bool {
         let Some(duration) = self.pending_duration.take() else { return false };
         let elapsed = turn.now - std::mem::replace(&mut self.last_stall_end, turn.now);
         let long_duration =
@@ -54,9 +54,11 @@ impl StallMeter {
             *fraction = *fraction * compute_decay(elapsed) + weight;
         }
         // Servers without a network delay usually share one machine, whose rare stalls hit any of them.
+        // For a small cluster, such stalls cost less than a demotion.
         let is_due = turn.now >= self.next_report_at
             && (self.short_fraction > MAX_SHORT_FRACTION
                 || self.long_fraction > MAX_LONG_FRACTION
+                    && server_count >= DEMOTED_SHARE_DIVISOR
                     && !turn.pressure.network_delay.is_zero());
         if is_due {
             self.next_report_at = turn.now + STALL_REPORT_INTERVAL;
