@@ -8,12 +8,14 @@ use stampede_protocol::time::Timestamp;
 
 use super::request_window::RequestWindow;
 
-/// A client with fewer requests in flight measures no round trip, unless it is limited.
+/// The windows of a client with fewer requests in flight need no round trips, unless it is limited.
 const MIN_MEASURED_COUNT: u32 = 32;
 /// The bounds on the pings of a client, and on those of one link, which alone binds a limited link.
 const MIN_TRANSACTIONS_PER_PING: u32 = 8;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_LINK_PING_INTERVAL: Duration = Duration::from_millis(40);
+/// The ping interval of any client while its response times suggest a queue in the network.
+const DELAY_PING_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct LinkPace {
@@ -37,6 +39,9 @@ pub(super) struct Pacer {
     /// The transactions since the last ping.
     transaction_count: u32,
     response_times: ResponseTimes,
+    /// The longest round trip of a ping, which decays with each later one.
+    peak_round_trip: Option<Duration>,
+    next_delay_ping_at: Timestamp,
     settings: SendSettings,
     policy: SendPolicy,
 }
@@ -66,7 +71,10 @@ impl Pacer {
         let is_due = link.window.is_limited()
             || (now >= self.next_ping_at
                 && self.transaction_count >= MIN_TRANSACTIONS_PER_PING
-                && (outstanding_count >= MIN_MEASURED_COUNT || self.total_window.is_limited()));
+                && (outstanding_count >= MIN_MEASURED_COUNT || self.total_window.is_limited()))
+            || (now >= self.next_delay_ping_at
+                && self.policy.is_active()
+                && self.response_times.compute_queueing_delay() > self.settings.tolerated_delay);
         is_due && now >= link.next_ping_at
     }
 
@@ -76,6 +84,7 @@ impl Pacer {
         link.window.record_ping(now);
         self.total_window.record_ping(now);
         link.next_ping_at = now + MIN_LINK_PING_INTERVAL;
+        self.next_delay_ping_at = now + DELAY_PING_INTERVAL;
         (self.next_ping_at, self.transaction_count) = (now + MIN_PING_INTERVAL, 0);
     }
 
@@ -84,6 +93,8 @@ impl Pacer {
         if let Some(sent_at) = link.ping_times.pop_front() {
             link.window.record_pong(sent_at, now);
             self.total_window.record_pong(sent_at, now);
+            let decayed_peak = self.peak_round_trip.map(|peak| peak * 7 / 8);
+            self.peak_round_trip = decayed_peak.max(Some(now - sent_at));
         }
     }
 
@@ -112,7 +123,9 @@ impl Pacer {
 
     #[inline]
     pub fn record_turn(&mut self, now: Timestamp) {
-        let queueing_delay = self.response_times.compute_queueing_delay();
+        // Response times include the waits for locks and disks, which fewer packets would not shorten.
+        let max_delay = self.peak_round_trip.unwrap_or(Duration::MAX);
+        let queueing_delay = self.response_times.compute_queueing_delay().min(max_delay);
         let conditions = SendConditions { queueing_delay, ..SendConditions::default() };
         self.policy.record_turn(now, &self.settings, conditions);
     }
@@ -136,6 +149,30 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Returns how long output waits after a second of transactions that take 10 ms.
+    fn measure_hold(round_trip: Duration) -> Duration {
+        let (mut pacer, mut now) = (Pacer::default(), Timestamp(10_000));
+        pacer.add_link();
+        pacer.record_commit(0, Timestamp(9500), now);
+        for _ in 0..4000 {
+            now = now + Duration::from_micros(250);
+            pacer.record_turn(now);
+            pacer.record_commit(0, Timestamp(now.0 - 10_000), now);
+            if pacer.count_transaction(0, 1, now) {
+                pacer.record_ping(0, now);
+                pacer.record_pong(0, now + round_trip);
+            }
+            pacer.record_write(0, 100, now);
+        }
+        pacer.compute_due_time(0, 100) - now
+    }
+
+    #[test]
+    fn slow_responses_delay_output_only_if_pongs_are_slow_too() {
+        assert_eq!(measure_hold(Duration::from_micros(100)), Duration::ZERO);
+        assert!(measure_hold(Duration::from_millis(5)) > Duration::from_millis(5));
+    }
 
     #[test]
     fn quiet_link_is_not_limited_for_long_after_a_stall() {

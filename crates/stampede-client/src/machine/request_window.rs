@@ -60,6 +60,8 @@ pub(super) struct RequestWindow {
     outstanding_count: Cell<u64>,
     /// The mean round trip of the previous round.
     previous_mean_us: u64,
+    /// The requests in flight at the end of the previous round.
+    previous_outstanding_count: u64,
     /// The pings since the last timely pong, and when the first of them was sent.
     pending_ping_count: u32,
     first_pending_ping_at: Timestamp,
@@ -81,6 +83,7 @@ impl Default for RequestWindow {
             was_full: Cell::new(false),
             outstanding_count: Cell::new(0),
             previous_mean_us: 0,
+            previous_outstanding_count: 0,
             pending_ping_count: 0,
             first_pending_ping_at: Timestamp::default(),
             is_provisional: false,
@@ -169,7 +172,8 @@ impl RequestWindow {
         } else if mean_us <= target_us {
             self.first_reduced_limit = None;
             let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
-            self.limit += if 4 * mean_us <= target_us { self.limit } else { growth };
+            let is_idle = 4 * mean_us <= target_us || self.is_path_delay(mean_us);
+            self.limit += if is_idle { self.limit } else { growth };
             let mean_outstanding_count = round.total_response_us / duration_us;
             // Removing a limit that defers requests would send the whole backlog at once.
             if !was_full && self.limit > SLACK_FACTOR * mean_outstanding_count.max(MIN_LIMIT) {
@@ -185,17 +189,27 @@ impl RequestWindow {
             self.reduce_limit(self.limit * (target_us + mean_us) / (2 * mean_us), now);
         }
         self.previous_mean_us = mean_us;
+        self.previous_outstanding_count = self.outstanding_count.get();
         self.update_target(mean_us);
     }
 
     /// Returns whether the round trip `mean_us` has outlasted the reductions from `first_limit`, and
     /// so is no queue of this client.
     fn is_delay_external(&self, first_limit: u64, mean_us: u64) -> bool {
-        let is_draining = 8 * mean_us < 7 * self.previous_mean_us
-            || self.outstanding_count.get() > 2 * self.limit;
+        // The round shows the effect of the reductions only if they had taken effect before it.
+        let max_outstanding_count =
+            self.outstanding_count.get().max(self.previous_outstanding_count);
+        let is_draining =
+            8 * mean_us < 7 * self.previous_mean_us || max_outstanding_count > 2 * self.limit;
+        let is_reduced = self.limit <= (first_limit / MAX_REDUCTION_FACTOR).max(MIN_LIMIT);
         !is_draining
             && self.remaining_reduction_count == 0
-            && self.limit <= (first_limit / MAX_REDUCTION_FACTOR).max(MIN_LIMIT)
+            && (is_reduced || self.is_path_delay(mean_us))
+    }
+
+    /// Returns whether the round trip `mean_us` is within an eighth of the shortest one ever.
+    fn is_path_delay(&self, mean_us: u64) -> bool {
+        8 * mean_us <= 9 * self.path_round_trip_us
     }
 
     /// Lowers a raised target if the round trip `mean_us` has fallen, or has followed the limit up.
@@ -308,6 +322,29 @@ mod tests {
             let outcome = run_queue_with_window(window, 1000, path_us);
             assert_eq!(outcome.response_count, 5000, "path of {path_us} us");
         }
+    }
+
+    #[test]
+    fn limit_ends_soon_on_a_path_that_is_as_long_as_the_target() {
+        let mut window = RequestWindow::default();
+        window.reduce_limit(64, Timestamp(0));
+        for sent_at in (0..500_000).step_by(10_000) {
+            window.record_pong(Timestamp(sent_at), Timestamp(sent_at + MIN_TARGET_US + 1000));
+        }
+        assert!(!window.is_limited());
+    }
+
+    #[test]
+    fn target_does_not_rise_in_the_round_in_which_the_limit_takes_effect() {
+        let mut window = RequestWindow { path_round_trip_us: 1000, ..Default::default() };
+        window.reduce_limit(0, Timestamp(0));
+        for (start_us, outstanding_count) in [(0, 100), (300_000, 8)] {
+            assert!(!window.has_capacity(outstanding_count));
+            for sent_at in [start_us, start_us + 100_000] {
+                window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 150_000));
+            }
+        }
+        assert_eq!(window.target_us, MIN_TARGET_US);
     }
 
     #[test]

@@ -67,7 +67,13 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
     const CAPACITY: u64 = 1500;
     let mut options = Options { worker_counts: vec![1; 4], ..Options::new(1, 4) };
     (options.cpu.kilobyte_cost, options.cpu.sent_kilobyte_cost) = (to_millis(2), to_millis(8));
-    let mut simulation = create_cluster(options);
+    let mut simulation = Simulation::new(options);
+    // `CAPACITY` needs one primary on each server, but a backup may win a partition's first election.
+    assert!(simulation.run_until(Duration::from_secs(5), |simulation| {
+        let mut servers = simulation.list_servers().into_iter();
+        servers.all(|server| list_primaries(simulation, server).len() == 1)
+    }));
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
     assert_eq!(offer_load(&mut simulation, CAPACITY * 4 / 5, 2).refused_count, 0);
     assert!(offer_load(&mut simulation, CAPACITY * 4 / 3, 2).refused_count > 0);
 
@@ -222,7 +228,8 @@ fn busy_worker_allows_for_the_network_delay_in_its_limit() {
         for server in simulation.list_servers() {
             simulation.set_network_delay(server, to_millis(delay_ms));
         }
-        offer_load(&mut simulation, 4000, 2).committed_count
+        // The limit takes about a second to settle, which must be a small part of the run.
+        offer_load(&mut simulation, 4000, 8).committed_count
     });
     assert!(aware * 10 > unaware * 11, "{aware} commits with the delay, {unaware} without");
 }

@@ -81,6 +81,12 @@ fn goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity() {
     check_goodput_under_overload(1, 20_000.0);
 }
 
+/// With this seed, the queue of one server stops falling just as the clients' limits take effect.
+#[test]
+fn goodput_holds_when_one_server_drains_a_sudden_load_slowly() {
+    check_goodput_under_overload(1 + (1 << 32), 20_000.0);
+}
+
 #[test]
 fn servers_have_one_connection_apart_from_those_of_replication() {
     let sale = SaleExperiment { servers: 12, partitions: 192, duration_ms: 200, ..SALE };

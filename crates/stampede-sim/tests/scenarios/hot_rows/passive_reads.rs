@@ -110,12 +110,14 @@ fn assert_linearizable(calls: &[Call]) {
 
 #[test]
 fn reads_among_equal_additions_are_linearizable_and_delay_none() {
-    let calls = record_calls(1, 0.0);
-    assert_linearizable(&calls);
-    // An addition that waited for a read would also wait for the `Commit`s that the read needs.
-    let latencies = Vec::from_iter(calls.iter().map(|call| call.end - call.start));
-    let max_latency = get_quantile(&latencies, 1.0);
-    assert!(max_latency < to_millis(LINK_DELAY_MS + 6), "a call took {max_latency:?}");
+    for seed in [1, 1 + (14 << 32)] {
+        let calls = record_calls(seed, 0.0);
+        assert_linearizable(&calls);
+        // An addition that waited for a read would also wait for the `Commit`s that the read needs.
+        let latencies = Vec::from_iter(calls.iter().map(|call| call.end - call.start));
+        let max_latency = get_quantile(&latencies, 1.0);
+        assert!(max_latency < to_millis(LINK_DELAY_MS + 6), "a call took {max_latency:?}");
+    }
 }
 
 #[test]
