@@ -21,5 +21,18 @@ clock and skips each range that has no lock. A write splits its range. Visiting 
 
 **Tests:** `large_transactions::mass_expiry`.
 
-**Still open.** A scan in a participant or in a reservation still waits, and so does one among overdue rows that alternate with live ones. Its range lock
-would keep the skipped rows from being deleted, and an intent that runs again would see them.
+## A participant's scan still waited
+
+So did a scan in a reservation, and one among overdue rows that alternate with live ones: 420 to 440 ms for 200,000 rows in the simulator.
+
+**Causes.** Its range lock would have kept the skipped rows alive. An intent that holds operations runs them again, at its commit and on a new primary, and would
+have ended its page and its lock among those rows. And each step recorded one range, of at most 32.
+
+**Fix.** A range is recorded only while it is unlocked, and with a logged clock. From then on its rows count as deleted, whatever locks follow, until the primary
+resigns. An intent logs such a scan with its exact range and a limit of 0, which only locks. A step records every run of 16 or more overdue rows that it passes.
+A table scan now shows an overdue row only under a write lock, as an export does. A sweep visits at most 32,768 locked rows.
+
+**Tests:** `large_transactions::mass_expiry`, with a new primary and a backup while the intent is pending.
+
+**Cost.** The first scan still visits each row once, at 130,000 rows every 20 ms, and deletes up to 15 rows for each that it returns. A new primary does not know the
+ranges, so until the intent ends, a request for a skipped row waits, and the sweep may not reach later rows. Earlier commands reject a backup with such an intent.

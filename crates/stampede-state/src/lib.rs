@@ -24,6 +24,8 @@ mod tag;
 mod undo;
 mod writer;
 
+use std::cell::RefCell;
+
 use stampede_protocol::comparison::Digest;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::{LogIndex, TransactionId};
@@ -46,7 +48,7 @@ pub use self::log_record::LogRecord;
 pub use self::outcome::{
     Outcome, OutcomeRecord, encode_block_group, encode_client_group, is_valid_block,
 };
-pub use self::overdue_ranges::OverdueRange;
+pub use self::overdue_ranges::OverdueRanges;
 pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
@@ -111,16 +113,10 @@ impl PartitionState {
         expiry_index::iterate_expiry_index(self.get_store(Space::Expiry))
     }
 
-    /// Adds the rows around `key` that are overdue at `clock_ms` to [`Self::list_overdue_ranges`], up to
-    /// `max_row_count` in each direction. Returns their number.
-    pub fn record_overdue_range(&self, key: Key, clock_ms: u64, max_row_count: usize) -> usize {
-        let mut ranges = self.stores.overdue_ranges.borrow_mut();
-        ranges.record_range(self.get_store(Space::Rows), key, clock_ms, max_row_count)
-    }
-
-    /// Returns the recorded ranges of overdue rows, without the rows that were written since.
-    pub fn list_overdue_ranges(&self) -> Vec<OverdueRange> {
-        self.stores.overdue_ranges.borrow().0.clone()
+    /// Returns the ranges of rows that count as deleted, without the rows that were written since.
+    #[inline]
+    pub fn get_overdue_ranges(&self) -> &RefCell<OverdueRanges> {
+        &self.stores.overdue_ranges
     }
 
     /// Returns whether a row or a pending write has an expiry time.
@@ -241,8 +237,6 @@ impl PartitionState {
     /// Frees what only served to undo the entries up to `commit_index`. Later writes reuse that memory
     /// anyway, so this is for a partition that has become idle.
     pub fn release_memory(&mut self, commit_index: LogIndex) {
-        let rows = &self.stores.stores[get_store_index(Space::Rows)];
-        self.stores.overdue_ranges.get_mut().remove_empty_ranges(rows);
         self.undo.release_memory(commit_index);
         self.intents.release_memory(commit_index);
         self.decisions.release_memory(commit_index);
@@ -250,6 +244,7 @@ impl PartitionState {
 
     /// Undoes the entries after `commit_index`. Returns whether any of them changed the state.
     pub fn undo_entries(&mut self, commit_index: LogIndex) -> bool {
+        self.stores.overdue_ranges.take();
         let undo = std::mem::take(&mut self.undo);
         undo.iterate_reverts(commit_index).for_each(|revert| self.apply_record(revert));
         (undo.get_last_index() > commit_index)

@@ -1,115 +1,88 @@
-//! Ranges of sort keys in which every row is overdue, so that scans need not visit them again.
+//! Ranges of sort keys whose rows count as deleted, although the store still has them.
 //!
-//! They are derived from the rows of one copy, so neither entries nor images hold them.
+//! A primary records a range when its rows are overdue on a logged clock and unlocked. No later lock
+//! protects those rows, because its holder has not seen them. Neither entries nor images hold the
+//! ranges. Forgetting one is always safe, and necessary once the entry with the clock may be lost.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use stampede_protocol::transaction::StoredRow;
-use stampede_store::{Key, Record, Store};
+use stampede_store::{Key, Record, SortKeyRange, Store};
 
-/// Each write of a row tests every range. Beyond this number, the oldest is forgotten.
-const MAX_RANGE_COUNT: usize = 32;
-
-/// A half-open range of sort keys in one group, all of whose rows expire by `max_expiry_ms`.
-#[derive(Clone, Debug)]
-pub struct OverdueRange {
-    /// The group.
-    pub group: Vec<u8>,
-    /// The first sort key.
-    pub start: Vec<u8>,
-    /// The sort key after the range.
-    pub end: Vec<u8>,
-    /// The latest expiry time, on the partition's clock.
-    pub max_expiry_ms: u64,
-}
-
-impl OverdueRange {
-    /// Returns whether `key` is in the range.
-    pub fn contains_key(&self, key: Key) -> bool {
-        self.group == key.group && (&self.start[..]..&self.end[..]).contains(&key.sort_key)
-    }
-}
-
-/// The known ranges of one state, the oldest first.
+/// For each group, the first and the last sort key of each range. No two ranges overlap.
 #[derive(Default)]
-pub(crate) struct OverdueRanges(pub Vec<OverdueRange>);
+pub struct OverdueRanges(BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>>);
 
 impl OverdueRanges {
-    /// Records the rows around `key` that are overdue at `clock_ms`, up to `max_row_count` in each
-    /// direction. Returns their number.
-    pub fn record_range(
-        &mut self,
-        rows: &Store,
-        Key { group, sort_key }: Key,
-        clock_ms: u64,
-        max_row_count: usize,
-    ) -> usize {
-        let (mut row_count, mut max_expiry_ms, mut last_sort_key) = (0, 0, sort_key);
-        let directions = [
-            ((Bound::Unbounded, Bound::Excluded(sort_key)), true),
-            ((Bound::Included(sort_key), Bound::Unbounded), false),
-        ];
-        let [previous_key, next_key] = directions.map(|(bounds, is_reverse)| {
-            for (index, Record { key, value, .. }) in
-                rows.scan(group, bounds, is_reverse).enumerate()
-            {
-                let expiry_ms = StoredRow::decode_expiry(value).unwrap_or(u64::MAX);
-                if index == max_row_count
-                    || expiry_ms > clock_ms
-                    || self.0.iter().any(|range| range.contains_key(key))
-                {
-                    return Some(key.sort_key);
-                }
-                row_count += 1;
-                max_expiry_ms = max_expiry_ms.max(expiry_ms);
-                last_sort_key = last_sort_key.max(key.sort_key);
-            }
-            None
-        });
-        let mut range = OverdueRange {
-            group: group.to_vec(),
-            start: previous_key.map_or(Vec::new(), compute_successor),
-            end: next_key.map_or_else(|| compute_successor(last_sort_key), <[u8]>::to_vec),
-            max_expiry_ms,
-        };
-        while let Some(index) = self.0.iter().position(|other| {
-            other.group == group && other.start <= range.end && range.start <= other.end
-        }) {
-            let other = self.0.remove(index);
-            range.start = range.start.min(other.start);
-            range.end = range.end.max(other.end);
-            range.max_expiry_ms = range.max_expiry_ms.max(other.max_expiry_ms);
-        }
-        self.push_range(range);
-        row_count
+    /// Adds the range of `group` from `first` to `last`, inclusive, which overlaps no other.
+    pub fn insert_range(&mut self, group: &[u8], first: &[u8], last: &[u8]) {
+        self.0.entry(group.to_vec()).or_default().insert(first.to_vec(), last.to_vec());
     }
 
-    /// Takes the row `key`, which is being written, out of its range.
+    /// Returns whether `group` may have a range.
+    pub fn has_group(&self, group: &[u8]) -> bool {
+        self.0.contains_key(group)
+    }
+
+    /// Returns whether `key` is in a range.
+    pub fn contains_key(&self, key: Key) -> bool {
+        self.find_range(key).is_some()
+    }
+
+    /// Like [`Store::scan`], but yields one `None` in place of the records of each range.
+    pub fn scan_records<'a>(
+        &'a self,
+        rows: &'a Store,
+        group: &'a [u8],
+        (start, end): SortKeyRange<'a>,
+        is_reverse: bool,
+    ) -> impl Iterator<Item = Option<Record<'a>>> {
+        let mut records = rows.scan(group, (start, end), is_reverse);
+        std::iter::from_fn(move || {
+            let record = records.next()?;
+            let Some((first, last)) = self.find_range(record.key) else {
+                return Some(Some(record));
+            };
+            let bounds = if is_reverse {
+                (start, Bound::Excluded(first))
+            } else {
+                (Bound::Excluded(last), end)
+            };
+            records = rows.scan(group, bounds, is_reverse);
+            Some(None)
+        })
+    }
+
+    /// Takes the row `key`, which is being written to `rows`, out of its range.
     #[inline(always)]
-    pub fn exclude_key(&mut self, key: Key) {
-        if let Some(range) = self.0.iter_mut().find(|range| range.contains_key(key)) {
-            let upper = OverdueRange { start: compute_successor(key.sort_key), ..range.clone() };
-            range.end = key.sort_key.to_vec();
-            self.push_range(upper);
+    pub(crate) fn exclude_key(&mut self, rows: &Store, key: Key) {
+        if !self.0.is_empty() {
+            self.split_range(rows, key);
         }
     }
 
-    /// Forgets the ranges whose rows are all deleted.
-    pub fn remove_empty_ranges(&mut self, rows: &Store) {
-        self.0.retain(|OverdueRange { group, start, end, .. }| {
-            rows.scan(group, (Bound::Included(start), Bound::Excluded(end)), false).next().is_some()
-        });
-    }
-
-    /// `range` overlaps no other.
-    fn push_range(&mut self, range: OverdueRange) {
-        if self.0.len() == MAX_RANGE_COUNT {
-            self.0.remove(0);
+    /// Replaces the range of `key`, if any, by the ranges of its rows before and after `key`.
+    #[cold]
+    fn split_range(&mut self, rows: &Store, key: Key) -> Option<()> {
+        let first = self.find_range(key)?.0.to_vec();
+        let last = self.0.get_mut(key.group)?.remove(&first)?;
+        for bounds in [
+            (Bound::Included(&first[..]), Bound::Excluded(key.sort_key)),
+            (Bound::Excluded(key.sort_key), Bound::Included(&last[..])),
+        ] {
+            let find_first_record = |is_reverse| rows.scan(key.group, bounds, is_reverse).next();
+            if let [Some(first), Some(last)] = [false, true].map(find_first_record) {
+                self.insert_range(key.group, first.key.sort_key, last.key.sort_key);
+            }
         }
-        self.0.push(range);
+        Some(())
     }
-}
 
-fn compute_successor(sort_key: &[u8]) -> Vec<u8> {
-    [sort_key, &[0]].concat()
+    /// Returns the first and the last sort key of the range that contains `key`.
+    #[inline]
+    fn find_range(&self, key: Key) -> Option<(&[u8], &[u8])> {
+        let bounds = (Bound::Unbounded, Bound::Included(key.sort_key));
+        let (first, last) = self.0.get(key.group)?.range::<[u8], _>(bounds).next_back()?;
+        (key.sort_key <= &last[..]).then_some((first, last))
+    }
 }

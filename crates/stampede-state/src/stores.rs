@@ -219,7 +219,7 @@ impl Stores {
             value = value.filter(|_| packed.is_none());
         }
         if space == Space::Rows && value.is_some() {
-            self.overdue_ranges.get_mut().exclude_key(key);
+            self.overdue_ranges.get_mut().exclude_key(&self.stores[get_store_index(space)], key);
         }
         let get_expiry_ms =
             |value| StoredRow::decode_expiry(value).filter(|_| space == Space::Rows);

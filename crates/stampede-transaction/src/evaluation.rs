@@ -7,13 +7,13 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
 use stampede_store::Key;
 
-use self::overdue_ranges::select_skipped_ranges;
+use self::overdue_ranges::record_overdue_ranges;
 use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
 use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source};
-use crate::expiry::delete_overdue_row;
+use crate::expiry::{delete_overdue_row, is_skipped_row};
 use crate::marks::Mark;
 
 /// How often one evaluation deletes overdue rows and starts over before it yields to other work.
@@ -50,6 +50,7 @@ pub(crate) fn evaluate_operations<'a>(
         let source = Source {
             rows: context.primary.get_state().get_store(Space::Rows),
             keys: context.primary.get_state().get_keys(),
+            overdue_ranges: context.primary.get_state().get_overdue_ranges(),
             write_version: context.primary.get_next_index(),
             clock_ms: context.get_clock_ms(),
             is_intent: false,
@@ -124,18 +125,18 @@ fn find_contended_check(
 #[cold]
 fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, requester: &Requester) {
     context.record_mark(Mark::RequestMetOverdueRow);
-    // A lock on skipped rows would keep them from expiring, and a repeated intent would see them.
-    if !requester.keeps_locks
-        && let Some(row) = execution.overdue_rows.get(MAX_OVERDUE_ROW_COUNT - 1)
+    if let Some(row) = execution.overdue_rows.get(MAX_OVERDUE_ROW_COUNT - 1)
         && let Some(range) = &row.range
     {
         let key = Key { sort_key: &range.start, ..row.key };
-        execution.skipped_ranges = select_skipped_ranges(context, key, requester);
+        record_overdue_ranges(context, key, requester);
     }
     execution.overdue_rows.retain(|row| {
-        let is_free = context.locks.is_row_free(row, requester);
-        if let Some(range) = row.range.as_ref().filter(|_| is_free) {
-            delete_overdue_row(context, Key { sort_key: &range.start, ..row.key });
+        let range = row.range.as_ref().expect("the access of an overdue row is a range");
+        let key = Key { sort_key: &range.start, ..row.key };
+        let is_free = context.locks.is_row_free(row, requester) || is_skipped_row(context, key);
+        if is_free {
+            delete_overdue_row(context, key);
         }
         !is_free
     });

@@ -33,6 +33,8 @@ const MAX_CLOCK_LOG_INTERVAL_MS: u64 = 60_000;
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// The number of rows that one sweep deletes.
 const MAX_SWEEP_ROW_COUNT: usize = 256;
+/// The number of overdue rows that one sweep visits, including those that are locked.
+const MAX_VISITED_ROW_COUNT: usize = 32 << 10;
 /// A sweep also ends after this much work.
 const MAX_SWEEP_WORK_BYTES: usize = 1 << 20;
 /// What a deletion adds to the work of a turn, beside its row, which is copied to the undo queue.
@@ -101,6 +103,11 @@ fn is_unlocked(context: &Context, key: Key) -> bool {
     context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
 }
 
+/// Returns whether scans already treat the row `key` as deleted, so that no lock protects it.
+pub(crate) fn is_skipped_row(context: &Context, key: Key) -> bool {
+    context.primary.get_state().get_overdue_ranges().borrow().contains_key(key)
+}
+
 /// Deletes a bounded number of overdue rows, except those that are locked (R14).
 pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if defer_sweep(context, Timer::Expiry) {
@@ -116,7 +123,8 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     };
     let overdue_rows: Vec<_> = (state.iterate_expiring_rows())
         .map_while(|(expiry_ms, key)| (expiry_ms <= clock_ms).then_some(key))
-        .filter(|&key| is_unlocked(context, key))
+        .take(MAX_VISITED_ROW_COUNT)
+        .filter(|&key| is_unlocked(context, key) || is_skipped_row(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
         .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
@@ -132,6 +140,8 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     context.policies.budget.charge_work(work_bytes);
     if overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
+    } else {
+        context.primary.get_state().get_overdue_ranges().take();
     }
     context.primary.finish_entry();
 }

@@ -279,6 +279,7 @@ impl Snapshot {
         let source = Source {
             rows,
             keys: self.state.get_keys(),
+            overdue_ranges: self.state.get_overdue_ranges(),
             write_version: index,
             clock_ms,
             is_intent: true,

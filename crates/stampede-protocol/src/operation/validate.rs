@@ -60,7 +60,7 @@ pub fn validate_operations_with(
         let operation = Operation::read(&mut operations)
             .ok_or_else(|| attribute_error(create_malformed_error("operation")))?;
         if select(&operation) {
-            validate_operation(&operation).map_err(attribute_error)?;
+            validate_operation(&operation, 1).map_err(attribute_error)?;
             check_reserved_table(&operation).map_err(attribute_error)?;
         }
         summary.operation_count += 1;
@@ -70,10 +70,14 @@ pub fn validate_operations_with(
 }
 
 /// Checks the encoding of the `operations` of a stored intent. Earlier releases logged any operation
-/// on a reserved table.
-pub fn validate_logged_operations(operations: &[u8]) -> Result<(), Error> {
-    validate_operations_with(operations, |_| false)?;
-    super::iterate_operations(operations).try_for_each(|operation| validate_operation(&operation))
+/// on a reserved table. A scan may have a limit of 0, and longer bounds than its client sent.
+pub fn validate_logged_operations(mut operations: &[u8]) -> Result<(), Error> {
+    while !operations.is_empty() {
+        let operation =
+            Operation::read(&mut operations).ok_or_else(|| create_malformed_error("operation"))?;
+        validate_operation(&operation, 0)?;
+    }
+    Ok(())
 }
 
 /// On a reserved table, admits only reading an idempotency key, inserting it, renewing it, and recording
@@ -117,7 +121,7 @@ fn is_key_insert(mut operations: &[u8]) -> bool {
 }
 
 #[inline]
-fn validate_operation(operation: &Operation) -> Result<(), Error> {
+fn validate_operation(operation: &Operation, min_scan_limit: u32) -> Result<(), Error> {
     use OperationKind::*;
     if operation.table.is_empty() {
         return Err(create_invalid_error("table is empty: at least 1 byte is required"));
@@ -140,7 +144,7 @@ fn validate_operation(operation: &Operation) -> Result<(), Error> {
         Get | Check | Delete => return Err(create_argument_error(operation.kind, "row")),
         Put | Insert => validate_row(operation.body)?,
         Update => validate_changes(operation.body)?,
-        Scan | CheckRange => validate_range(operation)?,
+        Scan | CheckRange => validate_range(operation, min_scan_limit)?,
     }
     Ok(())
 }
@@ -189,7 +193,7 @@ fn validate_changes(mut input: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-fn validate_range(operation: &Operation) -> Result<(), Error> {
+fn validate_range(operation: &Operation, min_scan_limit: u32) -> Result<(), Error> {
     let scan = operation.get_scan().ok_or_else(|| create_malformed_error("scan"))?;
     if !operation.sort_key.is_empty() {
         return Err(create_argument_error(operation.kind, "sort_key"));
@@ -198,7 +202,7 @@ fn validate_range(operation: &Operation) -> Result<(), Error> {
     for (name, bound) in [("start", scan.start), ("end", scan.end.unwrap_or_default())] {
         check_length(name, bound.strip_suffix(&[0]).unwrap_or(bound).len(), MAX_KEY_BYTES)?;
     }
-    if scan.limit == 0 {
+    if scan.limit < min_scan_limit {
         return Err(create_invalid_error("limit is 0: at least 1 is required"));
     }
     let mut expected_rows = scan.expected_rows;

@@ -103,12 +103,12 @@ impl LockManager {
         verdict
     }
 
-    /// Returns whether no intent and no reservation but that of `requester` covers the row of `access`.
+    /// Returns whether no intent and no reservation but that of `requester` conflicts with `access`.
     pub fn is_row_free(&self, access: &Access, requester: &Requester) -> bool {
         let (group, extent) = requester.locate_access(access);
         let mut is_free = true;
         self.table.visit_extent(group, extent, |id| {
-            is_free &= self.table[id].test_holders(Mode::Write, requester) == Verdict::Free;
+            is_free &= self.table[id].test_holders(access.mode, requester) == Verdict::Free;
         });
         is_free
     }

@@ -33,6 +33,7 @@ impl Contender {
             keys: state.get_keys(),
             write_version: 1,
             clock_ms: 0,
+            overdue_ranges: &Default::default(),
             is_intent: false,
             is_budget_exhausted: false,
         };

@@ -7,6 +7,7 @@ mod access;
 mod range;
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -17,13 +18,13 @@ use stampede_protocol::limits::MAX_EXAMINED_BYTES;
 use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
 use stampede_protocol::transaction::StoredRow;
-use stampede_protocol::{Operation, OperationKind, RowRef, VersionedRow};
-use stampede_state::{AccessRecord, KeyTable, OverdueRange};
+use stampede_protocol::{Operation, OperationKind, RowRef, Transaction, VersionedRow};
+use stampede_state::{AccessRecord, KeyTable, OverdueRanges};
 use stampede_store::{GroupHash, Key, Store};
 
 use self::access::Staged;
 pub(crate) use self::access::{Access, to_row_name};
-use self::range::RangeOperation;
+use self::range::{RangeOperation, encode_locking_scan};
 use crate::claims::{KeyRange, Mode};
 use crate::expiry::key_lifetimes::compute_key_ttl_ms;
 
@@ -49,6 +50,8 @@ const MAX_GROUP_RANGE_COUNT: usize = 8;
 pub(crate) struct Source<'a> {
     pub rows: &'a Store,
     pub keys: &'a KeyTable,
+    /// The overdue rows that a scan treats as deleted.
+    pub overdue_ranges: &'a RefCell<OverdueRanges>,
     /// The version that later operations see of a row that the transaction has written.
     pub write_version: LogIndex,
     /// The partition's clock.
@@ -95,6 +98,8 @@ struct AccessIndex<'a> {
     rows: FxHashMap<Key<'a>, usize>,
     /// For each group, the number of its range operations and the access of the last one.
     ranges: FxHashMap<&'a [u8], (usize, usize)>,
+    /// The index of each scan that may have skipped rows, with its [`encode_locking_scan`].
+    locking_scans: FxHashMap<u32, Transaction>,
 }
 
 /// The outcome of a run of operations, which it borrows.
@@ -116,8 +121,6 @@ pub(crate) struct Execution<'a> {
     pub results: &'a mut Vec<u8>,
     /// The deletions of the overdue rows that the execution met. If there are any, its outcome is void.
     pub overdue_rows: Vec<Access<'a>>,
-    /// The overdue rows that a scan treats as deleted.
-    pub skipped_ranges: Vec<OverdueRange>,
 }
 
 impl<'a> Execution<'a> {
@@ -136,7 +139,6 @@ impl<'a> Execution<'a> {
             is_reservation: false,
             results,
             overdue_rows: Vec::new(),
-            skipped_ranges: Vec::new(),
         }
     }
 
@@ -156,7 +158,7 @@ impl<'a> Execution<'a> {
         let mut index = 0;
         for operation in iterate_operations(operations) {
             let result = match operation.get_scan() {
-                Some(scan) => self.run_range_operation(source, &operation, scan),
+                Some(scan) => self.run_range_operation(source, &operation, index, scan),
                 None => self.run_row_operation(source, &operation),
             };
             if let Err(error) = result.and_then(|()| self.check_sizes(source)) {
@@ -172,6 +174,17 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the executed `operations` in the form that an intent logs. A later primary does not know
+    /// which rows a scan has skipped, and would end its page, and so its lock, among them.
+    pub fn replace_skipping_scans<'b>(&self, operations: &'b [u8]) -> Cow<'b, [u8]> {
+        let scans = self.index.as_ref().map(|index| &index.locking_scans);
+        let Some(scans) = scans.filter(|scans| !scans.is_empty()) else { return operations.into() };
+        let encodings = (0..).zip(iterate_operations(operations)).map(|(index, operation)| {
+            scans.get(&index).map_or(operation.bytes, Transaction::as_bytes)
+        });
+        Vec::from_iter(encodings).concat().into()
     }
 
     #[inline]
@@ -346,6 +359,7 @@ impl<'a> Execution<'a> {
         &mut self,
         source: &Source,
         operation: &Operation<'a>,
+        operation_index: u32,
         scan: ScanRef,
     ) -> Result<(), Error> {
         let group = operation.group;
@@ -366,12 +380,16 @@ impl<'a> Execution<'a> {
         let mut range = KeyRange { start: scan.start.to_vec(), end: scan.end.map(<[u8]>::to_vec) };
         let staged_rows = self.accesses.iter().filter(|access| is_staged(access)).collect();
         let results_length = self.results.len();
+        let skipped_ranges = &*source.overdue_ranges.borrow();
         let result = source.check_examined_bytes(self.examined_bytes).and_then(|()| {
-            let skipped_ranges = &self.skipped_ranges;
             let operation = RangeOperation { source, operation, scan, staged_rows, skipped_ranges };
             operation.read_rows(&mut range, self.results, &mut self.overdue_rows)
         });
         self.add_work(self.results.len() - results_length);
+        if operation.kind == OperationKind::Scan && skipped_ranges.has_group(group) {
+            let locking_scans = &mut self.index.get_or_insert_default().locking_scans;
+            locking_scans.insert(operation_index, encode_locking_scan(operation, &range));
+        }
         // As after a `get`, the transaction depends on the whole of each row that it has read.
         let is_read =
             |access: &Access| is_staged(access) && range.contains_key(access.key.sort_key);

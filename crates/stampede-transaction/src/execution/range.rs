@@ -1,14 +1,12 @@
 //! Executes a `scan` or a range check over the stored rows and those that the transaction has staged.
 
 use std::cmp::Ordering;
-use std::ops::Bound;
 
 use stampede_protocol::error::Error;
 use stampede_protocol::operation::ScanRef;
 use stampede_protocol::result::write_scan_result;
-use stampede_protocol::{Operation, OperationKind, RowRef, VersionedRow};
-use stampede_state::OverdueRange;
-use stampede_store::{Record, Store};
+use stampede_protocol::{Operation, OperationKind, RowRef, Scan, Transaction, VersionedRow};
+use stampede_state::OverdueRanges;
 
 use super::access::{Access, Staged};
 use super::{MAX_OVERDUE_ROW_COUNT, Source, decode_row, to_versioned_row};
@@ -21,29 +19,17 @@ pub(super) struct RangeOperation<'a, 'input> {
     pub scan: ScanRef<'a>,
     /// The accesses that have changed rows of the operation's group. Each has its after-image.
     pub staged_rows: Vec<&'a Access<'input>>,
-    pub skipped_ranges: &'a [OverdueRange],
+    pub skipped_ranges: &'a OverdueRanges,
 }
 
-/// Iterates over the records of `group` that are in `scan` and in none of `skipped_ranges`.
-fn scan_records<'a>(
-    rows: &'a Store,
-    group: &'a [u8],
-    scan: ScanRef<'a>,
-    skipped_ranges: &'a [OverdueRange],
-) -> impl Iterator<Item = Record<'a>> {
-    let mut records = rows.scan(group, scan.get_bounds(), scan.reverse);
-    std::iter::from_fn(move || {
-        let mut record = records.next()?;
-        while let Some(range) = skipped_ranges.iter().find(|range| range.contains_key(record.key)) {
-            let bounds = match scan.get_bounds() {
-                (start, _) if scan.reverse => (start, Bound::Excluded(&range.start[..])),
-                (_, end) => (Bound::Included(&range.end[..]), end),
-            };
-            records = rows.scan(group, bounds, scan.reverse);
-            record = records.next()?;
-        }
-        Some(record)
-    })
+/// Returns a scan of `range` in the group of `operation` with a limit of 0, which only an intent may
+/// have. It reads no row, and locks the whole range.
+#[cold]
+pub(super) fn encode_locking_scan(operation: &Operation, range: &KeyRange) -> Transaction {
+    let table = str::from_utf8(operation.table).expect("the operation is validated");
+    let (KeyRange { start, end }, mut transaction) = (range.clone(), Transaction::new());
+    transaction.scan(table, operation.key, &Scan { start, end, limit: 0, reverse: false });
+    transaction
 }
 
 impl<'input> RangeOperation<'_, 'input> {
@@ -55,9 +41,17 @@ impl<'input> RangeOperation<'_, 'input> {
         overdue_rows: &mut Vec<Access<'input>>,
     ) -> Result<(), Error> {
         let Self { source, operation, scan, mut staged_rows, skipped_ranges } = self;
+        if scan.limit == 0 {
+            return Ok(());
+        }
         // An overdue row is left out, so that the scan goes on to meet the next ones.
-        let records = scan_records(source.rows, operation.group, scan, skipped_ranges);
-        let stored_rows = records.map_while(|record| {
+        let records = skipped_ranges.scan_records(
+            source.rows,
+            operation.group,
+            scan.get_bounds(),
+            scan.reverse,
+        );
+        let stored_rows = records.flatten().map_while(|record| {
             let stored = decode_row(record.value);
             if !source.is_overdue(&stored) {
                 return Some((record.key.sort_key, Some(to_versioned_row(stored, record.version))));

@@ -253,7 +253,8 @@ pub(super) fn log_intent(
     let index = context.primary.get_next_index();
     context.primary.open_entry().write_intent(|output| {
         if needs_operations(execution) {
-            return Intent { header, body: IntentBody::Operations(prepare.operations) }
+            let operations = &execution.replace_skipping_scans(prepare.operations);
+            return Intent { header, body: IntentBody::Operations(operations) }
                 .write_with_id(output, prepare.transaction_id.as_ref());
         }
         Intent { header, body: IntentBody::Accesses(&[]) }
@@ -278,6 +279,7 @@ fn repeat_operations<'a>(
     let source = Source {
         rows: context.primary.get_state().get_store(Space::Rows),
         keys: context.primary.get_state().get_keys(),
+        overdue_ranges: context.primary.get_state().get_overdue_ranges(),
         write_version: index,
         clock_ms: context.get_clock_ms(),
         is_intent: true,

@@ -124,9 +124,10 @@ impl<'a> PageReader<'a> {
         }
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
         let requester = Requester { partition: primary.get_partition(), ..Requester::default() };
+        // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
         let is_locked = |key: Key| {
             !locks.is_row_free(
-                &Access::new(key, store.hash_group(key.group), Mode::Write),
+                &Access::new(key, store.hash_group(key.group), Mode::Guard),
                 &requester,
             )
         };

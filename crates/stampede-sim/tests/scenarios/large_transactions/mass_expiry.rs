@@ -1,7 +1,9 @@
 //! Scans of a partition key whose rows have expired together.
 
+use stampede_protocol::mutation::Space;
 use stampede_protocol::result::read_scan_result;
 use stampede_protocol::time::Timestamp;
+use stampede_sim::operator::Capture;
 
 use super::*;
 
@@ -71,9 +73,7 @@ fn scan_skips_no_overdue_row_that_a_prepared_transaction_has_read() {
     simulation.wait_for_transaction(ticket).unwrap();
 }
 
-/// Expected to fail: a participant deletes the overdue rows before it votes.
 #[test]
-#[should_panic(expected = "the scan took")]
 fn scan_in_a_participant_skips_a_mass_of_overdue_rows() {
     let (mut simulation, key, end) = create_expiring_rows();
     simulation.run_for(end + to_millis(20) - simulation.get_time());
@@ -82,4 +82,92 @@ fn scan_in_a_participant_skips_a_mass_of_overdue_rows() {
     simulation.execute(0, &transaction).unwrap();
     let latency = simulation.get_time() - start;
     assert!(latency < to_millis(100), "the scan took {latency:?}");
+}
+
+#[test]
+fn scan_skips_runs_of_overdue_rows_that_alternate_with_live_ones() {
+    for is_reverse in [false, true] {
+        let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
+        for index in (0..ROW_COUNT).step_by(100) {
+            puts.put(("holds", &key, &format!("{index:06}")), &Row::new());
+        }
+        simulation.execute(0, &puts).unwrap();
+        simulation.run_for(end + to_millis(20) - simulation.get_time());
+        let (scan, start) = (Scan::new().with_reverse(is_reverse), simulation.get_time());
+        assert_eq!(count_scanned_rows(&mut simulation, &key, &scan), ROW_COUNT / 100);
+        let latency = simulation.get_time() - start;
+        assert!(latency < to_millis(100), "the scan took {latency:?}");
+    }
+}
+
+/// Commits a transaction whose scan skips the overdue rows and returns the row `x`, and drops its
+/// `Commit`s. It puts a row with a lifetime, so its intent holds the operations.
+fn create_intent_with_skipped_rows() -> (Simulation, String) {
+    let ((mut simulation, key, end), mut puts) = (create_expiring_rows(), Transaction::new());
+    for sort_key in ["x", "y"] {
+        puts.put(("holds", &key, sort_key), &Row::new());
+    }
+    simulation.execute(0, &puts).unwrap();
+    simulation.run_for(end + to_millis(20) - simulation.get_time());
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+    let mut transaction = create_deposit(&simulation, &[HOME]);
+    transaction.scan("holds", &key, &Scan::new().with_limit(1));
+    transaction.put(("receipts", &key), &Row::new()).set_ttl(to_millis(60_000));
+    let commit = simulation.execute(0, &transaction).unwrap();
+    assert_eq!(read_scan_result(&mut &commit.results[..]).unwrap().rows[0].sort_key, b"x");
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+    assert!(simulation.count_records(PARTICIPANT, Space::Rows) > ROW_COUNT / 2);
+    (simulation, key)
+}
+
+#[test]
+fn intent_keeps_no_skipped_row_from_being_read_as_absent_or_deleted() {
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    assert_eq!(simulation.read_row(("holds", &key, "199990")), None);
+    assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 2);
+    assert!(simulation.count_records(PARTICIPANT, Space::Rows) > ROW_COUNT / 2);
+    simulation.run_for(to_millis(1000));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), 2);
+}
+
+#[test]
+fn new_primary_locks_exactly_the_range_of_a_scan_that_has_skipped_rows() {
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    // No filter applies to a `Commit` within one server.
+    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    let target = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
+    simulation.migrate(PARTICIPANT, target.unwrap());
+    let tickets = ["w", "z"].map(|sort_key| {
+        let mut put = Transaction::new();
+        put.put(("holds", &key, sort_key), &Row::new());
+        simulation.start_transaction(1, &put)
+    });
+    simulation.run_for(to_millis(1000));
+    assert_eq!(tickets.map(|ticket| simulation.has_reply(ticket)), [false, true]);
+    simulation.clear_filter();
+    tickets.into_iter().for_each(|ticket| _ = simulation.wait_for_transaction(ticket).unwrap());
+    assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 4);
+    assert!(simulation.read_row(("receipts", &key)).is_some());
+}
+
+#[test]
+fn backup_settles_an_intent_that_has_skipped_rows() {
+    let (mut simulation, _) = create_intent_with_skipped_rows();
+    let sources = [HOME, PARTICIPANT].map(|id| (id, simulation.get_members(id)[1]));
+    let capture = Capture::start(&mut simulation, 1, &sources.into());
+    while !capture.is_following() {
+        simulation.run_for(to_millis(5));
+        capture.acknowledge_parts(&mut simulation);
+    }
+    sources.iter().for_each(|&(id, _)| capture.request_marker(&mut simulation, id));
+    while !capture.is_complete() {
+        simulation.run_for(to_millis(5));
+        capture.acknowledge_parts(&mut simulation);
+    }
+    let backup = capture.finish();
+    let rows = backup.images.iter().flat_map(|image| image.snapshot.iterate_rows());
+    // The deposit, the receipt, `x` and `y`.
+    assert_eq!(rows.map(Result::unwrap).count(), 4);
 }
