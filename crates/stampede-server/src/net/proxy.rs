@@ -17,7 +17,7 @@ use tokio::io::copy_bidirectional_with_sizes;
 
 use super::callback::request_callback;
 use super::dialer::{connect_as, introduce_caller};
-use super::handshake::{Transport, configure_transport};
+use super::handshake::{HandshakeError, Transport, configure_transport};
 use crate::state::ServerState;
 
 const BUFFER_BYTES: usize = 64 << 10;
@@ -71,10 +71,19 @@ pub(super) async fn connect_target(
         Caller::Gateway => Credentials::get_peer_tls_config,
         _ => Credentials::get_client_tls_config,
     });
-    let mut dial = std::pin::pin!(connect_as(caller.clone(), &address, tls));
+    let verify_target = |result: Result<(Transport, ServerIdentity), HandshakeError>| {
+        let (transport, identity) = result.map_err(|error| create_error(&error.to_string()))?;
+        if identity.info.id != target {
+            return Err(create_error(&format!("server {} has its address", identity.info.id)));
+        }
+        Ok((transport, identity))
+    };
+    let mut dial =
+        std::pin::pin!(async { verify_target(connect_as(caller.clone(), &address, tls).await) });
     let mut callback = std::pin::pin!(async {
         tokio::time::sleep(CALLBACK_DELAY).await;
-        Some(introduce_caller(caller, request_callback(state, target).await?).await)
+        let transport = request_callback(state, target).await?;
+        Some(verify_target(introduce_caller(caller.clone(), transport).await))
     });
     let result = tokio::select! {
         result = &mut dial => if result.is_ok() { result } else { callback.await.unwrap_or(result) },
@@ -83,12 +92,7 @@ pub(super) async fn connect_target(
             None => dial.await,
         },
     };
-    let (transport, identity) = result.map_err(|error| create_error(&error.to_string()))?;
-    if identity.info.id != target {
-        return Err(create_error(&format!("server {} has its address", identity.info.id)));
-    }
-    state.proxy_dials.record_answer(target);
-    Ok((transport, identity))
+    result.inspect(|_| state.proxy_dials.record_answer(target))
 }
 
 /// Copies bytes in both directions until the connection ends.

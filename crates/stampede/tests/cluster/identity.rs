@@ -83,17 +83,24 @@ async fn fetch_identity(address: &str) -> ServerIdentity {
 async fn start_slow_proxy(target: String) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    tokio::spawn(async move {
-        while let Ok((mut inbound, _)) = listener.accept().await {
-            let target = target.clone();
-            tokio::spawn(async move {
-                tokio::time::sleep(std::time::Duration::from_millis(500)).await;
-                let mut outbound = TcpStream::connect(target).await?;
-                tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
-            });
-        }
-    });
+    tokio::spawn(forward_connections(listener, target, std::time::Duration::from_millis(500)));
     address
+}
+
+/// Forwards each connection of `listener` to `target` after `delay`.
+pub async fn forward_connections(
+    listener: TcpListener,
+    target: String,
+    delay: std::time::Duration,
+) {
+    while let Ok((mut inbound, _)) = listener.accept().await {
+        let target = target.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(delay).await;
+            let mut outbound = TcpStream::connect(target).await?;
+            tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+        });
+    }
 }
 
 /// Returns a stopped cluster, whose addresses stay reserved for the test's extra servers.

@@ -1,5 +1,7 @@
 //! A server that accepts no connection at its advertised address.
 
+use std::time::Duration;
+
 use stampede_client::ErrorCode;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
@@ -11,7 +13,7 @@ use tokio::io::AsyncWriteExt;
 use super::{connect_tls, start_secure_cluster};
 use crate::bad_input::{encode_frame, read_body};
 use crate::harness::{PARTITION_COUNT, TestCluster, create_increment, wait_until};
-use crate::identity::ExtraServer;
+use crate::identity::{ExtraServer, forward_connections};
 
 const TARGET: ServerId = ServerId(3);
 
@@ -44,6 +46,24 @@ async fn primary_that_accepts_no_connection_commits_and_is_not_ready() {
         problems.iter().any(|problem| problem.advice.contains("cannot connect to server 3"))
     })
     .await;
+}
+
+#[tokio::test]
+async fn proxy_reaches_a_target_whose_address_leads_to_another_server() {
+    let mut cluster = TestCluster::start().await;
+    let addresses = cluster.get_addresses();
+    let port = addresses[2].parse::<std::net::SocketAddr>().unwrap().port();
+    let listener = tokio::net::TcpListener::bind(("127.0.0.44", port)).await.unwrap();
+    tokio::spawn(forward_connections(listener, addresses[0].clone(), Duration::ZERO));
+    let _server = restart_with_wrong_host(&mut cluster).await;
+    // A callback can overtake a slow dial, so one connection would not show much.
+    for _ in 0..5 {
+        let mut stream = tokio::net::TcpStream::connect(&addresses[1]).await.unwrap();
+        let hello = Hello::new(Caller::ProxyClient { token: String::new(), target: TARGET });
+        stream.write_all(&encode_frame(PartitionId::NONE, &hello)).await.unwrap();
+        let reply: HelloReply = decode(&read_body(&mut stream).await).unwrap();
+        assert_eq!(reply.unwrap().info.id, TARGET);
+    }
 }
 
 #[tokio::test]
