@@ -8,6 +8,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Partitions refuse work. Start the servers that `stampede status` shows as down."
+      - alert: StampedeNoCopies
+        expr: sum(stampede_partitions) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No server holds a copy. Run `stampede status`."
+      - alert: StampedeNotReady
+        expr: stampede_ready == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz names the cause."
       - alert: StampedeInsertsRefused
         expr: stampede_out_of_memory == 1 or stampede_out_of_disk_space == 1
         for: 15s

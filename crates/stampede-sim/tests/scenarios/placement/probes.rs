@@ -60,3 +60,18 @@ fn idle_cluster_with_a_short_failure_timeout_stays_healthy() {
         assert!(simulation.fetch_cluster_status().is_healthy());
     }
 }
+
+#[test]
+fn loss_of_all_copies_meets_an_example_alert() {
+    let durability = stampede_core::Durability::Memory;
+    let mut simulation = create_cluster(Options::new(1, 3).with_durability(durability));
+    simulation.list_servers().into_iter().for_each(|server| simulation.restart_server(server));
+    simulation.run_for(Duration::from_secs(3));
+    for server in simulation.list_servers() {
+        for metrics in simulation.iterate_workers(server).map(|worker| worker.get_metrics()) {
+            assert_eq!(metrics.primary_count + metrics.primaryless_count, 0);
+        }
+    }
+    let rules = include_str!("../../../../../docs/alert-rules.yml");
+    assert!(rules.contains("expr: sum(stampede_partitions) == 0"));
+}
