@@ -11,3 +11,17 @@
 **Test.** `primary_that_accepts_no_connection_commits_and_is_not_ready` and `callback_has_the_access_of_the_token_and_not_of_the_proxy`.
 
 **Cost.** Two handshakes for each server every 3 s. Such a server keeps its roles, so its clients' bytes pass through the control threads of its peers.
+
+## Its address leads to another server
+
+A model tester of the operator's tools added a server with a copy of another's configuration. Its partitions failed every request, because the proxy dropped the callback
+once its dial had succeeded, and checked the id afterward. A dial that reaches another id now counts as failed
+(`proxy_reaches_a_target_whose_address_leads_to_another_server`, which failed before).
+
+## Two such servers in one partition
+
+The same tester added three servers whose names did not resolve. They received copies, had no link to each other, and one crash then stopped up to 25 of 64 partitions.
+A server now receives automatic moves only once a peer has connected to it. Waiting for two refusals instead would not do: dropped packets take longer than the join delay.
+A repair or drain without another target still uses it, if the other two members accept connections
+(`servers_that_accept_no_connection_take_only_repairs_and_share_no_partition`, which failed before). The cost is up to one report period before a new server's first copy.
+`init` and `migrate` do not apply this rule.

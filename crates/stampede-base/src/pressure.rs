@@ -92,6 +92,8 @@ pub struct Resources {
     pub is_compaction_behind: bool,
     /// Whether peers have failed to connect to the advertised address.
     pub is_unreachable: bool,
+    /// Whether a peer has connected to that address since the start and since the last such failure.
+    pub is_address_confirmed: bool,
 }
 
 impl Default for Resources {
@@ -101,6 +103,7 @@ impl Default for Resources {
             max_disk_data_bytes: u64::MAX,
             is_compaction_behind: false,
             is_unreachable: false,
+            is_address_confirmed: true,
         }
     }
 }

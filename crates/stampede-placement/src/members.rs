@@ -102,6 +102,12 @@ impl<'a> Members<'a> {
             && !self.partition.route.replicas.contains(&target.info.id)
     }
 
+    /// Returns whether `target` can have a link to each member but `removed`. One end must accept it.
+    fn can_connect_target(self, removed: ServerId, target: &Server) -> bool {
+        target.accepts_connections()
+            || self.iterate_others(removed).all(Server::accepts_connections)
+    }
+
     /// Returns whether `target` may replace `removed` now, in a paced copy.
     pub fn can_replace(self, removed: ServerId, target: &Server) -> bool {
         target.has_copy_capacity()
@@ -117,6 +123,7 @@ impl<'a> Members<'a> {
             let mut candidates = (self.cluster.servers.values()).filter(|target| {
                 target.can_take_required_copy(self.cluster.now)
                     && self.can_store_copy(target)
+                    && self.can_connect_target(removed, target)
                     && self.is_zone_allowed(removed, target)
             });
             let can_start = self.iterate_others(removed).all(Server::has_copy_capacity)
@@ -162,6 +169,7 @@ impl<'a> Members<'a> {
                 && target.is_available(now)
                 && !target.is_out_of_memory()
                 && target.has_copy_capacity()
+                && self.can_connect_target(lost, target)
                 && self.can_store_copy(target)
                 && self.is_zone_allowed(lost, target)
         })?;

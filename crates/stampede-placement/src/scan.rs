@@ -2,9 +2,10 @@
 //!
 //! Each step visits a bounded number of partitions, so no turn of the planner is long.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stampede_protocol::admin::layout::DEFAULT_SCATTER_WIDTH;
+use stampede_protocol::admin::layout::{DEFAULT_SCATTER_WIDTH, compute_zone_limit};
 use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::control::{Command, CommandAction};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -51,11 +52,10 @@ const MAX_RELIEF_SHARE_RATIO: f64 = 0.97;
 
 /// The averages over the servers that can take copies, for one step.
 struct Shares {
-    mean_weight: i64,
     mean_request_rate: f32,
     /// The primaries per worker.
     mean_primary_share: f32,
-    /// The lightest servers, if any server is far from the mean.
+    /// The servers that are furthest below their even weights, if any server is far from its own.
     receivers: Vec<ServerId>,
 }
 
@@ -175,30 +175,50 @@ fn compute_shares(cluster: &mut Cluster) -> Shares {
         |server: &&Server| server.totals.replica_count == 0 && now < server.avoided_until;
     let sharing =
         cluster.servers.values().filter(|server| server.can_take_copy(now) || is_joining(server));
-    let worker_counts: Vec<_> = sharing.map(|server| f32::from(server.info.worker_count)).collect();
+    let worker_counts: Vec<_> =
+        sharing.clone().map(|server| f32::from(server.info.worker_count)).collect();
+    let mut zones = BTreeMap::<_, Vec<_>>::new();
+    sharing.for_each(|server| zones.entry(&server.info.zone).or_default().push(server.info.id));
+    let zones = zones.into_values().collect();
+    set_even_weights(cluster, zones);
     let servers = cluster.servers.values_mut();
     let mut usable: Vec<_> = servers.filter(|server| server.can_take_copy(now)).collect();
     let total_weight: i64 = usable.iter().map(|server| server.totals.weight).sum();
     let copy_count = usable.iter().map(|server| server.totals.replica_count).sum::<i64>();
-    let mean_weight = total_weight / worker_counts.len().max(1) as i64;
     let copy_weight = total_weight / copy_count.max(1);
     let mut is_uneven = false;
     for server in &mut usable {
-        // Filling starts well below the mean and continues up to it.
-        let tolerance = if server.is_filling { 0 } else { mean_weight / 10 + 2 * copy_weight };
-        let weight = server.totals.weight;
-        server.is_filling = weight == 0 || weight < mean_weight - tolerance;
-        is_uneven |= server.is_filling || is_overfilled(server, mean_weight);
+        // Filling starts well below the even weight and continues up to it.
+        let (weight, even_weight) = (server.totals.weight, server.even_weight);
+        let tolerance = if server.is_filling { 0 } else { even_weight / 10 + 2 * copy_weight };
+        server.is_filling = weight == 0 || weight < even_weight - tolerance;
+        is_uneven |= server.is_filling || is_overfilled(server);
     }
     let workers = usable.iter().flat_map(|server| &server.workers);
     let request_rate: f32 = workers.map(|worker| worker.request_rate).sum();
     usable.retain(|server| is_uneven && server.has_copy_capacity() && !server.is_saturated());
-    usable.sort_by_key(|server| server.totals.weight);
+    usable.sort_by_key(|server| server.totals.weight - server.even_weight);
     Shares {
-        mean_weight,
         mean_request_rate: request_rate / cluster.partitions.len() as f32,
         mean_primary_share: cluster.partitions.len() as f32 / worker_counts.iter().sum::<f32>(),
         receivers: usable.iter().take(RECEIVER_COUNT).map(|server| server.info.id).collect(),
+    }
+}
+
+/// Divides the weight of the servers of `zones` among them, up to the zone limit for each zone.
+fn set_even_weights(cluster: &mut Cluster, mut zones: Vec<Vec<ServerId>>) {
+    let weights = zones.iter().flatten().map(|id| cluster.servers[id].totals.weight);
+    let (mut server_count, mut weight) = (weights.clone().count() as i64, weights.sum::<i64>());
+    let mean_weight = weight / server_count.max(1);
+    cluster.servers.values_mut().for_each(|server| server.even_weight = mean_weight);
+    let max_zone_weight = weight * compute_zone_limit(zones.len()) as i64 / REPLICA_COUNT as i64;
+    zones.sort_by_key(Vec::len);
+    for zone in zones.iter().rev() {
+        let zone_size = zone.len() as i64;
+        let even_weight = (weight / server_count).min(max_zone_weight / zone_size);
+        zone.iter().for_each(|&id| cluster.get_server_mut(id).even_weight = even_weight);
+        weight -= even_weight * zone_size;
+        server_count -= zone_size;
     }
 }
 
@@ -273,8 +293,8 @@ fn plan_zone_correction(members: Members) -> Option<PlannedMove> {
 /// Every such move narrows the gap between two servers, so a sequence of them ends.
 fn plan_even_copy(members: Members, shares: &Shares) -> Option<PlannedMove> {
     let Members { cluster, partition } = members;
-    let min_gap = partition.weight * 3 / 2 + shares.mean_weight / 50;
     let choose_source = |target: &Server| {
+        let min_gap = partition.weight * 3 / 2 + target.even_weight / 50;
         let is_suitable = |source: &&Server| {
             let removed = source.info.id;
             let is_within_peer_limit = || {
@@ -282,8 +302,8 @@ fn plan_even_copy(members: Members, shares: &Shares) -> Option<PlannedMove> {
                     || members.count_new_peers(removed, target) == 0
             };
             source.totals.weight - target.totals.weight > min_gap
-                && target.totals.weight < shares.mean_weight
-                && (target.is_filling || is_overfilled(source, shares.mean_weight))
+                && target.totals.weight < target.even_weight
+                && (target.is_filling || is_overfilled(source))
                 && (partition.route.primary != Some(removed)
                     || is_role_spread(members, source, target, shares))
                 && members.can_replace(removed, target)
@@ -367,8 +387,8 @@ fn find_returning_primary(cluster: &Cluster, id: PartitionId) -> Option<ServerId
     is_ready.then_some(preferred)
 }
 
-/// Returns whether `server` is above the mean by a fifth plus three of its copies.
-fn is_overfilled(server: &Server, mean_weight: i64) -> bool {
+/// Returns whether `server` is above its even weight by a fifth plus three of its copies.
+fn is_overfilled(server: &Server) -> bool {
     let copy_weight = server.totals.weight / server.totals.replica_count.max(1);
-    server.totals.weight > mean_weight + mean_weight / 5 + 3 * copy_weight
+    server.totals.weight > server.even_weight + server.even_weight / 5 + 3 * copy_weight
 }

@@ -155,7 +155,7 @@ pub struct ServerReport {
     pub activity: Activity,
     /// How often the process has taken a primary role that was not handed over.
     pub failover_count: u64,
-    /// What only a status needs.
+    /// Its reachability, and what only a status needs.
     #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: ServerDiagnostics,
     /// Whether the process started with a data directory of this cluster, instead of an empty one.
@@ -163,13 +163,15 @@ pub struct ServerReport {
     pub has_loaded_cluster_record: bool,
 }
 
-/// The observations of a server that affect no decision of the planner.
+/// A server's observations of its own process.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServerDiagnostics {
     /// The resident memory of the process, or 0 if it is unknown.
     pub resident_bytes: u64,
     /// Whether its peers have failed to connect to its advertised address.
     pub is_unreachable: bool,
+    /// Whether a peer has connected to that address since the start and since the last such failure.
+    pub is_address_confirmed: bool,
     /// The part of each [`PartitionLoad::request_rate`] that is `Schedule` requests, unless it is 0.
     pub schedule_rates: Vec<(PartitionId, f32)>,
 }

@@ -78,7 +78,7 @@ fn check_readiness(state: &ServerState) -> Result<(), NotReady> {
         return Err(NotReady::DiskFailing);
     }
     check_workers(state, |status| status.readiness)?;
-    if state.is_reachable.load(Ordering::Relaxed) { Ok(()) } else { Err(NotReady::Unreachable) }
+    if state.lock_resources().is_address_confirmed { Ok(()) } else { Err(NotReady::Unreachable) }
 }
 
 fn check_workers(

@@ -160,11 +160,11 @@ async fn start_threads(
         dial_limiter: Default::default(),
         callbacks: Default::default(),
         proxy_dials: Default::default(),
-        is_reachable: Default::default(),
         full_queue_count: Default::default(),
         guest_queue: Default::default(),
         is_out_of_memory: Default::default(),
-        resources: Default::default(),
+        resources: stampede_core::Resources { is_address_confirmed: false, ..Default::default() }
+            .into(),
         is_stopping: Default::default(),
         proxy_count: Default::default(),
         refused_handshake_count: Default::default(),

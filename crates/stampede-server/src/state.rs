@@ -79,8 +79,6 @@ pub(crate) struct ServerState {
     pub dial_limiter: DialLimiter,
     pub callbacks: Callbacks,
     pub proxy_dials: ProxyDials,
-    /// Whether peers can connect to the advertised address.
-    pub is_reachable: AtomicBool,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,
     /// Runs tasks on the control thread.

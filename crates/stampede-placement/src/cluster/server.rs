@@ -48,6 +48,8 @@ pub(crate) struct Server {
     pub failover_count: u64,
     pub diagnostics: ServerDiagnostics,
     pub totals: Totals,
+    /// The weight that it would have if the copies were as even as the zone rule allows.
+    pub even_weight: i64,
     /// Whether it fell well below its share of the copies and has not reached that share since.
     pub is_filling: bool,
     /// It receives no automatic move before this time, because it is new or one has failed.
@@ -131,12 +133,20 @@ impl Server {
             && !self.is_stopping()
     }
 
-    /// Returns whether an automatic move may give it a copy.
-    pub fn can_take_copy(&self, now: Timestamp) -> bool {
-        self.can_take_required_copy(now) && !self.slowness.is_slow(now)
+    /// Returns whether a peer has connected to its advertised address.
+    pub fn accepts_connections(&self) -> bool {
+        self.diagnostics.is_address_confirmed
     }
 
-    /// Like [`Self::can_take_copy`], for a lost or drained copy, which a slow server may take too.
+    /// Returns whether an automatic move may give it a copy.
+    pub fn can_take_copy(&self, now: Timestamp) -> bool {
+        self.can_take_required_copy(now)
+            && !self.slowness.is_slow(now)
+            && self.accepts_connections()
+    }
+
+    /// Like [`Self::can_take_copy`], for a lost or drained copy, which a slow or unreachable server
+    /// may take too.
     pub fn can_take_required_copy(&self, now: Timestamp) -> bool {
         self.is_usable(now) && !self.is_out_of_memory()
     }

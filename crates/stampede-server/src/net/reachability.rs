@@ -2,7 +2,6 @@
 //! show that, because it also works over the connections that this server has dialed.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
@@ -20,7 +19,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// One refusal may be the fault of that peer or of one link.
 const MIN_REFUSAL_COUNT: u32 = 2;
 
-/// Maintains [`ServerState::is_reachable`]. After each failure it asks the next peer.
+/// Maintains the reachability in [`ServerState::resources`]. After each failure it asks the next peer.
 pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
     let (mut peer_index, mut failure_count, mut refusal_count) = (0, 0, 0);
     loop {
@@ -30,8 +29,7 @@ pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
         };
         let probe = Probe::CheckAddress(state.get_identity());
         let Err(error) = send_probe(&state, &address, probe, HANDSHAKE_TIMEOUT).await else {
-            state.is_reachable.store(true, Ordering::Relaxed);
-            state.lock_resources().is_unreachable = false;
+            record_reachability(&state, true);
             (failure_count, refusal_count) = (0, 0);
             sleep(CHECK_INTERVAL).await;
             continue;
@@ -39,8 +37,7 @@ pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
         if matches!(error, HandshakeError::Refused(_)) {
             refusal_count += 1;
             if refusal_count == MIN_REFUSAL_COUNT {
-                state.is_reachable.store(false, Ordering::Relaxed);
-                state.lock_resources().is_unreachable = true;
+                record_reachability(&state, false);
                 tracing::warn!(%error, "peers cannot connect; check --advertise-host and firewalls");
             }
         }
@@ -48,6 +45,11 @@ pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
         failure_count += 1;
         wait_for_backoff(failure_count, CHECK_INTERVAL).await;
     }
+}
+
+fn record_reachability(state: &ServerState, is_reachable: bool) {
+    let mut resources = state.lock_resources();
+    (resources.is_address_confirmed, resources.is_unreachable) = (is_reachable, !is_reachable);
 }
 
 fn get_peer_address(state: &ServerState, peer_index: usize) -> Option<String> {

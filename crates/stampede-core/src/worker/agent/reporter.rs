@@ -324,6 +324,7 @@ impl Reporter {
             diagnostics: ServerDiagnostics {
                 resident_bytes: environment.turn.resources.resident_bytes,
                 is_unreachable: environment.turn.resources.is_unreachable,
+                is_address_confirmed: environment.turn.resources.is_address_confirmed,
                 schedule_rates,
             },
             has_loaded_cluster_record: self.has_loaded_cluster_record,

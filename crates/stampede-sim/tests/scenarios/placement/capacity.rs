@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_core::Resources;
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::id::ServerId;
 use stampede_sim::{Options, Simulation};
 
@@ -101,4 +102,23 @@ fn repair_of_a_zone_stops_only_for_lack_of_space_and_resumes_with_more() {
         let is_blocked = status.problems.iter().any(|problem| problem.advice.contains("blocked"));
         assert_eq!(is_blocked, !is_sufficient, "{:?}", status.problems);
     }
+}
+
+#[test]
+fn servers_of_a_small_zone_share_its_copies() {
+    let options = Options { partition_count: 64, zone_count: 3, ..Options::new(1, 12) };
+    let mut simulation = Simulation::new(options);
+    for server in [6, 9, 12].map(ServerId) {
+        simulation.call_planner(PlannerRequest::SetDraining(server, true)).unwrap();
+    }
+    simulation.wait_until("server 3 has all copies of its zone", |simulation| {
+        count_replicas(simulation, ServerId(3)).1 == 64
+    });
+    simulation.call_planner(PlannerRequest::SetDraining(ServerId(6), false)).unwrap();
+    simulation.run_for(Duration::from_secs(90));
+    let copy_counts = [3, 6].map(|id| count_replicas(&simulation, ServerId(id)).1);
+    assert!(copy_counts[0].abs_diff(copy_counts[1]) <= 4, "{copy_counts:?}");
+    let move_count = simulation.count_marks("joint configuration entered");
+    simulation.run_for(Duration::from_secs(30));
+    assert_eq!(simulation.count_marks("joint configuration entered"), move_count);
 }

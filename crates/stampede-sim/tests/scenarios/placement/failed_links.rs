@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use stampede_core::Resources;
 use stampede_protocol::admin::status::ServerState;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_sim::Options;
+use stampede_sim::{Options, Simulation};
 
 use crate::support::{HOME, create_cluster};
 
@@ -41,4 +42,30 @@ fn target_that_cannot_reach_a_backup_copies_from_the_primary() {
         simulation.disconnect(ServerId(4), backup);
         simulation.migrate(HOME, ServerId(4));
     }
+}
+
+#[test]
+fn servers_that_accept_no_connection_take_only_repairs_and_share_no_partition() {
+    let mut simulation = Simulation::new(Options { partition_count: 16, ..Options::new(1, 3) });
+    let new_servers = [(); 2].map(|()| {
+        let server = simulation.add_server(1);
+        simulation.wait_until("the server runs", |simulation| {
+            simulation.iterate_workers(server).next().is_some()
+        });
+        let resources = Resources { is_address_confirmed: false, ..Resources::default() };
+        simulation.set_resources(server, resources);
+        server
+    });
+    for (killed_server, expected_count) in [(None, 0), (Some(1), 1), (Some(2), 1)] {
+        killed_server.into_iter().for_each(|id| simulation.kill_server(ServerId(id)));
+        simulation
+            .run_for(simulation.get_options().settings.repair_delay + Duration::from_secs(10));
+        for partition in simulation.list_partitions() {
+            let members = simulation.get_members(partition);
+            let new_count = members.iter().filter(|member| new_servers.contains(member)).count();
+            assert_eq!(new_count, expected_count, "{members:?} after killing {killed_server:?}");
+        }
+    }
+    new_servers.into_iter().for_each(|id| simulation.set_resources(id, Resources::default()));
+    simulation.wait_until_healthy();
 }
