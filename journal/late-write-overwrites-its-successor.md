@@ -45,4 +45,6 @@ once a read has found no input after it (`expired_key_refuses_a_pipelined_reques
 than its keys' retention gets 504 and must reconnect. A pipelined request that the network delivers only after that response is the same input as a new one.
 
 The check of this fix showed that 2 to 5% of immediate resends got 504 under a retention of one second, before it too: the stall detector's resolution is half of that.
-A used key now runs for the rest of its retention while a quarter remains (`resolution_of_the_stall_detector_refuses_no_resend`).
+A first fix accepted delays up to three quarters of the retention. A model tester then had a resend commit twice in a paused server, because the key was already old when it was sent.
+A used key now runs for the rest of its row's lifetime while a quarter of the retention remains (`delayed_write_ends_before_its_key_expires`, and
+`expired_key_refuses_a_resend_from_the_first_half_of_its_retention`).

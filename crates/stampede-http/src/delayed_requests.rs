@@ -42,28 +42,34 @@ pub(crate) async fn check_write(
         Ok(timeout)
     } else if max_delay <= retention / 2 {
         Ok(timeout.min(retention - max_delay))
-    } else if max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD
-        && !Box::pin(is_recently_used(gateway, key, Some(timeout))).await?
-    {
-        Ok(timeout.min(retention))
+    } else if max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD {
+        let lifetime = Box::pin(fetch_key_lifetime(gateway, key, Some(timeout))).await?;
+        let lifetime = lifetime.map(|lifetime| lifetime.min(retention.saturating_sub(max_delay)));
+        let max_timeout = compute_max_timeout(lifetime, retention, start.elapsed());
+        Ok(timeout.min(max_timeout.ok_or_else(|| create_delay_error(max_delay))?))
     } else {
-        let remaining = compute_remaining_retention(retention, max_delay + start.elapsed());
-        Ok(timeout.min(remaining.ok_or_else(|| create_delay_error(max_delay))?))
+        Err(create_delay_error(max_delay))
     }
 }
 
-/// Returns the time for which a resend within `max_delay` is certain to keep its key, unless that is too
-/// short for a timeout.
-fn compute_remaining_retention(retention: Duration, max_delay: Duration) -> Option<Duration> {
-    retention.checked_sub(max_delay).filter(|&remaining| remaining >= retention / 4)
+/// Returns the time for which a key that had `lifetime` at most `elapsed` ago cannot expire, unless that
+/// is too short for a timeout.
+fn compute_max_timeout(
+    lifetime: Option<Duration>,
+    retention: Duration,
+    elapsed: Duration,
+) -> Option<Duration> {
+    let Some(lifetime) = lifetime else { return Some(retention) };
+    lifetime.checked_sub(elapsed).filter(|&remaining| remaining >= retention / 4)
 }
 
-/// Returns whether `key` has expired within [`KEY_GRACE_PERIOD`], or has a row, which may expire at any time.
-async fn is_recently_used(
+/// Returns the remaining lifetime of `key`, which is zero if it has expired within [`KEY_GRACE_PERIOD`], or
+/// `None` if it is unused.
+async fn fetch_key_lifetime(
     gateway: &Gateway,
     key: &IdempotencyKey,
     timeout: Option<Duration>,
-) -> Result<bool, Error> {
+) -> Result<Option<Duration>, Error> {
     let (row_key, mut get) = (key.get_row_key(), Transaction::new());
     let partition = PartitionId::from_key(row_key.key, gateway.client.get_partition_count().await?);
     get.get(row_key);
@@ -72,7 +78,8 @@ async fn is_recently_used(
     if let ResponseBody::Transaction(TransactionResponse::Committed { results }) = response.decode()
         && let Ok(report) = decode::<KeyReport>(results)
     {
-        return Ok(report.has_expired_commit || report.row.is_some());
+        let ttl_ms = report.has_expired_commit.then_some(0).or(report.row.map(|row| row.ttl_ms));
+        return Ok(ttl_ms.map(Duration::from_millis));
     }
     Err(Error::new(
         ErrorCode::Unavailable,
@@ -83,12 +90,16 @@ async fn is_recently_used(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stall_detector::TICK_INTERVAL;
 
     #[test]
-    fn resolution_of_the_stall_detector_refuses_no_resend() {
-        let (retention, max_delay) = (Duration::from_secs(1), TICK_INTERVAL + TICK_INTERVAL / 10);
-        assert_eq!(compute_remaining_retention(retention, max_delay), Some(retention - max_delay));
-        assert!(compute_remaining_retention(retention, retention).is_none());
+    fn delayed_write_ends_before_its_key_expires() {
+        let (retention, elapsed) = (Duration::from_secs(1), Duration::from_millis(10));
+        for (lifetime_ms, expected_ms) in
+            [(None, Some(1000)), (Some(990), Some(980)), (Some(200), None), (Some(0), None)]
+        {
+            let timeout =
+                compute_max_timeout(lifetime_ms.map(Duration::from_millis), retention, elapsed);
+            assert_eq!(timeout, expected_ms.map(Duration::from_millis));
+        }
     }
 }

@@ -20,11 +20,7 @@ async fn expired_key_refuses_a_pipelined_request() {
 async fn assert_delayed_write_refused(is_pipelined: bool) {
     let cluster = TestCluster::start().await;
     let (http, client) = (HttpClient::connect(&cluster, 0).await, cluster.connect().await);
-    let mut socket = TcpStream::connect(&http.address).await.unwrap();
-    let host = &http.address;
-    let probe = format!("GET /healthz HTTP/1.1\r\nHost: {host}\r\n\r\n");
-    socket.write_all(probe.as_bytes()).await.unwrap();
-    socket.read_u8().await.unwrap();
+    let (host, mut socket) = (&http.address, connect_socket(&http.address).await);
     let body = json!({"idempotency_key": "cart", "key_scope": "ada", "key_retention_ms": 1000,
         "timeout_ms": 30_000, "operations": [
         {"op": "update", "table": "counters", "key": "ada", "add": {"count": 1}},
@@ -38,15 +34,9 @@ async fn assert_delayed_write_refused(is_pipelined: bool) {
     .await;
 
     let count = read_counter(&client, "ada").await.unwrap();
-    let (text, mut response) = (body.to_string(), String::new());
-    let request = format!(
-        "POST {TRANSACTIONS} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\
-         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{text}",
-        text.len()
-    );
-    let request = if is_pipelined { probe + &request } else { request };
-    socket.write_all(request.as_bytes()).await.unwrap();
-    socket.read_to_string(&mut response).await.unwrap();
+    let request = format_write(host, &body);
+    let request = if is_pipelined { format_probe(host) + &request } else { request };
+    let response = send_request(&mut socket, &request).await;
     assert!(response.contains("HTTP/1.1 504"), "{response}");
     assert_eq!(read_counter(&client, "ada").await, Ok(count));
     wait_until("the key has been reused", async || {
@@ -61,4 +51,53 @@ async fn retention_of_zero_is_invalid() {
     let operations = json!([{"op": "delete", "table": "t", "key": "k"}]);
     let body = json!({"idempotency_key": "a", "key_retention_ms": 0, "operations": operations});
     assert_eq!(HttpClient::connect(&cluster, 0).await.post(TRANSACTIONS, body).await.0, 400);
+}
+
+#[tokio::test]
+async fn expired_key_refuses_a_resend_from_the_first_half_of_its_retention() {
+    let cluster = TestCluster::start().await;
+    let (http, client) = (HttpClient::connect(&cluster, 0).await, cluster.connect().await);
+    let body = json!({"idempotency_key": "cart", "key_scope": "ada", "key_retention_ms": 16_000,
+        "operations": [
+        {"op": "update", "table": "counters", "key": "ada", "add": {"count": 1}},
+        {"op": "put", "table": "resend_timers", "key": "ada", "row": {}, "ttl_ms": 7900},
+    ]});
+    let is_committed = async || http.post(TRANSACTIONS, body.clone()).await.0 == 200;
+    wait_until("the request has committed", is_committed).await;
+    wait_until("the resend is due", async || {
+        matches!(client.get(("resend_timers", "ada")).await, Ok(None))
+    })
+    .await;
+    let mut socket = connect_socket(&http.address).await;
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    send_request(&mut socket, &format_write(&http.address, &body)).await;
+    assert_eq!(read_counter(&client, "ada").await, Ok(1));
+}
+
+fn format_probe(host: &str) -> String {
+    format!("GET /healthz HTTP/1.1\r\nHost: {host}\r\n\r\n")
+}
+
+fn format_write(host: &str, body: &serde_json::Value) -> String {
+    let text = body.to_string();
+    format!(
+        "POST {TRANSACTIONS} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{text}",
+        text.len()
+    )
+}
+
+/// Returns a connection that has had a response.
+async fn connect_socket(host: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(host).await.unwrap();
+    socket.write_all(format_probe(host).as_bytes()).await.unwrap();
+    socket.read_u8().await.unwrap();
+    socket
+}
+
+async fn send_request(socket: &mut TcpStream, request: &str) -> String {
+    let mut response = String::new();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
 }
