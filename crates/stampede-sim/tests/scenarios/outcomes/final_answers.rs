@@ -128,3 +128,12 @@ fn answer_is_recorded_although_the_key_reserve_is_exhausted() {
     call_home(&mut simulation, TransactionRequest::RecordKeyLoss);
     assert!(is_aborted(&mut simulation, "failed", sent_unix_us));
 }
+
+#[test]
+#[should_panic(expected = "a later answer")]
+fn answer_is_unchanged_after_an_import_for_a_client_whose_clock_is_behind() {
+    assert_answers_unchanged(|simulation| {
+        call_home(simulation, TransactionRequest::RecordImport);
+        simulation.restart_client(2, -10_000_000);
+    });
+}
