@@ -13,7 +13,10 @@ Test: `reads_above_the_reservation_limit_do_not_starve_beside_a_writer`, which f
 Such a transaction retried until its timeout, and then reported `conflict`, because each failed commit names only one outdated read.
 
 The client now compares the versions that consecutive attempts have read, and prefers the reads that changed most often. Once those that have changed
-twice exceed the limit in one partition, it fails with `limit_exceeded`. One change is not enough, since a single bulk update would then fail a
+twice exceed the limit in one partition, it fails at once, with a message that names the limit. One change is not enough, since a single bulk update would then fail a
 transaction whose retry commits.
 
-Tests: `large_transactions::changing_reads` (3 attempts instead of 24). Cost: a transaction that would have committed once the writers paused now fails.
+Tests: `large_transactions::changing_reads` (3 attempts instead of 24). Cost: a transaction that would have committed once the writers paused now needs a resend.
+
+The first version failed with `limit_exceeded`. A model tester showed that this was recorded under the idempotency key, so a resend failed on an idle cluster too.
+The code is `conflict` again, which leaves the key open.

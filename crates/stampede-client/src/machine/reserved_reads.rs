@@ -62,7 +62,8 @@ pub(super) fn select_reserved_reads(
                 "reads of {byte_count} bytes in one partition keep changing, and exceed the limit of \
                  {MAX_EXAMINED_BYTES} bytes that a retry can reserve"
             );
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
+            // The writers may pause, so this must not become the answer of an idempotency key.
+            return Err(Error::new(ErrorCode::Conflict, message));
         }
         reads.sort_by_cached_key(|(read, _, byte_count)| {
             let ReadChanges { has_failed_check, change_count, .. } = history[read.bytes];
