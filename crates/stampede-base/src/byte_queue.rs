@@ -118,6 +118,12 @@ impl<T: Copy> ByteQueue<T> {
         prefetch_elements(&self.bytes, self.bytes.len(), byte_count);
     }
 
+    /// Returns the memory of the queue, used or not.
+    #[inline]
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.bytes.capacity() + self.items.capacity() * size_of::<(T, usize)>()
+    }
+
     /// Removes all items.
     #[inline]
     pub fn clear(&mut self) {

@@ -9,6 +9,9 @@ use crate::{SendPolicy, Urgency};
 
 /// The capacity that a buffer keeps between writes.
 const MAX_IDLE_CAPACITY_BYTES: usize = 1 << 20;
+/// The queues after this many keep less, because there can be one for each client.
+const LARGE_QUEUE_COUNT: usize = 16;
+const SMALL_CAPACITY_BYTES: usize = 64 << 10;
 /// A scan of this many queues is faster than a hash lookup.
 const SCANNED_COUNT: usize = 4;
 
@@ -103,10 +106,29 @@ impl<K: Copy + Eq + Hash> SendQueues<K> {
                 kept_count += 1;
             }
         }
+        for queue in self.queues[..self.indexes.len()].iter_mut().skip(LARGE_QUEUE_COUNT) {
+            queue.frames.shrink_to(SMALL_CAPACITY_BYTES.max(2 * queue.frames.len()));
+        }
         if kept_count < self.indexes.len() {
             self.indexes.clear();
             self.indexes.extend(self.queues[..kept_count].iter().map(|queue| queue.key).zip(0..));
         }
         deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_queues_keep_the_capacity_of_a_large_response() {
+        let mut queues = SendQueues::default();
+        for key in 0..200 {
+            queues.get_queue(key).frames.reserve(MAX_IDLE_CAPACITY_BYTES);
+        }
+        queues.write_due_output(&mut SendPolicy::default(), Timestamp(1_000_000), |_, _| {});
+        let capacity_bytes: usize = queues.queues.iter().map(|queue| queue.frames.capacity()).sum();
+        assert!(capacity_bytes < 32 << 20, "the queues keep {capacity_bytes} bytes");
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::memory::read_resident_bytes;
 use crate::state::ServerState;
 use crate::system::read_process_cpu_time;
+use crate::worker::Message;
 
 /// `mi_option_purge_delay`, which the bindings do not name.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
@@ -36,6 +37,13 @@ pub(crate) fn postpone_purging() {
     unsafe { mi_option_set(PURGE_DELAY_OPTION, MAX_PURGE_DELAY.as_millis() as _) };
 }
 
+/// Gives up the empty pages of this thread, which no other thread can purge.
+#[expect(unsafe_code, reason = "mimalloc has no safe wrapper for a collection")]
+pub(crate) fn release_empty_pages() {
+    // SAFETY: any thread may collect at any time.
+    unsafe { mi_collect(false) };
+}
+
 /// Returns free memory whenever the server has little load or little memory.
 #[expect(unsafe_code, reason = "mimalloc has no safe wrapper for a collection")]
 pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
@@ -54,6 +62,8 @@ pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
         if read_process_cpu_time() - start_cpu_time < IDLE_CPU_TIME
             || read_resident_bytes().is_none_or(|resident_bytes| resident_bytes > scarce_bytes)
         {
+            // The next purge returns those pages.
+            state.broadcast_message(|| Message::ReleasePages);
             // SAFETY: any thread may collect at any time.
             unsafe { mi_collect(true) };
         }

@@ -10,6 +10,11 @@ use crate::{Origin, RequestSource};
 const KEPT_BUFFER_COUNT: usize = 4;
 /// The buffers that wait for a batch to their sender.
 const MAX_RETURNED_BUFFER_COUNT: usize = 32;
+/// All spare buffers of a server share this. Their number grows with the square of the worker count.
+const SERVER_SPARE_BYTES: usize = 64 << 20;
+/// The bounds on the share of one buffer.
+const MIN_SPARE_BUFFER_BYTES: usize = 4 << 10;
+const MAX_SPARE_BUFFER_BYTES: usize = 128 << 10;
 
 /// What the receiving worker does with frames.
 #[derive(Clone, Copy, Debug)]
@@ -57,12 +62,18 @@ pub(crate) struct LocalBatches {
     /// Indexed by worker. This worker's own element holds the frames that it sends to itself.
     batches: Vec<LocalFrames>,
     spare_buffers: Vec<ByteQueue<LocalAction>>,
+    /// A buffer with more capacity is not reused.
+    max_buffer_bytes: usize,
 }
 
 impl LocalBatches {
     pub fn new(worker_index: u16, worker_count: u16) -> Self {
         let batches = (0..worker_count).map(|_| LocalFrames::default()).collect();
-        Self { worker_index, batches, spare_buffers: Vec::new() }
+        let buffer_count =
+            (KEPT_BUFFER_COUNT + MAX_RETURNED_BUFFER_COUNT) * usize::from(worker_count).pow(2);
+        let max_buffer_bytes = (SERVER_SPARE_BYTES / buffer_count)
+            .clamp(MIN_SPARE_BUFFER_BYTES, MAX_SPARE_BUFFER_BYTES);
+        Self { worker_index, batches, spare_buffers: Vec::new(), max_buffer_bytes }
     }
 
     #[inline]
@@ -111,12 +122,58 @@ impl LocalBatches {
     pub fn recycle_batch(&mut self, mut batch: LocalFrames) {
         batch.frames.clear();
         self.spare_buffers.append(&mut batch.returned_buffers);
+        if batch.frames.get_capacity_bytes() > self.max_buffer_bytes {
+            return;
+        }
         let has_surplus = self.spare_buffers.len() >= KEPT_BUFFER_COUNT * self.get_worker_count();
         let returned = &mut self.batches[usize::from(batch.sender_index)].returned_buffers;
         if !has_surplus {
             self.spare_buffers.push(batch.frames);
         } else if returned.len() < MAX_RETURNED_BUFFER_COUNT {
             returned.push(batch.frames);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a burst of batches of `frame_bytes` between all workers. Returns the memory that they keep.
+    fn measure_spare_bytes(worker_count: u16, frame_bytes: usize) -> usize {
+        let mut workers =
+            Vec::from_iter((0..worker_count).map(|index| LocalBatches::new(index, worker_count)));
+        let (action, mut batches) = (LocalAction::Respond(0), Vec::new());
+        for sender in &mut workers {
+            for receiver_index in (0..40).flat_map(|_| 0..worker_count) {
+                sender.push_frames(receiver_index, action, |buffer| buffer.reserve(frame_bytes));
+                batches.push((receiver_index, sender.take_batch(receiver_index).unwrap()));
+            }
+        }
+        for (receiver_index, batch) in batches {
+            workers[usize::from(receiver_index)].recycle_batch(batch);
+        }
+        let buffers = workers.iter().flat_map(|worker| {
+            worker
+                .batches
+                .iter()
+                .flat_map(|batch| &batch.returned_buffers)
+                .chain(&worker.spare_buffers)
+        });
+        buffers.map(ByteQueue::get_capacity_bytes).sum()
+    }
+
+    #[test]
+    fn spare_buffers_of_all_workers_share_one_budget() {
+        for worker_count in [2, 4, 8] {
+            assert!(measure_spare_bytes(worker_count, 2 << 10) > 0, "no small buffer is reused");
+            for frame_bytes in [20 << 10, 100 << 10, 500 << 10] {
+                let spare_bytes = measure_spare_bytes(worker_count, frame_bytes);
+                assert!(
+                    spare_bytes <= SERVER_SPARE_BYTES,
+                    "{worker_count} workers keep {spare_bytes} bytes"
+                );
+            }
         }
     }
 }

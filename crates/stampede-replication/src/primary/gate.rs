@@ -49,6 +49,10 @@ pub struct HeldTrace {
     pub partition: PartitionId,
 }
 
+/// The capacity that an empty gate keeps between rounds, and for good. A server holds thousands of gates.
+const MAX_BUSY_CAPACITY_BYTES: usize = 128 << 10;
+pub(super) const MAX_IDLE_CAPACITY_BYTES: usize = 8 << 10;
+
 /// The held outputs of one primary, oldest first. Dropping the gate drops them.
 #[derive(Default)]
 pub struct OutputGate {
@@ -92,6 +96,7 @@ impl OutputGate {
                 }
             },
         );
+        self.release_memory(MAX_BUSY_CAPACITY_BYTES);
         while let Some(held) = self.traces.pop_front_if(|held| quorum.has_reached(held.condition)) {
             context.turn.metrics.finish_trace(
                 held.trace,
@@ -156,6 +161,14 @@ impl OutputGate {
         self.outputs.get_byte_count()
     }
 
+    /// Frees the buffers if they are empty and larger than `max_bytes`.
+    #[inline]
+    pub fn release_memory(&mut self, max_bytes: usize) {
+        if self.outputs.get_capacity_bytes() > max_bytes && self.is_empty() {
+            self.outputs = ByteQueue::default();
+        }
+    }
+
     /// Drops the outputs, and returns the clients that wait for any of them.
     pub fn into_clients(self) -> BTreeSet<ClientHandle> {
         let get_client = |(output, _): (HeldOutput, _)| match output.destination {
@@ -166,7 +179,13 @@ impl OutputGate {
     }
 
     /// Panics unless the oldest and the newest output are in order, and reaching `limit` releases both.
+    /// An empty gate must also have freed its large buffers.
     pub fn check_invariants(&self, limit: Quorum) {
+        let capacity_bytes = self.outputs.get_capacity_bytes();
+        assert!(
+            !self.is_empty() || capacity_bytes <= MAX_BUSY_CAPACITY_BYTES,
+            "an empty gate keeps {capacity_bytes} bytes"
+        );
         let mut conditions = self.outputs.iterate().map(|(output, _)| output.condition);
         let oldest = conditions.next().unwrap_or(limit);
         let conditions = [oldest, conditions.next_back().unwrap_or(limit), limit];

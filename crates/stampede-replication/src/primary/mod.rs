@@ -340,6 +340,7 @@ impl Primary {
 
     /// Repeats unacknowledged rounds and requests for images, and keeps idle followers informed.
     pub fn handle_timeout(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
+        self.gate.release_memory(gate::MAX_IDLE_CAPACITY_BYTES);
         self.abandon_failed_handover(copy.get_partition(), context);
         let round = self.schedule.get_round();
         self.tracker.request_images(round, copy, context);

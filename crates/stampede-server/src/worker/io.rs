@@ -107,6 +107,7 @@ impl WorkerIo {
                 }
                 Message::PublishStatus => self.must_publish_status = true,
                 Message::Compact(compaction) => core.start_compaction(compaction),
+                Message::ReleasePages => crate::allocator::release_empty_pages(),
                 Message::BeginShutdown => core.begin_shutdown(),
                 Message::Exit => self.must_exit = true,
             }

@@ -58,6 +58,8 @@ pub(crate) enum Message {
     PublishStatus,
     /// Asks the worker to move its records out of the chunks that are evacuating.
     Compact(Arc<stampede_store::Compaction>),
+    /// Asks the worker to call [`release_empty_pages`](crate::allocator::release_empty_pages).
+    ReleasePages,
     BeginShutdown,
     Exit,
 }
