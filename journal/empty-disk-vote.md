@@ -27,3 +27,7 @@ partition to resume beside a lost disk now run `recover --trust-disks`, and stil
 **Cost.** A partition needs the operator if one copy is lost or damaged, even by one bit, and another of its servers restarts before that copy is
 rebuilt. With memory durability a crash is such a loss. Without `--id`,
 an emptied directory already needed the operator, because it got a new id.
+
+**An upgrade during a move.** A model tester stopped c14ded4 gracefully while copies moved, and 2 to 15 of 1,024 partitions then needed `recover --trust-disks`. Nothing was lost. Earlier releases
+send no such notice, so their learner is still no-state in the joint configuration. Counting it was rejected: a disk does not record which process wrote it, so it equals that of a member which
+acknowledged later commits, was emptied, and copied a deposed primary. Pause balancing and let the moves end before this upgrade.

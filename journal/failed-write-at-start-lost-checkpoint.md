@@ -16,4 +16,4 @@ If the rollback failed too, the server exited, and its checkpoint was gone when 
 The test is `rollback_keeps_the_final_checkpoint_after_a_persistent_failure_at_any_operation`.
 
 No fix is possible if the process is killed before the device returns. Any invalidation has a last write, which a device can store although it reports an error. The disk then equals that of a server
-which served and crashed, whose checkpoint must not count.
+which served and crashed, whose checkpoint must not count. The expected failure is `start_that_is_killed_before_its_rollback_keeps_the_final_checkpoint`.

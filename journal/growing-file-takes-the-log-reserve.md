@@ -12,3 +12,6 @@ saves the watermark, which replaces the manifest as the proof of the last group.
 **Tests.** `restarts_leave_no_space_to_a_growing_file`, the other tests of `reopening`, and `no_durable_batch_is_lost_in_reopened_segments`.
 
 **Cost.** A start on a full file system reads and writes up to 32 MiB more.
+
+**Open.** Checkpoints that crashes interrupt still fill the reserve, and their compaction returns space that the other program takes. That took 200 crashes with one partition of 42 MB, and 150 with two.
+A fix needs several fragments in one allocated file, which changes the format and was not tried. The expected failure is `crashes_during_one_checkpoint_leave_no_space_to_a_growing_file`.

@@ -20,7 +20,7 @@ writes again, have a budget per server. Logged bytes always pay for their share 
 Only a stalled disk is abandoned for its backlog.
 
 A log that has no file left truncates its sealed segments and continues in shorter ones. With transactions of 7 to 14 MB on a file system that another
-program has filled, servers still run out of segments and need that. Every such run ended ready, and the cause is not traced.
+program has filled, servers still run out of segments and need that. See [large transactions](#large-transactions).
 
 **Rejected.** A notice that makes primaries wait for a congested follower: one slow disk would then limit every partition that it holds.
 Enforcing a `--disk-limit` below five times the data: every cycle then cancelled the running fetch, and 4 of 1,500 random runs never recovered.
@@ -47,7 +47,7 @@ images that never end, and a compaction omits their content. While space is low,
 ready 3.1 to 3.8 s after their 100 crashes. Before the second part of the fix, one with 256 partitions took 2.5 s, and two with 1 and 4 did not start.
 
 **Limit.** A directory of an earlier release has no `scratch`. If the ends of its segments and the free space cannot hold one fragment and the checkpoint of one partition, it needs
-that much space first.
+that much space first (`full_log_without_a_scratch_file_or_unused_ends_completes_a_cycle`, an expected failure). Without a free block, any rewrite would overwrite the only copy of its records.
 
 **Tests.** `log_whose_segments_fill_the_file_system_starts`, the log's `compaction` tests and `filter_selects_exactly_the_content_that_no_end_follows`.
 
@@ -79,3 +79,13 @@ was taken. After a restart the writer did not know which files were short, so it
 **Test.** `dropped_short_segments_do_not_count_as_free_space`.
 
 **Cost.** A start removes short spare files before it writes, and another program can take their space.
+
+## Large transactions
+
+**Open.** With 56 MB of data on full file systems, 200 writers whose transactions log 14 MB caused write errors in all five runs of a model developer. A copy then lagged for 3 s to over 25 s,
+and once a server exited. Transactions of 1 MB caused none.
+
+**Probable cause.** Any credit admits a whole transaction, and so does each partition without uncommitted entries. A checkpoint writes such an entry twice more, so a few exceed the margin of a cycle.
+
+**Failed attempts.** While space is low, large writes waited whenever the uncommitted bytes exceeded the credit: in one variant for all partitions, in another only for those with uncommitted entries.
+Both still had write errors in two of two runs, and the first lets a partition without a quorum stop the others.

@@ -126,6 +126,23 @@ fn failed_allocation_leaves_the_free_space_to_the_compaction() {
 }
 
 #[test]
+#[should_panic = "no checkpoint fits"]
+fn full_log_without_a_scratch_file_or_unused_ends_completes_a_cycle() {
+    let disk = create_full_disk(0);
+    disk.remove_file("scratch").unwrap();
+    for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("wal-")) {
+        let remove_unused_end = |content: &mut Vec<u8>| {
+            let length = content.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+            content.truncate(length.next_multiple_of(MemoryFileSystem::BLOCK_BYTES));
+        };
+        disk.edit_file(name, remove_unused_end).unwrap();
+    }
+    let (mut log, _, is_damaged) = replay_log(&disk);
+    assert!(!is_damaged);
+    assert_eq!(write_checkpoints(&mut log, END_NUMBER), END_NUMBER, "no checkpoint fits");
+}
+
+#[test]
 fn scratch_file_is_allocated_when_space_returns() {
     let disk = create_full_disk(0);
     disk.remove_file("scratch").unwrap();
@@ -185,6 +202,16 @@ fn damage_before_or_after_a_compaction_is_reported() {
 
 #[test]
 fn crashes_during_one_checkpoint_do_not_fill_the_file_system() {
+    check_crashes_during_one_checkpoint(false);
+}
+
+#[test]
+#[should_panic = "no space after"]
+fn crashes_during_one_checkpoint_leave_no_space_to_a_growing_file() {
+    check_crashes_during_one_checkpoint(true);
+}
+
+fn check_crashes_during_one_checkpoint(has_growing_file: bool) {
     const PART_COUNT: u8 = 30;
     let decode_image_record = |body: &[u8]| {
         let kind = match body[0] {
@@ -215,6 +242,10 @@ fn crashes_during_one_checkpoint_do_not_fill_the_file_system() {
             complete_count
         );
         let (mut log, is_complete) = (recovery.finish().unwrap(), start_index % 38 == 0);
+        let is_growing = has_growing_file && start_index >= 4;
+        if is_growing {
+            log.reopen_last_segment(0).unwrap();
+        }
         disk.set_out_of_space(start_index >= 4);
         for part in 0..=PART_COUNT - u8::from(!is_complete) {
             let mut batch = DiskBatch { cluster_record: Some(Vec::new()), ..DiskBatch::default() };
@@ -224,10 +255,12 @@ fn crashes_during_one_checkpoint_do_not_fill_the_file_system() {
                 &(part, (part > 0).then(|| create_content(part.into()))),
             );
             append_batch(&mut log, batch);
-            assert!(
-                (0..12).any(|_| log.flush_blocking().is_ok()),
-                "no space after {start_index} crashes"
-            );
+            let is_durable = if is_growing {
+                flush_beside_growing_file(&mut log, &disk)
+            } else {
+                (0..12).any(|_| log.flush_blocking().is_ok())
+            };
+            assert!(is_durable, "no space after {start_index} crashes");
         }
         complete_count += usize::from(is_complete);
         disk.lose_power();

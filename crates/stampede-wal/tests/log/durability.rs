@@ -324,3 +324,18 @@ fn rollback_keeps_the_final_checkpoint_after_a_persistent_failure_at_any_operati
         }
     }
 }
+
+#[test]
+#[should_panic = "the checkpoint is lost"]
+fn start_that_is_killed_before_its_rollback_keeps_the_final_checkpoint() {
+    let original = MemoryFileSystem::new(0);
+    write_batches(original.clone(), false, 5).close().unwrap();
+    for operation_count in 0..100 {
+        let disk = original.duplicate();
+        disk.fail_after(operation_count);
+        if read_numbers(&disk, false).is_err() {
+            disk.set_failing(false);
+            assert_eq!(read_numbers(&disk, false).unwrap().len(), 5, "the checkpoint is lost");
+        }
+    }
+}
