@@ -35,6 +35,9 @@ A model developer found this by reading the code. The backup of a restored clust
 second restore after that moment continued below the first. The age of the backup now gives the order, for 8.9 years, if the clock of the backup was at most 30 days ahead. That margin costs
 2.6e12 more versions for each restore in a chain. The test is `restores_of_a_restored_cluster_are_ordered_for_eight_years`.
 
+The first version clamped the age. A model tester showed that a backup with a wrong time then left its restores without any order. The age now wraps instead, so a wrong time only shifts that one moment
+in 8.9 years (`restores_are_ordered_although_the_clock_of_the_backup_was_wrong`).
+
 ## A second restore after a recovery of the first
 
 A model tester restored a backup, ran `recover --trust-disks`, and restored the backup into another cluster, whose versions were 6e9 lower. No fix is possible while `recover` reuses no version with any clock:

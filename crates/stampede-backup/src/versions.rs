@@ -27,9 +27,9 @@ const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
 const MAX_CLOCK_JITTER_US: u64 = 1 << 18;
 /// The year 2112. A later clock is wrong, and would use up the versions.
 const MAX_CLOCK_US: u64 = 1 << 52;
-/// 8.9 years. It limits the indexes that a wrong time in a backup can use up.
+/// The age of a backup wraps after 8.9 years. That limits the indexes that a wrong time in a backup can use up.
 const MAX_BACKUP_AGE_US: u64 = 1 << 48;
-/// Restores stay ordered if the clock of the backup was ahead by at most this.
+/// The age does not wrap at 0 if the clock of the backup was ahead by at most this.
 const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
 
 /// Returns the first index after a recovery by `quorum`, whose highest known index is `known_index`.
@@ -53,8 +53,9 @@ pub fn choose_first_index(
     rng: &mut impl Rng,
 ) -> LogIndex {
     // After a recent skip the log is ahead of the clock, and the age of the backup gives the order.
-    let age_us = (unix_time + MAX_BACKUP_CLOCK_SKEW).saturating_sub(backup_time).as_micros();
-    let base_index = known_index.saturating_add(age_us.min(MAX_BACKUP_AGE_US.into()) as u64);
+    let age_us =
+        to_clock_us(unix_time + MAX_BACKUP_CLOCK_SKEW).wrapping_sub(to_clock_us(backup_time));
+    let base_index = known_index.saturating_add(age_us % MAX_BACKUP_AGE_US);
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
     base_index.max(to_clock_us(unix_time)).saturating_add(skipped_count)
 }
@@ -108,6 +109,18 @@ mod tests {
         let choose_on_day = |day: u64| choose_at(known_index, NOW_US + day * 86_400_000_000);
         for day in 0..8 * 366 {
             assert!(choose_on_day(day + 1) > choose_on_day(day) + 86_000_000_000, "day {day}");
+        }
+    }
+
+    #[test]
+    fn restores_are_ordered_although_the_clock_of_the_backup_was_wrong() {
+        let (known_index, rng) = (choose_at(50, NOW_US), &mut SmallRng::seed_from_u64(1));
+        for backup_time in [Duration::ZERO, BACKUP_TIME + 2 * MAX_BACKUP_CLOCK_SKEW] {
+            let [first_index, second_index] = [0, 1].map(|seconds| {
+                let unix_time = BACKUP_TIME + Duration::from_secs(seconds);
+                choose_first_index(known_index, backup_time, unix_time, rng)
+            });
+            assert!(second_index > first_index + 700_000, "backup_time {backup_time:?}");
         }
     }
 
