@@ -141,7 +141,7 @@ async fn reload_credentials(credentials: Option<Arc<Credentials>>, mut signal: S
 /// Like [`wait_for_disk_failure`], for a server that closes its log. A final checkpoint may be the only
 /// copy of the rows, so it is given up only on a signal that arrives after the disk timeout.
 async fn wait_for_close_failure(state: &ServerState, signals: &mut ShutdownSignals) -> ServerError {
-    if state.options.settings.durability == Durability::Disk || state.get_cluster().is_none() {
+    if !needs_final_checkpoint(state) {
         return wait_for_disk_failure(state).await;
     }
     let mut had_failed = false;
@@ -161,9 +161,26 @@ async fn wait_for_close_failure(state: &ServerState, signals: &mut ShutdownSigna
     }
 }
 
+/// Returns whether the rows reach the disk only when the server stops.
+fn needs_final_checkpoint(state: &ServerState) -> bool {
+    state.options.settings.durability == Durability::Memory && state.get_cluster().is_some()
+}
+
+/// Never abandons a disk that the final checkpoint needs. No commit waits for such a disk.
 async fn wait_for_disk_failure(state: &ServerState) -> ServerError {
+    let mut had_failed = false;
     loop {
-        if let Err(reason) = state.disk.check_health(state.options.disk_timeout) {
+        if needs_final_checkpoint(state) {
+            let result = state.disk.check_progress(state.options.disk_timeout);
+            if !std::mem::replace(&mut had_failed, result.is_err())
+                && let Err(reason) = result
+            {
+                tracing::error!(
+                    reason,
+                    "the disk is unusable, so a stop cannot save the rows; retrying"
+                );
+            }
+        } else if let Err(reason) = state.disk.check_health(state.options.disk_timeout) {
             return ServerError::Disk(reason);
         }
         sleep(HEALTH_CHECK_INTERVAL).await;

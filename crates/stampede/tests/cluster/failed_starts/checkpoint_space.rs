@@ -3,7 +3,7 @@
 use stampede_protocol::id::PartitionId;
 
 use super::*;
-use crate::harness::{assert_command_fails, run_on_cluster};
+use crate::harness::{TEST_TIMEOUT, assert_command_fails, run_on_cluster};
 
 #[tokio::test]
 async fn final_checkpoint_is_retried_beyond_the_disk_timeout_until_another_signal() {
@@ -25,6 +25,33 @@ async fn final_checkpoint_is_retried_beyond_the_disk_timeout_until_another_signa
         set_file_size_limit(&cluster, index, own_limit.current);
         assert!(cluster.wait_for_exit(index).await.success());
     }
+}
+
+#[tokio::test]
+async fn disk_stall_beyond_the_disk_timeout_discards_no_rows() {
+    let mut cluster = start_memory_cluster(&["--disk-timeout-ms=1000"]).await;
+    run_on_cluster(&cluster, &["balance", "pause"]).await;
+    // A server locks each file that it writes, and a new server changes the cluster record.
+    let lock_cluster_file = |index: usize| {
+        let path = cluster.get_servers()[index].data_dir.join("cluster");
+        let file = std::fs::File::options().append(true).create(true).open(path).unwrap();
+        file.lock().unwrap();
+        file
+    };
+    let locked_files = [0, 1, 2].map(lock_cluster_file);
+    cluster.add_server().unwrap();
+    for index in 0..3 {
+        let path = cluster.get_servers()[index].get_log_path();
+        let has_timed_out =
+            async || std::fs::read_to_string(&path).unwrap().contains("has not completed");
+        wait_until("the disk timeout has passed", has_timed_out).await;
+    }
+    cluster.connect().await.execute(&create_increment("key")).await.unwrap();
+    drop(locked_files);
+    cluster.wait_until_ready(TEST_TIMEOUT).await.unwrap();
+    assert!(cluster.shut_down().await.iter().all(std::process::ExitStatus::success));
+    cluster.restart_all_and_wait().await;
+    assert_eq!(read_counter(&cluster.connect().await, "key").await, Ok(2));
 }
 
 #[tokio::test]
