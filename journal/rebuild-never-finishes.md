@@ -23,3 +23,6 @@ An addition leaves a row unmarked if it was put after the start of the newest pa
 **Tests.** `image_ends_although_inserts_below_a_higher_sort_key_outpace_its_pass`, `checkpoint_completes_during_ascending_inserts_below_a_higher_sort_key` and `stampede-state/tests/image.rs`.
 
 **Cost.** A comparison for each write, and a second lookup for each skipped row. Throughput was not measured.
+
+**Still open.** A table scan has no interleaved entries. It must return an overwritten row, and no record tells when it was first inserted, so such inserts can still outpace
+its client (`scan_ends_although_inserts_below_a_higher_sort_key_outpace_it`). An export is not affected.

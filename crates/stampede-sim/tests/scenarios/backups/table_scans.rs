@@ -171,3 +171,19 @@ fn cursor_of_a_copy_that_served_an_early_scan_survives_a_move() {
     }
     assert_eq!(sort_keys.concat(), b"abc");
 }
+
+/// An expected failure: see "Known issues" in the README. A scan must return an overwritten row, and
+/// cannot distinguish it from an inserted one.
+#[test]
+#[should_panic(expected = "the scan has not ended")]
+fn scan_ends_although_inserts_below_a_higher_sort_key_outpace_it() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "z"], 60_000)).unwrap();
+    let mut cursor = Vec::new();
+    let is_complete = ["c", "d", "e", "f", "g", "h", "i"].into_iter().any(|sort_key| {
+        read_page(&mut simulation, PARTICIPANT, &mut cursor);
+        simulation.execute(1, &create_large_puts(&simulation, &[sort_key], 60_000)).unwrap();
+        cursor.is_empty()
+    });
+    assert!(is_complete, "the scan has not ended");
+}
