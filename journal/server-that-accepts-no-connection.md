@@ -25,3 +25,6 @@ A server now receives automatic moves only once a peer has connected to it. Wait
 A repair or drain without another target still uses it, if the other two members accept connections
 (`servers_that_accept_no_connection_take_only_repairs_and_share_no_partition`, which failed before). The cost is up to one report period before a new server's first copy.
 `init` and `migrate` do not apply this rule.
+
+With 10 ms of delay, a model tester then saw an empty server at a dead one's address get none of its copies: its first report preceded the check. Repairs now wait
+for that check, for at most the repair delay (`successor_receives_all_copies_although_its_address_is_confirmed_late`, which failed before).

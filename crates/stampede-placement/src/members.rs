@@ -119,6 +119,15 @@ impl<'a> Members<'a> {
     /// Like [`Self::choose_target`], for a member that is lost or draining. A slow server takes the copy
     /// if no other one can.
     pub fn choose_required_target(self, removed: ServerId) -> Option<ServerId> {
+        let Cluster { now, repair_delay, .. } = *self.cluster;
+        let awaits_address_check = self.find_successor(removed).is_some_and(|server| {
+            !server.accepts_connections()
+                && !server.diagnostics.is_unreachable
+                && now - server.up_since < repair_delay
+        });
+        if awaits_address_check {
+            return None;
+        }
         self.choose_target(removed).or_else(|| {
             let mut candidates = (self.cluster.servers.values()).filter(|target| {
                 target.can_take_required_copy(self.cluster.now)
@@ -176,6 +185,10 @@ impl<'a> Members<'a> {
         Some(target.info.id)
     }
 
+    fn find_successor(self, removed: ServerId) -> Option<&'a Server> {
+        self.cluster.servers.get(&self.cluster.servers.get(&removed)?.successor?)
+    }
+
     /// Returns the best server to replace `removed`: its successor, else a light one, and if possible
     /// one that already shares partitions with the other members.
     pub fn choose_target(self, removed: ServerId) -> Option<ServerId> {
@@ -183,8 +196,7 @@ impl<'a> Members<'a> {
             return None;
         }
         let servers = &self.cluster.servers;
-        if let Some(target) =
-            servers.get(&removed).and_then(|server| servers.get(&server.successor?))
+        if let Some(target) = self.find_successor(removed)
             && self.can_add_server(target)
             && self.is_zone_allowed(removed, target)
         {

@@ -55,6 +55,15 @@ impl Simulation {
 
     /// Ends `server` for good, and starts an empty one with a new id and address in its zone.
     pub fn replace_server(&mut self, server: ServerId) -> ServerId {
+        self.start_replacement(server, false)
+    }
+
+    /// Like [`Self::replace_server`], but the new server announces the old address, at which no client reaches it.
+    pub fn take_over_address(&mut self, server: ServerId) -> ServerId {
+        self.start_replacement(server, true)
+    }
+
+    fn start_replacement(&mut self, server: ServerId, reuses_address: bool) -> ServerId {
         self.kill_server(server);
         self.retired_servers.push(server);
         let id = ServerId(self.servers.len() as u32 + 1);
@@ -63,6 +72,9 @@ impl Simulation {
         let old_info = &self.servers[get_index(server)].info;
         let mut replacement = Server::new(id, old_info.worker_count, &self.options, &mut self.io);
         replacement.info.zone.clone_from(&old_info.zone);
+        if reuses_address {
+            replacement.info.address.clone_from(&old_info.address);
+        }
         self.servers.push(replacement);
         self.start_server(id);
         id

@@ -49,11 +49,7 @@ fn servers_that_accept_no_connection_take_only_repairs_and_share_no_partition() 
     let mut simulation = Simulation::new(Options { partition_count: 16, ..Options::new(1, 3) });
     let new_servers = [(); 2].map(|()| {
         let server = simulation.add_server(1);
-        simulation.wait_until("the server runs", |simulation| {
-            simulation.iterate_workers(server).next().is_some()
-        });
-        let resources = Resources { is_address_confirmed: false, ..Resources::default() };
-        simulation.set_resources(server, resources);
+        withhold_address_confirmation(&mut simulation, server);
         server
     });
     for (killed_server, expected_count) in [(None, 0), (Some(1), 1), (Some(2), 1)] {
@@ -68,4 +64,26 @@ fn servers_that_accept_no_connection_take_only_repairs_and_share_no_partition() 
     }
     new_servers.into_iter().for_each(|id| simulation.set_resources(id, Resources::default()));
     simulation.wait_until_healthy();
+}
+
+#[test]
+fn successor_receives_all_copies_although_its_address_is_confirmed_late() {
+    let mut simulation = create_cluster(Options { partition_count: 16, ..Options::new(1, 5) });
+    simulation.run_for(Duration::from_secs(2));
+    let server = simulation.find_spare_server(PartitionId::SYSTEM);
+    let (_, copy_count) = super::count_replicas(&simulation, server);
+    let successor = simulation.take_over_address(server);
+    withhold_address_confirmation(&mut simulation, successor);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.set_resources(successor, Resources::default());
+    simulation.wait_until_healthy();
+    assert_eq!(super::count_replicas(&simulation, successor).1, copy_count);
+}
+
+fn withhold_address_confirmation(simulation: &mut Simulation, server: ServerId) {
+    simulation.wait_until("the server runs", |simulation| {
+        simulation.iterate_workers(server).next().is_some()
+    });
+    simulation
+        .set_resources(server, Resources { is_address_confirmed: false, ..Resources::default() });
 }
