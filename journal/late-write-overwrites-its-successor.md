@@ -48,3 +48,5 @@ The check of this fix showed that 2 to 5% of immediate resends got 504 under a r
 A first fix accepted delays up to three quarters of the retention. A model tester then had a resend commit twice in a paused server, because the key was already old when it was sent.
 A used key now runs for the rest of its row's lifetime while a quarter of the retention remains (`delayed_write_ends_before_its_key_expires`, and
 `expired_key_refuses_a_resend_from_the_first_half_of_its_retention`).
+The same tester then paused a quorum, and 6 of 12 resends with a timeout as long as the retention committed twice. The key is now inspected whenever delay and timeout
+together exceed half of the retention. That costs one round trip, for retentions below about 10 s with the default timeout.

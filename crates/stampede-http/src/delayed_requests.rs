@@ -38,29 +38,39 @@ pub(crate) async fn check_write(
     // The execution reports an invalid key.
     let is_invalid =
         key.get_name().len().max(key.get_scope().map_or(0, <[u8]>::len)) > MAX_KEY_BYTES;
-    if is_invalid || retention < Duration::from_secs(1) {
-        Ok(timeout)
-    } else if max_delay <= retention / 2 {
-        Ok(timeout.min(retention - max_delay))
-    } else if max_delay.saturating_sub(retention) <= KEY_GRACE_PERIOD {
-        let lifetime = Box::pin(fetch_key_lifetime(gateway, key, Some(timeout))).await?;
-        let lifetime = lifetime.map(|lifetime| lifetime.min(retention.saturating_sub(max_delay)));
-        let max_timeout = compute_max_timeout(lifetime, retention, start.elapsed());
-        Ok(timeout.min(max_timeout.ok_or_else(|| create_delay_error(max_delay))?))
-    } else {
-        Err(create_delay_error(max_delay))
+    // A resend is sent in the first half of the retention.
+    let ends_in_time = max_delay.saturating_add(timeout) <= retention / 2;
+    if is_invalid || retention < Duration::from_secs(1) || ends_in_time {
+        return Ok(timeout);
     }
+    if max_delay.saturating_sub(retention) > KEY_GRACE_PERIOD {
+        return Err(create_delay_error(max_delay));
+    }
+    let lifetime = Box::pin(fetch_key_lifetime(gateway, key, Some(timeout))).await?;
+    let elapsed = start.elapsed();
+    let max_timeout = compute_max_timeout(lifetime, retention, max_delay, elapsed);
+    Ok(max_timeout
+        .ok_or_else(|| create_delay_error(max_delay + elapsed))?
+        .min(timeout.saturating_sub(elapsed)))
 }
 
-/// Returns the time for which a key that had `lifetime` at most `elapsed` ago cannot expire, unless that
-/// is too short for a timeout.
+/// Returns how long a request may run whose key had `lifetime` at most `elapsed` ago, or `None` if that
+/// is too short for a timeout. The request was sent up to `max_delay` before that.
 fn compute_max_timeout(
     lifetime: Option<Duration>,
     retention: Duration,
+    max_delay: Duration,
     elapsed: Duration,
 ) -> Option<Duration> {
-    let Some(lifetime) = lifetime else { return Some(retention) };
-    lifetime.checked_sub(elapsed).filter(|&remaining| remaining >= retention / 4)
+    let delay = max_delay + elapsed;
+    match lifetime {
+        Some(lifetime) if lifetime + delay > retention / 2 => {
+            let remaining = lifetime.checked_sub(elapsed)?.min(retention.checked_sub(delay)?);
+            (remaining >= retention / 4).then_some(remaining)
+        }
+        // The key is unused, or the request was sent too late to be a resend.
+        _ => (delay.saturating_sub(retention) <= KEY_GRACE_PERIOD).then_some(retention),
+    }
 }
 
 /// Returns the remaining lifetime of `key`, which is zero if it has expired within [`KEY_GRACE_PERIOD`], or
@@ -93,13 +103,27 @@ mod tests {
 
     #[test]
     fn delayed_write_ends_before_its_key_expires() {
-        let (retention, elapsed) = (Duration::from_secs(1), Duration::from_millis(10));
-        for (lifetime_ms, expected_ms) in
-            [(None, Some(1000)), (Some(990), Some(980)), (Some(200), None), (Some(0), None)]
-        {
-            let timeout =
-                compute_max_timeout(lifetime_ms.map(Duration::from_millis), retention, elapsed);
-            assert_eq!(timeout, expected_ms.map(Duration::from_millis));
+        let tick_ms = crate::stall_detector::TICK_INTERVAL.as_millis() as u64;
+        for (lifetime_ms, max_delay_ms, elapsed_ms, expected_ms) in [
+            (None, 5000, 10, Some(1000)),
+            (None, 0, 62_000, None),
+            // The resolution of the stall detector refuses no immediate resend.
+            (Some(990), tick_ms + 40, 10, Some(950 - tick_ms)),
+            (Some(550), 0, 10, Some(540)),
+            (Some(0), 0, 700, None),
+            (Some(0), 700, 0, None),
+            (Some(0), 0, 10, Some(1000)),
+            (Some(100), 0, 10, Some(1000)),
+        ] {
+            let [retention, max_delay, elapsed] =
+                [1000, max_delay_ms, elapsed_ms].map(Duration::from_millis);
+            let lifetime = lifetime_ms.map(Duration::from_millis);
+            let timeout = compute_max_timeout(lifetime, retention, max_delay, elapsed);
+            assert_eq!(
+                timeout,
+                expected_ms.map(Duration::from_millis),
+                "{lifetime:?} {max_delay:?} {elapsed:?}"
+            );
         }
     }
 }

@@ -26,7 +26,14 @@ async fn assert_delayed_write_refused(is_pipelined: bool) {
         {"op": "update", "table": "counters", "key": "ada", "add": {"count": 1}},
         {"op": "put", "table": "timers", "key": "ada", "row": {}, "ttl_ms": 1100},
     ]});
-    let is_committed = async || http.post(TRANSACTIONS, body.clone()).await.0 == 200;
+    // On a stalled machine, a request with an unknown outcome may commit and expire before its resend.
+    let max_commit_count = std::cell::Cell::new(0);
+    let is_committed = async || {
+        let (status, response) = http.post(TRANSACTIONS, body.clone()).await;
+        let is_unknown = status == 504 && !response.to_string().contains("may have been delayed");
+        max_commit_count.update(|count| count + i64::from(status == 200 || is_unknown));
+        status == 200
+    };
     wait_until("the resend has committed", is_committed).await;
     wait_until("the key has expired", async || {
         matches!(client.get(("timers", "ada")).await, Ok(None))
@@ -43,6 +50,7 @@ async fn assert_delayed_write_refused(is_pipelined: bool) {
         is_committed().await && read_counter(&client, "ada").await.unwrap() > count
     })
     .await;
+    assert!(read_counter(&client, "ada").await.unwrap() <= max_commit_count.get());
 }
 
 #[tokio::test]
