@@ -9,7 +9,7 @@ use mio::Poll;
 use stampede_core::{Durability, Worker};
 use stampede_credentials::Credentials;
 use stampede_protocol::id::Incarnation;
-use stampede_protocol::routing::ServerInfo;
+use stampede_protocol::routing::{ClusterInfo, ServerInfo};
 use stampede_wal::{FinishError, ManifestRollback, OsFileSystem, Recovery, WalError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
@@ -55,8 +55,9 @@ pub fn run_server(options: ServerOptions) -> Result<(), ServerError> {
 
 async fn run_until_stopped(options: ServerOptions, budgets: Budgets) -> Result<(), ServerError> {
     let mut signals = ServerSignals::register()?;
+    let mut retained_http = None;
     let supervisor = tokio::select! {
-        result = start_threads(options, budgets) => match result {
+        result = start_threads(options, budgets, &mut retained_http) => match result {
             Err(ServerError::LogOpening(FinishError { cause, rollback: Some(rollback) })) => {
                 retry_rollback(*rollback, &cause, &mut signals.shutdown).await?;
                 return Err(cause.into());
@@ -99,10 +100,12 @@ async fn retry_rollback(
     }
 }
 
-/// Wherever it waits, a stop leaves the data directory valid.
+/// Wherever it waits, a stop leaves the data directory valid. If the log cannot be made writable,
+/// `retained_http` receives the HTTP service, so that `/healthz` answers during a rollback.
 async fn start_threads(
     options: ServerOptions,
     budgets: Budgets,
+    retained_http: &mut Option<HttpService>,
 ) -> Result<Supervisor, ServerError> {
     let start = Instant::now();
     let address = options.resolve_listen_address(&options.listen_address)?;
@@ -190,19 +193,26 @@ async fn start_threads(
     }
 
     // With memory durability this invalidates the saved checkpoint, so nothing after it may fail.
-    open_writable_log(&state, recovery)?;
+    if let Err(error) = open_writable_log(&state, recovery) {
+        *retained_http = Some(http);
+        return Err(error);
+    }
     state.join.record_start();
-    let ServerInfo { address, http_address, zone, worker_count, .. } = &state.info;
+    log_start(&state, cluster, start.elapsed());
+    http.monitor.state.get_or_init(|| Arc::clone(&state));
+    Ok(Supervisor { state, failures, http, acceptor, worker_exits, disk_exit })
+}
+
+fn log_start(state: &ServerState, cluster: Option<ClusterInfo>, load_time: Duration) {
+    let ServerInfo { id, address, http_address, zone, worker_count } = &state.info;
     tracing::info!(
         %id, address, http_address, zone, worker_count,
         cluster = cluster.map(|cluster| cluster.id.0),
         durability = %state.options.settings.durability,
         has_tls = state.credentials.is_some(),
-        load_time = ?start.elapsed(),
+        ?load_time,
         "server started"
     );
-    http.monitor.state.get_or_init(|| Arc::clone(&state));
-    Ok(Supervisor { state, failures, http, acceptor, worker_exits, disk_exit })
 }
 
 fn open_writable_log(
