@@ -1,6 +1,7 @@
 //! Any two members commit without waiting for the third, also if one of the two is slow.
 
 mod overloaded_failover;
+mod slow_memory;
 
 use std::time::Duration;
 
