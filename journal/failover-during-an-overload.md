@@ -15,6 +15,6 @@
 The refusal alone lowered the last count from 7 to 5 of 40 seeds.
 
 **The scenario remains an expected failure,** because its gap includes the time before the failure. In the 13 runs, the gap began 152 to 663 ms before it; without any failure, ten seeds had gaps of 353 to 747 ms.
-It now tries 60 seeds, so that it does not pass by chance.
+It now tries up to 200 seeds, so that it does not pass by chance.
 
 **Cost.** A worker with long turns pings each watched peer in every turn. It also suspects a stalled peer almost as soon as an idle worker does: three overloaded servers suspected a running one within 1.5 s in 2 of 200 seeds, against 1 before, in a version that ignored turns above 125 ms. Nothing here was timed on real processes.

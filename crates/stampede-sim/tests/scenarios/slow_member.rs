@@ -182,7 +182,7 @@ fn commits_resume_in_time_beside_packet_loss_with_slow_retransmissions() {
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_during_an_overload() {
-    assert_gaps_within_limit(60, |options| {
+    assert_gaps_within_limit(200, |options| {
         let mut options = Options { worker_counts: vec![1; 5], ..options };
         options.cpu.commit_cost = to_millis(2);
         let mut row_index = 0;
