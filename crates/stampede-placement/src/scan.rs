@@ -301,7 +301,10 @@ fn plan_even_copy(members: Members, shares: &Shares) -> Option<PlannedMove> {
                 target.totals.shared_counts.len() <= MAX_PEER_COUNT
                     || members.count_new_peers(removed, target) == 0
             };
+            // Such a source would fetch another copy for each that it passes on.
+            let is_source_filling = source.is_filling && source.totals.copy_count > 0;
             source.totals.weight - target.totals.weight > min_gap
+                && !is_source_filling
                 && target.totals.weight < target.even_weight
                 && (target.is_filling || is_overfilled(source))
                 && (partition.route.primary != Some(removed)

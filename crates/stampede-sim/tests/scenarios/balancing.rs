@@ -224,6 +224,19 @@ fn no_primary_moves_twice_when_servers_join() {
 }
 
 #[test]
+fn joining_servers_pass_no_copies_to_each_other() {
+    for seed in 1..=40 {
+        let options =
+            Options { partition_count: 256, worker_counts: vec![1; 3], ..Options::new(seed, 3) };
+        let mut simulation = Simulation::new(options);
+        (0..3).for_each(|_| _ = simulation.add_server(1));
+        simulation.run_for(Duration::from_secs(2));
+        let copy_count = simulation.count_marks("joint configuration entered");
+        assert!((370..=390).contains(&copy_count), "seed {seed}: {copy_count} of 771 copies moved");
+    }
+}
+
+#[test]
 fn sale_start_moves_no_partition_twice() {
     let mut simulation = create_cluster(6, 1);
     let hot = list_primaries(&simulation, ServerId(2));
