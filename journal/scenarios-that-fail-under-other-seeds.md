@@ -1,16 +1,14 @@
 # Scenarios that fail under other seeds
 
 A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vote](slow-peers.md#two-candidates-voted-for-each-other), a [lost vote](vote-took-a-failed-link.md) and a
-[slow backlog](slow-rounds-collapse-baskets.md#the-backlog-drained-slowly), which are fixed. These failures remain, and no bound was changed. The first four scenarios
-ran at offsets 1 to 30; the whole suite did not.
+[slow backlog](slow-rounds-collapse-baskets.md#the-backlog-drained-slowly), which are fixed, as are [four failures under load](clients-misjudged-delays.md) and most of those in a
+[sweep of the whole suite](sweep-of-all-scenarios.md). These remain, and their bounds are unchanged. Any change of timings changes the offsets.
 
 | Scenario | Offsets | Result | What the trace shows |
 |---|---|---|---|
 | `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 19, and also 47 and 57 | 1.00 to 1.16 s | The gap starts 95 to 451 ms before the crash, because the slow server is still the probe's home or participant. Those probes commit at most 0.91 s after the crash |
-| `busy_worker_allows_for_the_network_delay_in_its_limit` | 2 | A gain of 1%, against 10% | The clients send only 85% of the offered load, so their request windows appear to bind before the server's limit |
-| `goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity` | 1 | 83% of the capacity, against 85% | The first burst delays pongs by over 600 ms, which causes ten failovers. Goodput is level from 3.5 s on. Whether the failovers lower that level is not known |
-| `reads_among_equal_additions_are_linearizable_and_delay_none` | 14 | 18.75 ms, against 18 | The client sends one read 4.0 ms after its start, probably because its send policy takes the reads' waits for a network queue. Every response leaves within 16.2 ms of its request, and the history is linearizable |
-| `overload_with_a_migration_causes_refusals_but_no_election` | 9 | Refusals at 80% of the assumed capacity | Direct attempts are declined at the start, and without them the cluster commits about 1,120 of 1,200 a second |
+| `goodput_of_contended_transactions_does_not_fall_under_overload` | 104 at 1133676 | 32 to 175 commits in each 200 ms for 0.8 s, instead of about 1,500 | [Waiting transactions are wounded repeatedly](slow-rounds-collapse-baskets.md#dips-during-a-long-overload). Expected failure: `goodput_of_contended_transactions_is_level_during_a_long_overload` |
+| `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 11, 23 and 78 at 1133676; later 4 of 35 | A running server is suspected | In all seven, its turn exceeds the failure timeout. Admission bounds a turn's small requests by their number, 128 from the queue at once, and the scenario charges 2 ms for each. Such turns also delayed the detection of a failure to 774 ms. No fix was tried. Expected failure: `turns_of_an_overloaded_worker_stay_below_the_failure_timeout` |
 
 ## Failovers on a degraded cluster
 

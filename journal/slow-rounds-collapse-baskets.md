@@ -71,3 +71,22 @@ with redirected requests ran alone while all others waited. A fixed period of 51
 - **A cutover under contended overload lowers the goodput for about 600 ms.** `goodput_of_contended_transactions_does_not_fall_under_overload` failed for one of 23 seed offsets.
   There the planner moved one primary for its load, and the commits per 200 ms fell from 1,524 to 810, 323 and 498 before they recovered. The run had 356 vote timeouts, and
   an earlier failing run 716. The likely cause, not confirmed, is that homes learn of `Prepare`s lost at the former primary only by that timeout, which is 480 ms under load.
+
+## Dips during a long overload
+
+**Open.** A model's sweep of the scenarios found another failing offset, and ran that load for 8 s instead of 3.4: 15,000 baskets of 20 rows a second, about twice the capacity. In six of seven seeds,
+one second had 365 to 1,987 commits. Each dip that ended within its run took about a second. `goodput_of_contended_transactions_is_level_during_a_long_overload` is the expected failure. All figures are simulated.
+
+**Cause.** The backlogs of the homes drift apart by a period or more, so one home runs alone while the windows of the others are full of younger attempts. Those prepare each revoked intent again at once, and the
+next older transaction wounds it again. In 100 ms of a dip, 57 commits came with 10,817 wounds, and the workers were 76 to 98% busy. Moves for load add to it, although all servers are saturated.
+
+| Attempt, none kept | Seeds | Commits a second in the last 4 s | Worst second |
+|---|--:|--:|--:|
+| Unchanged | 7 | 4,560 | 365 |
+| After 16 to 19 revocations, an attempt restarts and prepares only the participant at which it has queued longest | 7 | 5,700 | 2,115 |
+| The same after 8 or 9 | 7 | 5,650 | 212 |
+| The same after 4 | 7 | 5,090 | 1,216 |
+| The same after 2 | 7 | 4,740 | 2,100 |
+| Balancing paused | 4 | 5,910 | 1,075 |
+
+None removes the dips, and the restart would change every contended workload.

@@ -194,9 +194,9 @@ fn move_does_not_duplicate_a_copy_that_diverges_during_it() {
         let (members, target) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
         let image_count = simulation.count_marks("follower needs an image");
         simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
-        simulation.wait_until("the learner needs an image", |simulation| {
-            simulation.count_marks("follower needs an image") > image_count
-        });
+        // The image and the digests can be complete within one poll interval of `wait_until`.
+        let timeout = Duration::from_secs(1);
+        assert!(simulation.run_until_marked(timeout, "follower needs an image", image_count));
         add_record(&mut simulation, members[member_index], 0, b"value");
         simulation.wait_until("the move ends", |simulation| {
             simulation.find_primary(HOME) == Some(target) && simulation.is_partition_healthy(HOME)

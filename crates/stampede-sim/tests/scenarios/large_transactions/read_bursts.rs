@@ -1,12 +1,45 @@
 //! Many reads with large results from several partitions, at once.
 
+use std::cell::Cell;
+use std::collections::HashSet;
+use std::rc::Rc;
+
 use stampede_client::TransactionOptions;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::peer::PeerMessage;
 use stampede_sim::Body;
 
 use super::*;
 
 const READ_COUNT: usize = 120;
+
+/// Counts the votes with results, except those of attempts that the home has aborted before the vote
+/// without results. The home has freed those, and no reply follows them.
+fn count_retained_large_votes(simulation: &mut Simulation) -> Rc<Cell<usize>> {
+    let vote_count = Rc::new(Cell::new(0));
+    let (counter, mut undecided_attempts) = (Rc::clone(&vote_count), HashSet::new());
+    let mut attempts_with_small_vote = HashSet::new();
+    simulation.set_filter(move |message| {
+        if let Body::Peer(PeerMessage::Commit(_, message)) = &message.body {
+            let attempt = message.attempt;
+            match message.body {
+                CommitBody::Prepared { results: [], .. } => {
+                    attempts_with_small_vote.insert(attempt);
+                }
+                CommitBody::Prepared { .. } => {
+                    undecided_attempts.insert(attempt);
+                    counter.set(counter.get() + 1);
+                }
+                CommitBody::Abort if !attempts_with_small_vote.contains(&attempt) => {
+                    counter.set(counter.get() - usize::from(undecided_attempts.remove(&attempt)));
+                }
+                _ => {}
+            }
+        }
+        Verdict::Deliver
+    });
+    vote_count
+}
 
 /// One participant returns 1 MB at once. The other examines 9 MB, so it votes on one read per tick.
 #[test]
@@ -21,11 +54,7 @@ fn home_holds_a_bounded_size_of_results_while_it_awaits_other_votes() {
     let mut read = create_deposit(&simulation, &[home]);
     read.get((TABLE, &keys[0]));
     (0..9).for_each(|_| _ = read.check((TABLE, &keys[1])).if_field(FIELD, Comparison::Gte, 0));
-    let large_vote_count = intercept(
-        &mut simulation,
-        Verdict::Deliver,
-        |message| matches!(get_commit_body(message), Some(CommitBody::Prepared { results, .. }) if !results.is_empty()),
-    );
+    let large_vote_count = count_retained_large_votes(&mut simulation);
     let options = TransactionOptions::default().with_timeout(to_millis(20_000));
     let tickets = Vec::from_iter((0..READ_COUNT).map(|_| {
         simulation.start_request(1, |machine, token| machine.execute(&read, &options, token))

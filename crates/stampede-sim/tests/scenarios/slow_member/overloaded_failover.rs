@@ -7,6 +7,7 @@ use stampede_protocol::Transaction;
 use stampede_protocol::id::{LogPosition, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, VoteRequest};
+use stampede_protocol::time::Timestamp;
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use crate::support::*;
@@ -27,27 +28,90 @@ fn count_suspicions(simulation: &Simulation, suspect: ServerId) -> usize {
     workers.filter(|worker| worker.get_environment().peers.is_suspected(suspect)).count()
 }
 
+fn create_cluster_with_slow_commits(seed: u64) -> Simulation {
+    let mut options =
+        Options { worker_counts: vec![1; 3], partition_count: 12, ..Options::new(seed, 3) };
+    options.cpu.commit_cost = to_millis(2);
+    Simulation::new(options)
+}
+
+/// Measures the turns of the only worker of `server`.
+struct TurnMonitor {
+    server: ServerId,
+    start_time: Timestamp,
+    duration_ms: u32,
+}
+
+impl TurnMonitor {
+    fn new(server: ServerId) -> Self {
+        Self { server, start_time: Timestamp::default(), duration_ms: 0 }
+    }
+
+    /// Counts one millisecond. Returns the duration of the current turn so far, in milliseconds.
+    fn record_step(&mut self, simulation: &Simulation) -> u32 {
+        let worker = simulation.iterate_workers(self.server).next().unwrap();
+        let start_time = worker.get_environment().turn.start_time;
+        if start_time != self.start_time {
+            (self.start_time, self.duration_ms) = (start_time, 0);
+        }
+        self.duration_ms += 1;
+        self.duration_ms
+    }
+}
+
 #[test]
 fn overloaded_workers_suspect_a_failed_server_in_time_and_no_other() {
     for seed in 1..=3 {
-        let mut options =
-            Options { worker_counts: vec![1; 3], partition_count: 12, ..Options::new(seed, 3) };
-        options.cpu.commit_cost = to_millis(2);
-        let (mut simulation, failed) = (Simulation::new(options), ServerId(2));
-        // The timeout of 200 ms, and three turns of 64 ms: one before the last frame is read, one
-        // before the ping leaves, and one before the check.
-        for time_ms in 0..1500 + 400 {
-            if time_ms == 1500 {
-                simulation.cut_power(failed);
-            }
-            run_overload_step(&mut simulation);
+        let (mut simulation, failed) = (create_cluster_with_slow_commits(seed), ServerId(2));
+        let run_checked_step = |simulation: &mut Simulation| {
+            run_overload_step(simulation);
             for server in simulation.list_servers() {
+                let is_suspected = count_suspicions(simulation, server) > 0;
                 assert!(
-                    !simulation.is_running(server) || count_suspicions(&simulation, server) == 0
+                    !(is_suspected && simulation.is_running(server)),
+                    "seed {seed}: running server {server} is suspected"
+                );
+            }
+        };
+        (0..1500).for_each(|_| run_checked_step(&mut simulation));
+        simulation.cut_power(failed);
+        // The timeout of 200 ms, and three turns of 64 ms: one before the last frame is read, one
+        // before the ping leaves, and one before the check. A turn with more than the minimum of 32
+        // commits delays the check further, so its time beyond 64 ms does not count.
+        let mut survivors = [1, 3].map(|id| (TurnMonitor::new(ServerId(id)), 400));
+        while survivors.iter().any(|&(_, remaining_ms)| remaining_ms > 0) {
+            run_checked_step(&mut simulation);
+            for (monitor, remaining_ms) in &mut survivors {
+                *remaining_ms -= i32::from(monitor.record_step(&simulation) <= 64);
+                let worker = simulation.iterate_workers(monitor.server).next().unwrap();
+                assert!(
+                    *remaining_ms > 0 || worker.get_environment().peers.is_suspected(failed),
+                    "seed {seed}: server {} does not suspect server {failed}",
+                    monitor.server
                 );
             }
         }
-        assert_eq!(count_suspicions(&simulation, failed), 2, "seed {seed}");
+    }
+}
+
+/// An expected failure: see `journal/scenarios-that-fail-under-other-seeds.md`. A few percent of the
+/// seeds have such a turn, so a change of timings does not make the test pass.
+#[test]
+#[should_panic(expected = "has lasted for the failure timeout")]
+fn turns_of_an_overloaded_worker_stay_below_the_failure_timeout() {
+    for seed in 1..=500 {
+        let mut simulation = create_cluster_with_slow_commits(seed);
+        let mut monitors = [1, 2, 3].map(|id| TurnMonitor::new(ServerId(id)));
+        for _ in 0..1500 {
+            run_overload_step(&mut simulation);
+            for monitor in &mut monitors {
+                assert!(
+                    monitor.record_step(&simulation) < 200,
+                    "seed {seed}: a turn of server {} has lasted for the failure timeout",
+                    monitor.server
+                );
+            }
+        }
     }
 }
 

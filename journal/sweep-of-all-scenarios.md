@@ -1,0 +1,14 @@
+# A sweep of all scenarios
+
+A model ran the scripted scenarios with other values of `STAMPEDE_SEED_OFFSET`, in the `simulation` profile. No audit or invariant failed. It found
+[needless moves](joining-servers-passed-copies-on.md), two failures [that remain](scenarios-that-fail-under-other-seeds.md), and these faults of tests:
+
+| Scenario | Offsets | The test's fault | Change |
+|---|---|---|---|
+| `move_does_not_duplicate_a_copy_that_diverges_during_it` | 1004, 1007, 1013 | It polled every 2 ms, and so could corrupt a copy after its digest | It corrupts the copy right after the event that starts the image |
+| `home_holds_a_bounded_size_of_results_while_it_awaits_other_votes` | 110 | It counted the results of nine aborted attempts as held for ever | It subtracts them |
+| `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 23 of 100 | Its bound assumed turns of 64 ms, but admission also permits longer ones | A turn's time beyond 64 ms does not count |
+| `fast_disk_gets_a_log_of_about_five_times_the_data` | 116 | It measured 6.016 times the values alone, but the documented six refers to the rows with their keys | It uses the store's size, which is under 2% larger |
+| `commits_resume_in_time_during_an_overload` | 107 | This expected failure passed, because none of its 60 seeds showed the gap | It tries 200 |
+
+The first three still fail without the comparison, the budget and the counting of long turns that they test.
