@@ -10,3 +10,6 @@ Near the target's capacity a backlog drains slowly, and that tolerance overtook 
 **Test.** `cutover_is_short_when_writes_take_nine_tenths_of_the_link_bandwidth`, which failed before.
 
 **Cost.** A handover to a successor whose lag is falling starts later, possibly after more than the former 3.2 s. The primary serves meanwhile.
+
+The [gaps of 52 to 180 ms between machines](migration.md#the-copy) may have had other causes. They did not recur on one idle 32-core machine: the longest gap of
+90 moves of 20 MB and 18 of 500 MB, at 30,000 writes a second, was 8.9 ms. Half of the small moves ran without this fix.

@@ -20,6 +20,8 @@ const CHUNKS_PER_TURN: u64 = 2;
 /// it. It sends more parts in each, as far as the streams' windows allow.
 const BACKLOG_DELAY: Duration = Duration::from_millis(5);
 const BACKLOGGED_CHUNKS_PER_TURN: u64 = 16;
+/// A turn hashes at most this multiple of the chunks that it may send.
+const HASHED_CHUNK_FACTOR: u64 = 2;
 /// The records that a worker frees in one turn.
 const FREED_RECORDS_PER_TURN: usize = 1024;
 /// How often a worker returns to a stream or a checkpoint that no message wakes.
@@ -197,7 +199,7 @@ impl BackgroundWork {
     }
 }
 
-/// Starts the comparisons that are due, and hashes one chunk of records for the oldest ones.
+/// Starts the comparisons that are due, and hashes one step of records for the oldest ones.
 fn compare_copies(partitions: &mut PartitionTable, environment: &mut Environment) {
     let Environment {
         turn: stampede_base::Turn { now, settings, .. },
@@ -214,7 +216,9 @@ fn compare_copies(partitions: &mut PartitionTable, environment: &mut Environment
             partition.replica.start_comparison(&mut environment.borrow_context());
         }
     }
-    let mut byte_budget = environment.turn.settings.image_chunk_bytes;
+    let due_count = environment.replication.comparisons.count_due_chunks(environment.turn.now);
+    let chunk_count = due_count.min(HASHED_CHUNK_FACTOR * get_chunks_per_turn(environment));
+    let mut byte_budget = chunk_count as usize * environment.turn.settings.image_chunk_bytes;
     for id in environment.replication.comparisons.take_due(environment.turn.now) {
         if let Some(partition) = partitions.get_and_mark_dirty(id)
             && partition
@@ -226,10 +230,14 @@ fn compare_copies(partitions: &mut PartitionTable, environment: &mut Environment
     }
 }
 
+fn get_chunks_per_turn(environment: &Environment) -> u64 {
+    let is_backlogged = environment.turn.pressure.queue_delay >= BACKLOG_DELAY;
+    if is_backlogged { BACKLOGGED_CHUNKS_PER_TURN } else { CHUNKS_PER_TURN }
+}
+
 /// Returns whether the turn's budget, and not the receivers, stopped the streams.
 fn send_images(partitions: &mut PartitionTable, environment: &mut Environment) -> bool {
-    let is_backlogged = environment.turn.pressure.queue_delay >= BACKLOG_DELAY;
-    let chunk_count = if is_backlogged { BACKLOGGED_CHUNKS_PER_TURN } else { CHUNKS_PER_TURN };
+    let chunk_count = get_chunks_per_turn(environment);
     let mut byte_budget = chunk_count * environment.turn.settings.image_chunk_bytes as u64;
     while let Some(id) =
         environment.replication.ready_image_sources.pop_front_if(|_| byte_budget > 0)

@@ -150,10 +150,29 @@ impl Primary {
         })
     }
 
-    /// Starts a comparison, if there are three current copies and none is running.
+    /// Returns the members that a comparison may start with. One that a move awaits includes a member
+    /// that lags, which hashes its copy once it reaches the compared entry.
+    fn get_comparable_membership(
+        &self,
+        log: &ReplicatedLog,
+        view: View<'_>,
+    ) -> Option<[Member; REPLICA_COUNT]> {
+        if self.membership.replacement.is_none() {
+            return self.get_complete_membership(log, view);
+        }
+        let voters = log.get_settled_configuration()?.voters;
+        let is_following = |member| {
+            member == view.turn.member
+                || (self.tracker.find_member(member))
+                    .is_some_and(|follower| follower.is_following_log(log, view))
+        };
+        (voters.into_iter().all(is_following) && self.is_serving()).then_some(voters)
+    }
+
+    /// Starts a comparison, if there are three comparable copies and none is running.
     pub fn start_comparison(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         let LocalCopy { comparator, hard_state, log, state, .. } = copy;
-        if let Some(members) = self.get_complete_membership(log, context.get_view())
+        if let Some(members) = self.get_comparable_membership(log, context.get_view())
             && !comparator.is_active()
         {
             comparator.start_comparison(

@@ -61,6 +61,10 @@ struct Lag {
     image_count: u32,
     /// Since when the follower has been far enough behind to congest the partition.
     lagging_since: Option<Timestamp>,
+    /// The commit index that the follower is being timed to reach, and when it was sampled.
+    commit_sample: Option<(LogIndex, Timestamp)>,
+    /// Whether the follower reached the previous sample within the failure timeout.
+    was_sample_timely: bool,
 }
 
 impl Progress {
@@ -84,6 +88,8 @@ impl Progress {
                 image_count: 0,
                 // A follower that has never been close does not slow the partition down.
                 lagging_since: Some(Timestamp(0)),
+                commit_sample: None,
+                was_sample_timely: false,
             }),
         }
     }
@@ -272,17 +278,23 @@ impl Progress {
         !view.peers.is_suspected(self.server) && view.turn.now - self.last_advance < stall_timeout
     }
 
-    /// Returns whether the follower could complete a quorum, or take over, without delay.
+    /// Returns whether the follower could complete a quorum, or take over, with little delay.
     pub fn is_caught_up(&self, log: &ReplicatedLog, view: View<'_>) -> bool {
         // The uncommitted entries grow with the write rate and the round trip, for every follower.
         let commit_index = log.get_commit_index();
         let is_close = self.match_index >= commit_index
             || log.count_bytes_after(self.match_index) - log.count_bytes_after(commit_index)
                 <= view.turn.settings.caught_up_bytes;
+        // A longer path or a slower sync is a constant delay, whose size grows with the write rate.
+        let is_timely = || self.lag.was_sample_timely && self.is_sample_recent(view.turn);
+        (is_close || is_timely()) && self.is_following_log(log, view)
+    }
+
+    /// Returns whether the follower is sent each new entry and acknowledges it, however late.
+    pub fn is_following_log(&self, log: &ReplicatedLog, view: View<'_>) -> bool {
         self.acknowledged_round > 0
             && self.state == FollowerState::Replicate
             && self.match_index >= log.get_base().index
-            && is_close
             && self.is_responsive(view)
             && self.get_member().is_some_and(|member| view.peers.is_live(member))
     }
@@ -291,6 +303,7 @@ impl Progress {
     /// time only, so that one slow disk or link costs that copy and not the partition. It does not
     /// wait for an unresponsive follower to be suspected.
     pub fn update_back_pressure(&mut self, log: &ReplicatedLog, turn: &Turn) -> bool {
+        self.update_commit_sample(log.get_commit_index(), turn);
         let Turn { now, ref settings, .. } = *turn;
         let lag_bytes = log.count_bytes_after(self.match_index);
         if lag_bytes <= settings.congestion_bytes / 2 && self.match_index >= log.get_base().index {
@@ -311,6 +324,19 @@ impl Progress {
             match_index <= last_index && acknowledged_round <= round,
             "server {server} has acknowledged index {match_index} of {last_index} and round {acknowledged_round} of {round}"
         );
+    }
+
+    /// Starts to time the follower's way to `commit_index`, once it has reached the previous sample.
+    fn update_commit_sample(&mut self, commit_index: LogIndex, turn: &Turn) {
+        if self.lag.commit_sample.is_none_or(|(index, _)| index <= self.match_index) {
+            self.lag.was_sample_timely = self.is_sample_recent(turn);
+            self.lag.commit_sample = Some((commit_index, turn.now));
+        }
+    }
+
+    fn is_sample_recent(&self, turn: &Turn) -> bool {
+        (self.lag.commit_sample)
+            .is_some_and(|(_, time)| turn.now - time < turn.settings.failure_timeout)
     }
 
     /// Makes the entries that have not been sent by the next round wait for the catch-up budget.

@@ -8,6 +8,8 @@ use stampede_protocol::time::Timestamp;
 
 /// A worker hashes one image chunk of records in this time: 32 MB/s with the default settings.
 const STEP_INTERVAL: Duration = Duration::from_millis(2);
+/// The same for a comparison that a move or an operator awaits: 256 MB/s, or more if turns are shorter.
+const AWAITED_CHUNK_INTERVAL: Duration = Duration::from_micros(250);
 /// The number of comparisons in progress at which a worker starts no other.
 const MAX_ACTIVE_COUNT: usize = 16;
 
@@ -18,6 +20,8 @@ pub struct ComparisonQueue {
     active: Vec<PartitionId>,
     requested: BTreeSet<PartitionId>,
     next_step_time: Timestamp,
+    /// Whether an awaited comparison has requested the next step, at `next_step_time`.
+    is_step_requested: bool,
     /// The index of the partition that the periodic cycle requests next, and when.
     cycle_index: usize,
     next_cycle_time: Option<Timestamp>,
@@ -61,7 +65,7 @@ impl ComparisonQueue {
         if now < self.next_step_time {
             return Vec::new();
         }
-        self.next_step_time = now + STEP_INTERVAL;
+        (self.next_step_time, self.is_step_requested) = (now + STEP_INTERVAL, false);
         // The first takes the step's budget. A move waits for its comparison, so none may stay last.
         let rotation_count = self.active.len().min(1);
         self.active.rotate_left(rotation_count);
@@ -70,7 +74,14 @@ impl ComparisonQueue {
 
     /// Makes the next turn take a step, without waiting for [`STEP_INTERVAL`].
     pub fn request_step(&mut self, now: Timestamp) {
-        self.next_step_time = now;
+        (self.next_step_time, self.is_step_requested) = (now, true);
+    }
+
+    /// Returns the chunks for a step at `now`. With one in each turn, a comparison would be slowest on a
+    /// saturated worker, which needs its move most.
+    pub fn count_due_chunks(&self, now: Timestamp) -> u64 {
+        let chunk_count = (now - self.next_step_time).div_duration_f64(AWAITED_CHUNK_INTERVAL);
+        if self.is_step_requested { (chunk_count as u64).max(1) } else { 1 }
     }
 
     #[inline]

@@ -1,13 +1,14 @@
-//! Moves under writes that are close to, or above, what a link or a disk sustains.
+//! Moves under writes that are close to, or above, what a link, a disk or a worker sustains.
 
 use std::time::Duration;
 
 use stampede_protocol::error::Error;
+use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation};
 
 use super::{Migration, PARTITION};
-use crate::support::to_millis;
+use crate::support::{create_deposit, to_millis};
 
 const ROW_BYTES: u32 = 10_000;
 const LINK_BYTES_PER_S: u32 = 2_000_000;
@@ -57,6 +58,11 @@ fn write_until(
         summary.max_latency = summary.max_latency.max(latency);
     }
     summary
+}
+
+fn write_for(simulation: &mut Simulation, bytes_per_s: u32, duration: Duration) {
+    let end_time = simulation.get_time() + duration;
+    write_until(simulation, bytes_per_s, |simulation| simulation.get_time() >= end_time);
 }
 
 /// Moves the partition under writes of `bytes_per_s`, all of which must commit within `max_latency`.
@@ -129,4 +135,98 @@ fn move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none() 
     };
     let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, is_complete);
     assert!(summary.max_latency > to_millis(200), "{summary:?}");
+}
+
+/// Within a round trip of 40 ms, these writes log more than `caught_up_bytes`.
+const HIGH_BYTES_PER_S: u32 = 21_000_000;
+
+/// The only server of its zone, and so a member that no move replaces.
+const THIRD_MEMBER: ServerId = ServerId(3);
+
+/// Creates a cluster of three zones, in which the source shares the zone of the target.
+fn create_migration_within_zone() -> Migration {
+    let mut options = Options { zone_count: 3, ..Options::new(5, 5) };
+    options.log.segment_bytes = 4 << 20;
+    options.log.min_checkpoint_interval_bytes = 32 << 20;
+    let mut migration = Migration::new(options);
+    let mut members = migration.simulation.get_members(PARTITION).into_iter();
+    migration.source = members.find(|member| member.0 % 3 == migration.target.0 % 3).unwrap();
+    migration.simulation.migrate(PARTITION, migration.source);
+    migration
+}
+
+/// Adds `round_trip` to the paths between `server` and all other servers.
+fn add_round_trip(simulation: &mut Simulation, server: ServerId, round_trip: Duration) {
+    for peer in simulation.list_servers().into_iter().filter(|&peer| peer != server) {
+        simulation.delay_link(server, peer, round_trip / 2);
+        simulation.delay_link(peer, server, round_trip / 2);
+    }
+}
+
+/// Starts the move once the writes have built up every lag, and expects it to end within 3 s.
+fn assert_move_ends_under_high_write_rate(mut migration: Migration) {
+    write_for(&mut migration.simulation, HIGH_BYTES_PER_S, to_millis(200));
+    let start_time = migration.simulation.get_time();
+    move_under_writes(&mut migration, HIGH_BYTES_PER_S, to_millis(300)).unwrap();
+    let duration = migration.simulation.get_time() - start_time;
+    assert!(duration < Duration::from_secs(3), "the move took {duration:?}");
+}
+
+#[test]
+fn move_finishes_at_a_high_write_rate_beside_a_distant_backup() {
+    let mut migration = create_migration_within_zone();
+    add_round_trip(&mut migration.simulation, THIRD_MEMBER, to_millis(40));
+    assert_move_ends_under_high_write_rate(migration);
+}
+
+#[test]
+fn move_finishes_at_a_high_write_rate_to_a_distant_target() {
+    let mut migration = create_migration_within_zone();
+    add_round_trip(&mut migration.simulation, migration.target, to_millis(40));
+    assert_move_ends_under_high_write_rate(migration);
+}
+
+#[test]
+fn distant_backup_rejoins_and_stays_current_at_a_high_write_rate() {
+    let Migration { mut simulation, .. } = create_migration_within_zone();
+    add_round_trip(&mut simulation, THIRD_MEMBER, to_millis(40));
+    simulation.restart_server(THIRD_MEMBER);
+    let start_time = simulation.get_time();
+    write_until(&mut simulation, HIGH_BYTES_PER_S, |simulation| {
+        let elapsed = simulation.get_time() - start_time;
+        let is_expected = elapsed < to_millis(2000) || simulation.is_partition_healthy(PARTITION);
+        assert!(is_expected, "the partition is degraded after {elapsed:?}");
+        elapsed > to_millis(3000)
+    });
+}
+
+#[test]
+fn move_finishes_beside_a_backup_that_is_never_caught_up() {
+    let mut migration = create_migration_within_zone();
+    // The round trip grows in steps, so that no silence makes the primary suspect the backup.
+    for step in 1..=6 {
+        add_round_trip(&mut migration.simulation, THIRD_MEMBER, to_millis(50 * step));
+        migration.simulation.run_for(to_millis(300));
+    }
+    write_for(&mut migration.simulation, 2 * LINK_BYTES_PER_S, to_millis(1000));
+    move_under_writes(&mut migration, 2 * LINK_BYTES_PER_S, to_millis(500)).unwrap();
+}
+
+#[test]
+fn comparison_of_a_move_keeps_its_rate_on_a_saturated_source() {
+    let mut options = Options { worker_counts: vec![1; 5], ..Options::new(5, 5) };
+    options.log.segment_bytes = 4 << 20;
+    options.cpu.commit_cost = to_millis(1);
+    let mut migration = Migration::new(options);
+    migration.simulation.load_rows(PARTITION, 3000, ROW_BYTES as usize);
+    let (ticket, start_time) = (migration.start(), migration.simulation.get_time());
+    let simulation = &mut migration.simulation;
+    let deposit = create_deposit(simulation, &[PARTITION]);
+    while !simulation.has_reply(ticket) {
+        simulation.start_transaction(1, &deposit);
+        simulation.run_for(to_millis(1) / 2);
+    }
+    simulation.wait_for_planner(ticket).unwrap();
+    let duration = simulation.get_time() - start_time;
+    assert!(duration < Duration::from_secs(3), "the move took {duration:?}");
 }
