@@ -36,3 +36,9 @@ A table scan now shows an overdue row only under a write lock, as an export does
 
 **Cost.** The first scan still visits each row once, at 130,000 rows every 20 ms, and deletes up to 15 rows for each that it returns. A new primary does not know the
 ranges, so until the intent ends, a request for a skipped row waits, and the sweep may not reach later rows. Earlier commands reject a backup with such an intent.
+
+## A scan missed a committed row
+
+A model tester of that change had five transactions each insert into a range that its scan had found empty. A new range had enclosed one whose rows were all deleted,
+the lookup found only the inner one, and so a put split neither. A new range now replaces those that it encloses
+(`put_is_visible_after_a_range_has_enclosed_an_empty_one`, which failed before). No release had this bug.

@@ -14,9 +14,12 @@ use stampede_store::{Key, Record, SortKeyRange, Store};
 pub struct OverdueRanges(BTreeMap<Vec<u8>, BTreeMap<Vec<u8>, Vec<u8>>>);
 
 impl OverdueRanges {
-    /// Adds the range of `group` from `first` to `last`, inclusive, which overlaps no other.
+    /// Adds the range of `group` from `first` to `last`, inclusive, none of whose rows is in another.
+    /// It replaces the ranges that it encloses, whose rows have all been deleted.
     pub fn insert_range(&mut self, group: &[u8], first: &[u8], last: &[u8]) {
-        self.0.entry(group.to_vec()).or_default().insert(first.to_vec(), last.to_vec());
+        let ranges = self.0.entry(group.to_vec()).or_default();
+        ranges.extract_if(first.to_vec()..=last.to_vec(), |_, _| true).for_each(drop);
+        ranges.insert(first.to_vec(), last.to_vec());
     }
 
     /// Returns whether `group` may have a range.
@@ -84,5 +87,25 @@ impl OverdueRanges {
         let bounds = (Bound::Unbounded, Bound::Included(key.sort_key));
         let (first, last) = self.0.get(key.group)?.range::<[u8], _>(bounds).next_back()?;
         (key.sort_key <= &last[..]).then_some((first, last))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn put_is_visible_after_a_range_has_enclosed_an_empty_one() {
+        let (mut rows, mut ranges, group) = (Store::new(1), OverdueRanges::default(), b"group");
+        let create_record =
+            |sort_key| Record { key: Key { group, sort_key }, version: 1, value: &[] };
+        ranges.insert_range(group, b"l", b"m");
+        [b"a", b"z"].into_iter().for_each(|sort_key| rows.put(create_record(sort_key), |_| ()));
+        ranges.insert_range(group, b"a", b"z");
+        ranges.exclude_key(&rows, create_record(b"n").key);
+        rows.put(create_record(b"n"), |_| ());
+        let records =
+            ranges.scan_records(&rows, group, (Bound::Unbounded, Bound::Unbounded), false);
+        assert_eq!(Vec::from_iter(records.flatten().map(|record| record.key.sort_key)), [b"n"]);
     }
 }
