@@ -28,3 +28,6 @@ A repair or drain without another target still uses it, if the other two members
 
 With 10 ms of delay, a model tester then saw an empty server at a dead one's address get none of its copies: its first report preceded the check. Repairs now wait
 for that check, for at most the repair delay (`successor_receives_all_copies_although_its_address_is_confirmed_late`, which failed before).
+
+The zone of an unreachable server without copies no longer counts for the zone limit, which had forced repairs onto it
+(`zone_of_an_unreachable_new_server_attracts_no_repair`, which failed before). A drain from one unreachable server to another still leaves its primaries.

@@ -115,7 +115,8 @@ impl Cluster {
         let is_usable = |server: &&Server| {
             // The delay may be shorter than the period of the reports.
             let is_lost = server.is_down(self.now) && server.is_lost(self.now, self.repair_delay);
-            server.mode == ServerMode::Active && !is_lost
+            let cannot_join = server.diagnostics.is_unreachable && server.totals.replica_count == 0;
+            server.mode == ServerMode::Active && !is_lost && !cannot_join
         };
         let usable = self.servers.values().filter(is_usable);
         let zones: BTreeSet<_> = usable.map(|server| server.info.zone.as_str()).collect();

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_core::Resources;
+use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::admin::status::ServerState;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
@@ -86,4 +87,23 @@ fn withhold_address_confirmation(simulation: &mut Simulation, server: ServerId) 
     });
     simulation
         .set_resources(server, Resources { is_address_confirmed: false, ..Resources::default() });
+}
+
+#[test]
+fn zone_of_an_unreachable_new_server_attracts_no_repair() {
+    let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 5) });
+    let (unreachable, lost) = (ServerId(3), ServerId(1));
+    simulation.call_planner(PlannerRequest::SetDraining(unreachable, true)).unwrap();
+    simulation.run_for(Duration::from_secs(5));
+    let resources =
+        Resources { is_address_confirmed: false, is_unreachable: true, ..Resources::default() };
+    simulation.set_resources(unreachable, resources);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.call_planner(PlannerRequest::SetDraining(unreachable, false)).unwrap();
+    simulation.kill_server(lost);
+    simulation.run_for(simulation.get_options().settings.repair_delay + Duration::from_secs(10));
+    for partition in simulation.list_partitions() {
+        let members = simulation.get_members(partition);
+        assert!(!members.contains(&unreachable) && !members.contains(&lost), "{members:?}");
+    }
 }
