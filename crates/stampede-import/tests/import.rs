@@ -276,3 +276,27 @@ fn exponents_and_quoted_padding_are_kept() {
         assert_eq!(rows[0].1, Row::new().with("n", expected));
     }
 }
+
+#[test]
+fn tab_separated_column_needs_evidence_of_a_decimal_point() {
+    let error = read_keys("sku\tn\na\t1.200\nb\t35\n").unwrap_err();
+    assert!(error.starts_with("line 2: \"1.200\" in column \"n\" is ambiguous"), "{error}");
+    for other_cell in ["2.5", "0.125", "XL"] {
+        read_keys(&format!("sku\tn\na\t1.200\nb\t{other_cell}\n")).unwrap();
+    }
+}
+
+#[test]
+fn total_above_a_footer_or_a_repeated_header_is_an_error() {
+    for rest in ["Exported today,\n", "sku,n\nb,2\n"] {
+        let error = read_keys(&format!("sku,n\na,15\nTotal,15\n{rest}")).unwrap_err();
+        assert!(error.starts_with("line 3: the last record, \"Total\""), "{error}");
+    }
+}
+
+#[test]
+fn explicit_float_accepts_the_exponent_of_a_spreadsheet() {
+    let column_types = [("n".to_owned(), ColumnType::Float)].into();
+    let rows = read_csv("sku,n\na,1E-05\n", CsvOptions { column_types, ..CsvOptions::default() });
+    assert_eq!(rows.unwrap()[0].1, Row::new().with("n", 0.000_01));
+}

@@ -62,7 +62,11 @@ impl ColumnType {
             Self::Boolean => parse_boolean(cell).map(Value::Boolean),
             Self::Json => parse_json::<JsonValue>(cell.as_bytes()).ok().map(|value| value.0),
             Self::Integer => format.parse_number(cell)?.to_integer().map(Value::Integer),
-            Self::Float => format.parse_number(cell).map(Number::to_float).map(Value::Float),
+            Self::Float => format
+                .parse_number(cell)
+                .or_else(|| format.parse_number(&cell.to_ascii_lowercase()))
+                .map(Number::to_float)
+                .map(Value::Float),
         }
     }
 

@@ -21,6 +21,8 @@ pub(super) struct ColumnProfile {
     long_numbers: NoticeCounter,
     /// Cells like `1,200` and `$4.25`, which are numbers whose value only the user knows.
     ambiguous_numbers: NoticeCounter,
+    /// The floats of a tab-separated file whose point may separate digit groups.
+    ambiguous_floats: NoticeCounter,
 }
 
 impl ColumnProfile {
@@ -35,6 +37,7 @@ impl ColumnProfile {
             strings: NoticeCounter::default(),
             long_numbers: NoticeCounter::default(),
             ambiguous_numbers: NoticeCounter::default(),
+            ambiguous_floats: NoticeCounter::default(),
         }
     }
 
@@ -53,7 +56,17 @@ impl ColumnProfile {
         match number {
             _ if is_code(cell) => self.strings.add_occurrence(line, describe_widening),
             Some(Number::Integer(_)) => self.integer_count += 1,
-            Some(Number::Float { .. }) => self.float_count += 1,
+            Some(Number::Float { .. }) => {
+                self.float_count += 1;
+                let strict_format = NumberFormat::PlainWithSemicolons;
+                if matches!(self.format, NumberFormat::PlainWithTabs)
+                    && strict_format.is_separator_required(cell)
+                {
+                    self.ambiguous_floats.add_occurrence(line, || {
+                        ColumnType::Float.describe_invalid_cell(name, cell, strict_format)
+                    });
+                }
+            }
             None if parse_boolean(text).is_some() => {
                 self.booleans.add_occurrence(line, describe_widening);
             }
@@ -84,6 +97,9 @@ impl ColumnProfile {
             return Ok((ColumnType::String, self.booleans.0));
         }
         self.ambiguous_numbers.reject_occurrences()?;
+        if self.ambiguous_floats.get_count() == self.float_count {
+            self.ambiguous_floats.reject_occurrences()?;
+        }
         Ok(if has_booleans {
             (ColumnType::Boolean, None)
         } else if self.float_count == 0 {

@@ -47,21 +47,25 @@ impl CsvSchema {
         let mut records = DataRecordReader::new(input, &options)?;
         let number_format = NumberFormat::new(options.decimal_separator, records.delimiter);
         let mut columns = create_columns(&records, &options, number_format)?;
-        let mut last_record = None;
+        let (mut last_record, mut footer, mut skipped_header_count) = (None, None, 0);
         while let Some(record) = records.read_record()? {
             for column in &mut columns {
                 column.add_record(&record);
             }
-            last_record = Some(record);
-        }
-        if let Some(record) = last_record {
-            reject_total(record.get_cell(records.key_index), record.line)?;
-            let texts =
-                record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
-            if let [label] = Vec::from_iter(texts)[..] {
-                reject_total(label, record.line)?;
+            if skipped_header_count < records.skipped_headers.get_count() {
+                skipped_header_count = records.skipped_headers.get_count();
+                reject_final_total(last_record.take(), records.key_index)?;
+            }
+            // A footer has one cell, and may follow a total.
+            let cell_count = record.iterate_trimmed_cells().filter(|cell| !cell.is_empty()).count();
+            if cell_count == 1 && columns.len() > 1 {
+                footer = Some(record);
+            } else {
+                (last_record, footer) = (Some(record), None);
             }
         }
+        reject_final_total(last_record, records.key_index)?;
+        reject_final_total(footer, records.key_index)?;
 
         let mut notices = Vec::from_iter(records.skipped_titles.0);
         notices.extend(records.skipped_headers.0);
@@ -138,6 +142,17 @@ fn create_columns<R>(
         }
     }
     Ok(columns)
+}
+
+/// Applies [`reject_total`] to the key and to the only text of `last_record`.
+fn reject_final_total(last_record: Option<Record>, key_index: usize) -> Result<(), ImportError> {
+    let Some(record) = last_record else { return Ok(()) };
+    reject_total(record.get_cell(key_index), record.line)?;
+    let texts = record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
+    match Vec::from_iter(texts)[..] {
+        [label] => reject_total(label, record.line),
+        _ => Ok(()),
+    }
 }
 
 /// Rejects the sum that a spreadsheet has below its last row.
