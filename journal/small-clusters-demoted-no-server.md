@@ -18,3 +18,15 @@ the goodput fell to 71% of the capacity (`goodput_holds_when_the_network_is_over
 
 **Another.** Reporting rare stalls too. On a machine with a load average of 85 on 32 cores, that demoted one of three equal server processes in 2 of 2 sales of 25 s. Below five servers, only stalls that fill most of the time now count.
 Then none of three sales had a demotion, and a server that was stopped for 40 ms in every 43 was demoted each time. Test: `rare_stalls_demote_no_server_of_three`.
+
+## An overloaded network demoted a server
+
+**Found by** two scenarios that failed after unrelated changes: `goodput_holds_when_the_network_is_overloaded` and `goodput_holds_when_one_server_drains_a_sudden_load_slowly`.
+
+**Cause.** An overload fills one server's link first, so its pongs are the latest. A server was demoted in 20 of 31 runs, and the goodput of three primaries was about 1,650 a second instead of 1,950.
+
+**Fix.** Below five servers, late pongs do not count while every server reports a network delay. That held at each of those demotions, and at none of a server that was slow by itself. The same runs now commit 1,784 to 2,032 a second.
+
+**Cost.** A small cluster whose packets always queue demotes only for heavy stalls.
+
+**A failed attempt.** Ending a demotion once the delay had moved to another server came too late, and left runs at 1,612 a second.

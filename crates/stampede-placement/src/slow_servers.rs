@@ -65,6 +65,10 @@ fn get_ping_delay(server: &Server) -> Duration {
     server.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
 }
 
+fn has_network_delay(server: &Server) -> bool {
+    server.workers.iter().any(|worker| !worker.network_delay.is_zero())
+}
+
 fn get_work_rate(server: &Server) -> f32 {
     server.workers.iter().map(|worker| worker.work_rate).sum()
 }
@@ -102,7 +106,11 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
     let active = cluster.servers.values().filter(|s| s.mode == ServerMode::Active);
     let active_count = active.count();
     let max_count = (active_count / DEMOTED_SHARE_DIVISOR).max(1);
-    let slow = find_slow_servers(&running);
+    // If packets queue at every server, the longest queue may only show the link that an overload fills
+    // first. A small cluster has no capacity to spare for that server's roles.
+    let is_congested = active_count < DEMOTED_SHARE_DIVISOR
+        && running.iter().all(|server| has_network_delay(server));
+    let slow = if is_congested { BTreeMap::new() } else { find_slow_servers(&running) };
     let stalling = find_stalling_servers(cluster, max_count);
     let mut confirmed = Vec::new();
     for (&id, server) in &mut cluster.servers {
