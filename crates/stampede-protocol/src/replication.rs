@@ -77,6 +77,10 @@ pub enum ReplicationMessage {
         /// Whether all other members are caught up.
         is_safe: bool,
     },
+    /// Asks the primary of this epoch to answer with [`Self::Resigned`] if it has lost the role.
+    QueryRole(Epoch),
+    /// The sender is no longer the primary of this epoch.
+    Resigned(Epoch),
 }
 
 /// A value of the clock that the primary of one epoch runs.

@@ -402,6 +402,7 @@ impl Consensus {
         if !copy.log.expect_configuration().has_quorum(|member| context.peers.is_live(member)) {
             context.record_mark(Mark::PrimaryLostItsQuorum);
             self.restart_campaign(copy, context);
+            notify_leaving_servers(copy, context);
         } else if let Role::Primary(primary) = &mut self.role {
             primary.handle_timeout(copy, context);
         }
@@ -495,9 +496,11 @@ impl Consensus {
             primary.handle_membership_query(candidate, copy, context);
             return PreVoteDecision::Refuse;
         }
-        let view = context.get_view();
-        // A primary that campaigns has lost its role.
-        if self.get_live_primary(view).is_some_and(|primary| primary.server != candidate.server) {
+        let live_primary = self.get_live_primary(context.get_view());
+        if let Some(primary) = live_primary.filter(|primary| primary.server != candidate.server) {
+            // It may have resigned, and it campaigns only among its own configuration.
+            let query = ReplicationMessage::QueryRole(copy.get_epoch());
+            context.send_message(primary.server, copy.get_partition(), query);
             return PreVoteDecision::Refuse;
         }
         let own_last = copy.log.get_last_position();
@@ -511,6 +514,12 @@ impl Consensus {
             }
             return PreVoteDecision::Refuse;
         }
+        // A primary that campaigns has lost its role.
+        if live_primary.is_some() {
+            self.step_down(copy, context);
+            self.timer.wait_for_votes(&copy.log, context);
+        }
+        let view = context.get_view();
         if self.timer.is_vote_unsynced {
             return PreVoteDecision::Refuse;
         }
@@ -521,6 +530,9 @@ impl Consensus {
                 known.has_member(view.turn.member) && !known.has_server(candidate.server)
             })
         {
+            if live_primary.is_some() {
+                self.schedule_campaign(copy, view);
+            }
             return PreVoteDecision::Refuse;
         }
         // The grant may not arrive, and waiting for this candidate would then block every election.
@@ -561,6 +573,17 @@ impl Consensus {
             copy.set_hard_state(HardState { vote: Some(candidate), ..copy.hard_state }, context);
         }
         is_granted
+    }
+}
+
+/// Tells the servers that an uncommitted configuration removes that the primary has resigned. They get
+/// none of its pre-votes, but an election may need their votes or their logs.
+fn notify_leaving_servers(copy: &LocalCopy, context: &mut Context<'_>) {
+    let Some((_, committed)) = copy.log.get_configurations().first() else { return };
+    let newest = copy.log.expect_configuration();
+    for server in committed.iterate_servers().filter(|&server| !newest.has_server(server)) {
+        let notice = ReplicationMessage::Resigned(copy.get_epoch());
+        context.send_message(server, copy.get_partition(), notice);
     }
 }
 

@@ -214,6 +214,17 @@ impl Replica {
                 copy.clock.handle_reading(copy.records.get_partition(), reading, context);
             }
             Message::QueryMembership => self.handle_membership_query(sender, context),
+            Message::QueryRole(epoch) => {
+                if consensus.get_primary().is_none() && epoch <= copy.get_epoch() {
+                    let answer = Message::Resigned(epoch);
+                    context.send_message(sender.server, copy.get_partition(), answer);
+                }
+            }
+            Message::Resigned(epoch) => {
+                if epoch == copy.get_epoch() && consensus.get_followed_primary() == Some(sender) {
+                    consensus.restart_campaign(copy, context);
+                }
+            }
             Message::QueryStop => {
                 if let Some(primary) = consensus.get_primary() {
                     let is_safe = primary.can_commit_without(sender, &copy.log, context.get_view());

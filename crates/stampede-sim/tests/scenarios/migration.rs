@@ -1,6 +1,7 @@
 //! Migration: a crash at each step, slow links and large rows.
 
 mod draining_target;
+mod link_failures;
 mod slow_link;
 
 use std::cell::Cell;
