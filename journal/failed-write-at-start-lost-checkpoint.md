@@ -14,7 +14,10 @@ fails, the start writes the earlier manifest back, which is safe because the ser
 If the rollback failed too, the server exited, and its checkpoint was gone when the device returned. The process now repeats the rollback until it succeeds, or until
 `SIGTERM` or `SIGINT`. A model developer failed one server's writes with `strace` for 3 s from the last sync on: the cluster needed `recover` before, and now resumes by itself.
 The test is `rollback_keeps_the_final_checkpoint_after_a_persistent_failure_at_any_operation`. A model tester then found that `/healthz` failed during that wait, so that a liveness probe
-gave the checkpoint up. The HTTP service now keeps running, which only that tester's script has checked.
+gave the checkpoint up. The HTTP service now keeps running.
+
+A model tester also suspected that a `SIGTERM` from before the failure ended the rollback. It did, after one attempt: the start blocks the runtime while it writes, so the signal stayed pending.
+The server now discards pending signals for 100 ms before it logs the failure. The cluster tests in `failed_starts::rollback` cover that, the loop and `/healthz`.
 
 No fix is possible if the process is killed before the device returns. Any invalidation has a last write, which a device can store although it reports an error. The disk then equals that of a server
 which served and crashed, whose checkpoint must not count. The expected failure is `start_that_is_killed_before_its_rollback_keeps_the_final_checkpoint`.

@@ -72,12 +72,15 @@ async fn run_until_stopped(options: ServerOptions, budgets: Budgets) -> Result<(
     supervisor.run(signals).await
 }
 
-/// Repeats `rollback` until it succeeds, or until a signal gives the final checkpoint up.
+/// Repeats `rollback` until it succeeds, or until a signal after the failure gives the final checkpoint up.
 async fn retry_rollback(
     mut rollback: ManifestRollback<OsFileSystem>,
     cause: &WalError,
     signals: &mut ShutdownSignals,
 ) -> Result<(), ServerError> {
+    // A signal from before the failure requested a graceful stop. The start has blocked the runtime,
+    // which delivers such a signal only during the next wait.
+    while timeout(ROLLBACK_RETRY_DELAY, signals.wait_for_interrupt()).await.is_ok() {}
     tracing::error!(
         error = %cause,
         "the start has failed, and may have invalidated the final checkpoint; retrying its rollback. \

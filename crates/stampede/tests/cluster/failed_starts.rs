@@ -1,6 +1,7 @@
 //! Starts that fail or are refused, and the final checkpoint of memory durability.
 
 mod checkpoint_space;
+mod rollback;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
