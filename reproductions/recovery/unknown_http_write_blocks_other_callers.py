@@ -3,21 +3,28 @@
 With --control that write is not sent.
 """
 
+import json
 import signal
 import time
 
 from recovery_support import IS_CONTROL, Cluster, run_reproduction
 
 
+def fetch_location(cluster, key):
+    return json.loads(cluster.check_command("locate", key, "--json"))
+
+
 def main():
     cluster = Cluster(server_count=5, partition_count=32).create_cluster()
-    location = cluster.locate_key("catalog")
+    location = fetch_location(cluster, "catalog")
     paused_ids = {
         location["primary"],
         next(server_id for server_id in location["replicas"] if server_id != location["primary"]),
     }
     skus = (f"lamp-{index}" for index in range(1000))
-    sku = next(sku for sku in skus if not paused_ids <= set(cluster.locate_key(sku)["replicas"]))
+    sku = next(
+        sku for sku in skus if not paused_ids <= set(fetch_location(cluster, sku)["replicas"])
+    )
     gateway_id, other_id = set(cluster.server_ids) - set(location["replicas"])
 
     def send_transaction(key, operations, server_id):
