@@ -27,6 +27,8 @@ use crate::outcome::{Commit, Failure, Status};
 
 /// The rates of two machines' clocks differ by less than one part in this many.
 const CLOCK_RATE_DIVISOR: u32 = 1000;
+/// A reported period and a stored start of one are each rounded by up to a millisecond.
+const MAX_ROUNDING_ERROR: Duration = Duration::from_millis(2);
 
 /// The next request of a [`KeyQuery`]. An inspection follows each write but the last.
 enum Step {
@@ -153,6 +155,7 @@ impl KeyQuery {
                         if ttl + age < self.claim.get_row_lifetime() {
                             Step::Renew(row.version)
                         } else {
+                            let period = compute_proven_period(period);
                             let start = unix_time.saturating_sub(period.min(age + MAX_CLOCK_SKEW));
                             let period_start_ms = start.as_millis() as i64;
                             Step::RecordAnswer { version: row.version, period_start_ms, status }
@@ -174,6 +177,11 @@ impl KeyQuery {
     }
 }
 
+/// Returns the shortest time on the client's clock that a partition can have reported as `period`.
+fn compute_proven_period(period: Duration) -> Duration {
+    (period - period / CLOCK_RATE_DIVISOR).saturating_sub(MAX_ROUNDING_ERROR)
+}
+
 /// Returns the status of a key whose row records `error`. `age` omits the margin for clock skew, and
 /// `recorded_period` is that of an earlier `aborted` for a transaction of this age.
 fn compute_status(
@@ -185,7 +193,7 @@ fn compute_status(
     recorded_period: Option<Duration>,
 ) -> Result<Status, Error> {
     let QueryTiming { skew_margin, max_delay, .. } = timing;
-    let is_within = |age, period: Duration| age < period - period / CLOCK_RATE_DIVISOR;
+    let is_within = |age, period| age < compute_proven_period(period);
     let period = report.horizon.get_covered_period(Some(retention));
     let cluster_age = report.cluster_age.unwrap_or(Duration::MAX);
     let covered_period = Some(period.min(cluster_age));

@@ -253,6 +253,28 @@ fn outage_after_a_key_loss_leaves_an_aborted_key_aborted() {
     }
 }
 
+/// The partition's clock and the stored answer are both rounded to milliseconds.
+#[test]
+fn stored_answer_covers_no_time_before_a_key_loss() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    for index in 0..200 {
+        let before_loss_us = simulation.get_wall_clock_us();
+        let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+        simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
+        simulation.run_for(SECOND / 10);
+        let statuses = [simulation.get_wall_clock_us(), before_loss_us].map(|sent_unix_us| {
+            let key =
+                IdempotencyKey::new(index.to_string()).with_scope(simulation.find_key(PARTICIPANT));
+            let age = Some(Duration::from_micros(simulation.get_wall_clock_us() - sent_unix_us));
+            simulation.query_status(2, &StatusQuery::Key { key, age }).unwrap()
+        });
+        assert!(
+            matches!(statuses, [Status::Aborted { .. }, Status::Expired { .. }]),
+            "key {index}: {statuses:?}"
+        );
+    }
+}
+
 #[test]
 fn update_of_a_key_sets_only_the_period_start_of_an_existing_failure() {
     let is_valid = |fields: &[&str], version| {
