@@ -1,7 +1,7 @@
 # A sweep of all scenarios
 
 A model ran the scripted scenarios with other values of `STAMPEDE_SEED_OFFSET`, in the `simulation` profile. No audit or invariant failed. It found
-[needless moves](joining-servers-passed-copies-on.md), two failures [that remain](scenarios-that-fail-under-other-seeds.md), and these faults of tests:
+a [wrong `aborted`](stored-answer-preceded-a-key-loss.md), [needless moves](joining-servers-passed-copies-on.md), two failures [that remain](scenarios-that-fail-under-other-seeds.md), and these faults of tests:
 
 | Scenario | Offsets | The test's fault | Change |
 |---|---|---|---|
@@ -10,5 +10,7 @@ A model ran the scripted scenarios with other values of `STAMPEDE_SEED_OFFSET`, 
 | `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 23 of 100 | Its bound assumed turns of 64 ms, but admission also permits longer ones | A turn's time beyond 64 ms does not count |
 | `fast_disk_gets_a_log_of_about_five_times_the_data` | 116 | It measured 6.016 times the values alone, but the documented six refers to the rows with their keys | It uses the store's size, which is under 2% larger |
 | `commits_resume_in_time_during_an_overload` | 107 | This expected failure passed, because none of its 60 seeds showed the gap | It tries 200 |
+| `restart_election_request_is_refused_by_a_process_that_it_does_not_name` | 1076 | It also counted the refusal of another candidate's request | It checks earlier votes apart, and none may be a grant |
+| `move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none` | 1023 | Its control waited for a lost copy, but the throttled target kept the primary role and both backups | The control accepts that too, with the same bound on the latency |
 
 The first three still fail without the comparison, the budget and the counting of long turns that they test.

@@ -49,6 +49,8 @@ fn restart_election_request_is_refused_by_a_process_that_it_does_not_name() {
         if is_pre_vote { Verdict::Drop } else { Verdict::Deliver }
     });
     simulation.run_for(to_millis(10));
+    // The request of another candidate may have reached the new process.
+    assert!(votes.take().iter().all(|&(_, is_granted)| !is_granted));
     let requested_epoch = request.epoch;
     let request = PeerMessage::Replication(ReplicationMessage::RequestVote(request));
     simulation.inject_message((candidate, voter), HOME, &request);

@@ -127,11 +127,14 @@ fn move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none() 
     let Migration { mut simulation, target, .. } = migration;
     assert!(simulation.is_partition_healthy(PARTITION));
 
-    // The control: the idle partition moves, and the same writes then cost it a copy.
+    // The control: the idle partition moves, and the same writes then cost it a copy, or else the target
+    // keeps the primary role and its links delay them.
     simulation.migrate(PARTITION, target);
     let end_time = simulation.get_time() + Duration::from_secs(5);
     let is_complete = |simulation: &Simulation| {
-        simulation.get_time() >= end_time && !simulation.is_partition_healthy(PARTITION)
+        let has_kept_role = simulation.find_primary(PARTITION) == Some(target);
+        simulation.get_time() >= end_time
+            && (has_kept_role || !simulation.is_partition_healthy(PARTITION))
     };
     let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, is_complete);
     assert!(summary.max_latency > to_millis(200), "{summary:?}");
