@@ -17,8 +17,8 @@ In `busy_worker_allows_for_the_network_delay_in_its_limit` at offset 2, one late
 so the limit fell from 18 to 8 in two seconds without any queue. A round trip within an eighth of the shortest one now raises the target at once, and doubles the limit.
 `limit_ends_soon_on_a_path_that_is_as_long_as_the_target` failed before.
 
-The scenario was also wrong: with no request window at all, it still failed at offset 2. Half of its two seconds were the start, in which the server's limit has not settled,
-and the gain varied from 2 to 25% by seed. It now runs for eight, with the same load and bound of 10%. The gain is 16 to 22%.
+With no request window at all, the scenario still failed at offset 2. Half of its two seconds were the start, in which the server's limit has not settled,
+and the gain varied from 2 to 25% by seed. A second scenario runs for eight, with the same load and bound of 10%. Its gain is 16 to 22%, so it is the looser one and does not replace the first.
 
 ## Lock waits counted as queued packets
 

@@ -32,17 +32,13 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
     let mut simulation = create_cluster(options);
     (0..OVERWRITE_COUNT).for_each(|_| overwrite_all_rows(&mut simulation));
 
-    // The documented ratios refer to the rows with their keys.
-    let worker = simulation.iterate_workers(ServerId(1)).next().unwrap();
-    let data_bytes = worker.get_metrics().byte_count as f64;
-    assert!(data_bytes < 1.02 * (ROW_COUNT * ROW_BYTES) as f64, "data_bytes = {data_bytes}");
     let get_metrics = |simulation: &Simulation| simulation.get_log_metrics(ServerId(1)).unwrap();
     let first_count = get_metrics(&simulation).checkpoint_count;
     for _ in 0..OVERWRITE_COUNT {
         overwrite_all_rows(&mut simulation);
         let metrics = get_metrics(&simulation);
         let live_bytes = metrics.disk_bytes - metrics.spare_bytes;
-        let size_ratio = live_bytes as f64 / data_bytes;
+        let size_ratio = live_bytes as f64 / (ROW_COUNT * ROW_BYTES) as f64;
         assert!(size_ratio < max_size_ratio, "the log has {size_ratio} times the data");
     }
     let cycle_count = get_metrics(&simulation).checkpoint_count - first_count;

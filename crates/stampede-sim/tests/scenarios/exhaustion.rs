@@ -221,6 +221,16 @@ fn overloaded_worker_queues_requests_that_are_newer_than_its_turn() {
 
 #[test]
 fn busy_worker_allows_for_the_network_delay_in_its_limit() {
+    assert_gain_from_network_delay(2);
+}
+
+/// The limit takes about a second to settle, which is a small part of this run.
+#[test]
+fn busy_worker_allows_for_the_network_delay_in_its_steady_state_limit() {
+    assert_gain_from_network_delay(8);
+}
+
+fn assert_gain_from_network_delay(duration_s: u64) {
     let [unaware, aware] = [0, 40].map(|delay_ms| {
         let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
         (options.cpu.commit_cost, options.network.latency) = (to_millis(1), to_millis(20));
@@ -228,8 +238,7 @@ fn busy_worker_allows_for_the_network_delay_in_its_limit() {
         for server in simulation.list_servers() {
             simulation.set_network_delay(server, to_millis(delay_ms));
         }
-        // The limit takes about a second to settle, which must be a small part of the run.
-        offer_load(&mut simulation, 4000, 8).committed_count
+        offer_load(&mut simulation, 4000, duration_s).committed_count
     });
     assert!(aware * 10 > unaware * 11, "{aware} commits with the delay, {unaware} without");
 }

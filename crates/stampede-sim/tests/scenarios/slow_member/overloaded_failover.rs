@@ -94,6 +94,21 @@ fn overloaded_workers_suspect_a_failed_server_in_time_and_no_other() {
     }
 }
 
+/// An expected failure: see "Known issues" in the README. It has the bound of the previous test, and
+/// counts the whole duration of every turn.
+#[test]
+#[should_panic(expected = "the detection has exceeded 400 ms")]
+fn overloaded_workers_suspect_a_failed_server_within_400_ms() {
+    for seed in 1..=500 {
+        let (mut simulation, failed) = (create_cluster_with_slow_commits(seed), ServerId(2));
+        (0..1500).for_each(|_| run_overload_step(&mut simulation));
+        simulation.cut_power(failed);
+        (0..400).for_each(|_| run_overload_step(&mut simulation));
+        let suspicion_count = count_suspicions(&simulation, failed);
+        assert_eq!(suspicion_count, 2, "seed {seed}: the detection has exceeded 400 ms");
+    }
+}
+
 /// An expected failure: see `journal/scenarios-that-fail-under-other-seeds.md`. A few percent of the
 /// seeds have such a turn, so a change of timings does not make the test pass.
 #[test]
