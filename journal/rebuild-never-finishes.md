@@ -24,5 +24,12 @@ An addition leaves a row unmarked if it was put after the start of the newest pa
 
 **Cost.** A comparison for each write, and a second lookup for each skipped row. Throughput was not measured.
 
-**Still open.** A table scan has no interleaved entries. It must return an overwritten row, and no record tells when it was first inserted, so such inserts can still outpace
-its client (`scan_ends_although_inserts_below_a_higher_sort_key_outpace_it`). An export is not affected.
+## Table scans
+
+Such inserts also outpaced a table scan. It has no interleaved entries and must return an overwritten row, and no record tells when it was first inserted, so it cannot skip newer rows.
+
+A scan promises no order. So when the next row of its group is newer than the scan, half of the page now comes from the group's end, in descending order. That direction passes each
+ascending writer, whose later inserts are then above the cursor's end. The cursor keeps this end for each copy that it has used, so no row repeats after a failover, and stored cursors stay valid.
+Only an ascending and a descending writer under one key, the second above the first and both faster than the client, can still prolong a scan.
+
+Tests: `scan_ends_although_inserts_below_a_higher_sort_key_outpace_it` and `outpaced_scan_returns_each_overwritten_row_once_across_changes_of_primary`, which failed before. Cost: one lookup for each page.

@@ -2,16 +2,19 @@
 //!
 //! Each copy has its own hash order. The cursor holds a position in each order that the scan has used,
 //! so after a change of primary the scan starts another pass and skips the rows that it has returned.
+//!
+//! Ascending inserts into one group could outpace a pass forever. A scan that meets a newer row in its
+//! current group therefore also reads that group from its end, until the two directions meet.
 
 mod filter;
 mod orders;
 
-use std::ops::ControlFlow;
+use std::ops::{Bound, ControlFlow};
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::RowRef;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Operation, split_group};
@@ -41,8 +44,6 @@ struct ScanCursor<'a> {
     start_index: LogIndex,
     #[serde(borrow)]
     positions: Vec<Position<'a>>,
-    /// The sort key at which the group of the last position ended when the scan entered it.
-    group_end: Option<&'a [u8]>,
 }
 
 /// The last key that the scan has visited in one [`PassOrder`].
@@ -52,24 +53,38 @@ struct Position<'a> {
     order_id: LogIndex,
     group: &'a [u8],
     sort_key: &'a [u8],
+    /// The rows of `group` above this sort key were visited, or inserted during the scan. These values
+    /// follow the encoded [`ScanCursor`], where an earlier release has at most that of the last position.
+    #[serde(skip)]
+    group_end: Option<&'a [u8]>,
 }
 
 impl<'a> Position<'a> {
     fn get_key(self) -> Key<'a> {
         Key { group: self.group, sort_key: self.sort_key }
     }
+
+    /// Returns whether the pass in `order` has no need to visit `key` any more.
+    fn has_passed(self, order: PassOrder, key: Key) -> bool {
+        order.compute_rank(key) <= order.compute_rank(self.get_key())
+            || key.group == self.group && self.group_end.is_some_and(|end| key.sort_key > end)
+    }
 }
 
 impl<'a> ScanCursor<'a> {
     /// Empty `bytes` start a scan at `next_index`.
-    fn decode(bytes: &'a [u8], next_index: LogIndex) -> Result<Self, Error> {
+    fn decode(mut bytes: &'a [u8], next_index: LogIndex) -> Result<Self, Error> {
         if bytes.is_empty() {
-            return Ok(Self { start_index: next_index, positions: Vec::new(), group_end: None });
+            return Ok(Self { start_index: next_index, positions: Vec::new() });
         }
-        let cursor = decode::<Self>(bytes).ok().or_else(|| {
+        let cursor = decode_next::<Self>(&mut bytes).ok().and_then(|mut cursor| {
             // A stored cursor of an earlier release ends after its positions.
-            let (start_index, positions) = decode(bytes).ok()?;
-            Some(Self { start_index, positions, group_end: None })
+            let group_ends: Vec<&[u8]> =
+                if bytes.is_empty() { Vec::new() } else { decode(bytes).ok()? };
+            for (position, end) in cursor.positions.iter_mut().rev().zip(group_ends.iter().rev()) {
+                position.group_end = Some(end);
+            }
+            Some(cursor)
         });
         cursor.filter(|cursor| cursor.positions.len() <= MAX_ORDER_COUNT).ok_or_else(|| {
             Error::new(ErrorCode::InvalidRequest, "cursor was not returned by a table scan")
@@ -77,10 +92,12 @@ impl<'a> ScanCursor<'a> {
     }
 
     /// Returns each order that the scan has used, with its last visited key.
-    fn resolve_positions(&self, orders: &ScanOrders) -> Result<Vec<(PassOrder, Key<'a>)>, Error> {
-        let resolve = |position: &Position<'a>| {
-            Some((orders.find_order(position.order_id)?, position.get_key()))
-        };
+    fn resolve_positions(
+        &self,
+        orders: &ScanOrders,
+    ) -> Result<Vec<(PassOrder, Position<'a>)>, Error> {
+        let resolve =
+            |position: &Position<'a>| Some((orders.find_order(position.order_id)?, *position));
         self.positions.iter().map(resolve).collect::<Option<_>>().ok_or_else(|| {
             let message = format!(
                 "the partition was restored or has moved {MAX_ORDER_COUNT} times since cursor was \
@@ -132,21 +149,65 @@ impl<'a> PageReader<'a> {
             )
         };
         let (order, mut positions) = (store.get_pass_order(), cursor.resolve_positions(&orders)?);
-        let is_order_unchanged = positions.last().is_some_and(|&(last, _)| last == order);
         let own_position = positions.extract_if(.., |(other, _)| *other == order).next();
-        let mut pass = own_position
-            .map_or_else(Cursor::default, |(_, key)| Cursor::from_last_key(key))
-            .with_group_end(cursor.group_end.filter(|_| is_order_unchanged));
+        let mut pass = own_position.map_or_else(Cursor::default, |(_, position)| {
+            let group_end =
+                self.read_group_end(store, position, cursor.start_index, &positions, is_locked);
+            Cursor::from_last_key(position.get_key()).with_group_end(group_end)
+        });
         let Some([group, sort_key]) = &self.read_rows(store, &mut pass, &positions, is_locked)
         else {
             return Ok(encode_page(&self.rows, None, false));
         };
         store.skip_later_appends(&mut pass);
-        cursor.group_end = pass.get_group_end();
+        let group_end = pass.get_group_end().or(Some(sort_key));
         let order_id = orders.register_order(primary, order);
         cursor.positions.retain(|position| position.order_id != order_id);
-        cursor.positions.push(Position { order_id, group, sort_key });
+        cursor.positions.push(Position { order_id, group, sort_key, group_end });
         Ok(encode_page(&self.rows, Some(&cursor), false))
+    }
+
+    /// Spends half of the budget on the last rows of the group of `position`, if its next row was written
+    /// during the scan. Returns the new [`Position::group_end`].
+    fn read_group_end<'s>(
+        &mut self,
+        store: &'s Store,
+        position: Position<'s>,
+        start_index: LogIndex,
+        positions: &[(PassOrder, Position)],
+        is_locked: impl Fn(Key) -> bool,
+    ) -> Option<&'s [u8]> {
+        let range = (Bound::Excluded(position.sort_key), Bound::Included(position.group_end?));
+        let next_record = store.scan(position.group, range, false).next();
+        if next_record.is_none_or(|record| record.version < start_index) {
+            return position.group_end;
+        }
+        for record in store.scan(position.group, range, true) {
+            if self.examined_bytes >= PAGE_BUDGET_BYTES / 2 {
+                return Some(record.key.sort_key);
+            }
+            self.visit_record(record, positions, &is_locked);
+        }
+        Some(position.sort_key)
+    }
+
+    /// Adds the row of `record` to the page, unless one of `positions` has passed it.
+    #[inline]
+    fn visit_record(
+        &mut self,
+        record: Record,
+        positions: &[(PassOrder, Position)],
+        is_locked: impl Fn(Key) -> bool,
+    ) {
+        self.examined_bytes += RECORD_COST_BYTES;
+        if let Some((table, key)) = split_group(record.key.group)
+            && table == self.check.table
+            && !positions.iter().any(|&(order, position)| position.has_passed(order, record.key))
+        {
+            self.examined_bytes += record.value.len() + self.check.bytes.len();
+            self.select_row(key, record, || is_locked(record.key))
+                .inspect(|row| encode(&mut self.rows, row));
+        }
     }
 
     /// Reads rows that none of `positions` has passed. Returns the group and the sort key at which the
@@ -155,25 +216,12 @@ impl<'a> PageReader<'a> {
         &mut self,
         store: &Store,
         pass: &mut Cursor,
-        positions: &[(PassOrder, Key)],
+        positions: &[(PassOrder, Position)],
         is_locked: impl Fn(Key) -> bool,
     ) -> Option<[Vec<u8>; 2]> {
-        let is_passed = |key: Key| {
-            positions
-                .iter()
-                .any(|&(order, last)| order.compute_rank(key) <= order.compute_rank(last))
-        };
         let (check, mut last_key) = (self.check, None);
         store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
-            self.examined_bytes += RECORD_COST_BYTES;
-            if let Some((table, key)) = split_group(record.key.group)
-                && table == check.table
-                && !is_passed(record.key)
-            {
-                self.examined_bytes += record.value.len() + check.bytes.len();
-                self.select_row(key, record, || is_locked(record.key))
-                    .inspect(|row| encode(&mut self.rows, row));
-            }
+            self.visit_record(record, positions, &is_locked);
             if self.examined_bytes < PAGE_BUDGET_BYTES {
                 return ControlFlow::Continue(());
             }
@@ -212,7 +260,10 @@ pub(crate) fn compute_ttl_ms(
 
 fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) -> Vec<u8> {
     let (mut cursor, mut page) = (Vec::new(), Vec::new());
-    next_cursor.inspect(|next_cursor| encode(&mut cursor, next_cursor));
+    if let Some(next_cursor) = next_cursor {
+        let group_ends = next_cursor.positions.iter().filter_map(|position| position.group_end);
+        encode(&mut cursor, &(next_cursor, Vec::from_iter(group_ends)));
+    }
     encode(&mut page, &PartitionPage { rows, cursor: &cursor, is_waiting });
     page
 }

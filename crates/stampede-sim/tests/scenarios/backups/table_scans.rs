@@ -172,10 +172,7 @@ fn cursor_of_a_copy_that_served_an_early_scan_survives_a_move() {
     assert_eq!(sort_keys.concat(), b"abc");
 }
 
-/// An expected failure: see "Known issues" in the README. A scan must return an overwritten row, and
-/// cannot distinguish it from an inserted one.
 #[test]
-#[should_panic(expected = "the scan has not ended")]
 fn scan_ends_although_inserts_below_a_higher_sort_key_outpace_it() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "z"], 60_000)).unwrap();
@@ -186,4 +183,34 @@ fn scan_ends_although_inserts_below_a_higher_sort_key_outpace_it() {
         cursor.is_empty()
     });
     assert!(is_complete, "the scan has not ended");
+}
+
+#[test]
+fn outpaced_scan_returns_each_overwritten_row_once_across_changes_of_primary() {
+    const INITIAL_KEYS: [&str; 8] = ["a", "b", "c", "m", "n", "x", "y", "z"];
+    for handover_interval in [1, 2, 3, usize::MAX] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let overwrites = create_large_puts(&simulation, &INITIAL_KEYS, 600_000);
+        simulation.execute(1, &overwrites).unwrap();
+        let (mut cursor, mut sort_keys) = (Vec::new(), Vec::new());
+        let is_complete = (1..60).any(|page_count: usize| {
+            sort_keys.extend(read_page(&mut simulation, PARTICIPANT, &mut cursor));
+            if page_count == 1 {
+                simulation.execute(1, &overwrites).unwrap();
+            }
+            let [low, high] = ["c", "n"].map(|prefix| format!("{prefix}{page_count:02}"));
+            let inserts = create_large_puts(&simulation, &[&low, &high], 600_000);
+            simulation.execute(1, &inserts).unwrap();
+            if page_count.is_multiple_of(handover_interval) && page_count / handover_interval < 5 {
+                let target = simulation.list_servers()[page_count / handover_interval % 3];
+                simulation.migrate(PARTICIPANT, target);
+            }
+            cursor.is_empty()
+        });
+        assert!(is_complete, "the scan has not ended");
+        sort_keys.sort();
+        assert!(sort_keys.windows(2).all(|pair| pair[0] != pair[1]), "{sort_keys:?}");
+        sort_keys.retain(|sort_key| sort_key.len() == 1);
+        assert_eq!(sort_keys, INITIAL_KEYS.map(str::as_bytes));
+    }
 }
