@@ -50,3 +50,17 @@ A used key now runs for the rest of its row's lifetime while a quarter of the re
 `expired_key_refuses_a_resend_from_the_first_half_of_its_retention`).
 The same tester then paused a quorum, and 6 of 12 resends with a timeout as long as the retention committed twice. The key is now inspected whenever delay and timeout
 together exceed half of the retention. That costs one round trip, for retentions below about 10 s with the default timeout.
+
+## Resends of the native clients
+
+Reading that fix showed the same bug in `execute` and `transact`, and the simulator confirmed it: a resend that waited through an outage, or whose function was slow, committed twice.
+`until_settled` was safe, because it ends after half of the retention.
+
+The rule now exists once, in the client (`machine/expiry_guard.rs`), and the gateway only passes its bound on the delay. A recorded outcome is repeated from the inspection, so no write is sent
+that a paused server could execute later. An interactive transaction inspects its key before its function runs, and again after each half of the retention. An unused key now counts as
+proof for a minute after half of the retention, not after all of it.
+
+Limiting every timeout to half of the retention was rejected: a function of one second could never commit under a retention of one second.
+
+Tests: `outcomes::short_retentions`, three of whose four failed before. Cost: that round trip, and none under the default retention. A write that has been sent waits for at most the retention.
+A function that outlasts the retention gets `outcome_unknown` if it reuses a key that expired within the last minute, or makes no call for another minute.

@@ -64,10 +64,11 @@ impl ApiError {
         Self { status, ..Error::new(ErrorCode::InvalidRequest, message).into() }
     }
 
-    /// Converts the `error` of a request with `max_delay`. A refusal for that delay closes the connection,
+    /// Converts the `failure` of a request with `max_delay`. A refusal for that delay closes the connection,
     /// on which the pause before each resend would count as a delay again.
-    pub fn from_delayed_request(error: Error, max_delay: Duration) -> Self {
-        Self { closes_connection: error == create_delay_error(max_delay), ..error.into() }
+    pub fn from_delayed_request(failure: impl Into<Failure>, max_delay: Duration) -> Self {
+        let failure = failure.into();
+        Self { closes_connection: failure.error == create_delay_error(max_delay), ..failure.into() }
     }
 
     /// Attributes the error to a request for `path`. A failed status query is reported as unknown,

@@ -1,6 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -13,7 +14,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
-use crate::delayed_requests::{check_write, compute_max_delay};
+use crate::delayed_requests::compute_max_delay;
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -42,24 +43,23 @@ pub(crate) async fn execute_transaction(
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    let ((transaction, mut options), charge) = body.parse_with(parse_transaction).await?;
+    let ((transaction, options), charge) = body.parse_with(parse_transaction).await?;
+    let mut max_delay = Duration::ZERO;
     if transaction.can_write() {
         access.require_level(AccessLevel::ReadWrite)?;
-        let Some(key) = &options.idempotency_key else {
+        if options.idempotency_key.is_none() {
             let message = "a transaction that could write requires an `idempotency_key`, with which \
                            its outcome can be queried if the response is lost";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
-        };
-        let max_delay = compute_max_delay(&gateway, &account);
-        let timeout = (check_write(&gateway, key, max_delay, options.timeout).await)
-            .map_err(|error| ApiError::from_delayed_request(error, max_delay))?;
-        options.timeout = Some(timeout);
+        }
+        max_delay = compute_max_delay(&gateway, &account);
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let commit = gateway.client.execute_with(&transaction, &options).await?;
+        let commit = (gateway.client.execute_delayed(&transaction, &options, max_delay).await)
+            .map_err(|failure| ApiError::from_delayed_request(failure, max_delay))?;
         Ok(create_commit_response(commit, transaction, &account).await?)
     };
     // A task keeps the charge after the caller has disconnected, as long as the request runs.

@@ -89,6 +89,18 @@ impl Client {
         transaction: &Transaction,
         options: &TransactionOptions,
     ) -> Result<Commit, Failure> {
+        self.execute_delayed(transaction, options, Duration::ZERO).await
+    }
+
+    /// Like [`Self::execute_with`], for a forwarded request that was sent up to `max_delay` ago. Fails with
+    /// `outcome_unknown` if a commit under its key may have expired since.
+    #[doc(hidden)]
+    pub async fn execute_delayed(
+        &self,
+        transaction: &Transaction,
+        options: &TransactionOptions,
+        max_delay: Duration,
+    ) -> Result<Commit, Failure> {
         // The key of a resend that has no time left may have expired.
         if options.timeout == Some(Duration::ZERO) && transaction.can_write() {
             let message = "the timeout passed before the transaction was sent";
@@ -96,7 +108,7 @@ impl Client {
         }
         let (transaction, options) = (transaction.clone(), options.clone());
         await_reply!(self, Transaction, move |machine, reply| {
-            machine.execute(&transaction, &options, reply);
+            machine.execute_delayed(&transaction, &options, max_delay, reply);
         })
     }
 

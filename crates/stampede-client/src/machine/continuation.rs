@@ -7,6 +7,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 
 use super::executor::{Answer, Completion, Submission};
+use super::expiry_guard::ExpiryGuard;
 use super::idempotency::{KeyClaim, create_unsettled_error};
 use super::interactive::{InteractiveEvent, InteractiveState, InteractiveTransaction, Step};
 use super::key_query::KeyQuery;
@@ -24,6 +25,8 @@ pub(super) enum Continuation<T> {
     OneShot(T, Box<OneShot>),
     KeyQuery(T, Box<KeyQuery>),
     Interactive(T, InteractiveTransaction),
+    /// The inspection of the key that precedes a step.
+    KeyInspection(T, InteractiveTransaction, Box<Step>),
     /// The number of a pending reservation, and the partition that schedules it.
     Schedule(u64, PartitionId),
     /// One partition of a pending reservation: its number and the reserved reads.
@@ -76,6 +79,15 @@ impl<T> ClientMachine<T> {
                 let step = transaction.0.handle_result(completion.into_result());
                 return self.run_step(token, transaction, step);
             }
+            Continuation::KeyInspection(token, mut transaction, step) => {
+                let (state, now) = (&mut *transaction.0, self.executor.now);
+                if let Some(guard) = &mut state.guard
+                    && let Some(result) = guard.handle_inspection(completion.into_result(), now)
+                {
+                    (state.guard, state.inspection_result) = (None, Some(Box::new(result)));
+                }
+                return self.run_step(token, transaction, *step);
+            }
             Continuation::Reservation(reservation, reads) => {
                 return self.continue_reservation(reservation, &reads, completion.answer);
             }
@@ -90,8 +102,8 @@ impl<T> ClientMachine<T> {
         self.replies.push_back((token, reply));
     }
 
-    pub(super) fn submit_one_shot(&mut self, token: T, state: Box<OneShot>) {
-        let submission = state.create_submission(&mut self.buffer);
+    pub(super) fn submit_one_shot(&mut self, token: T, mut state: Box<OneShot>) {
+        let submission = state.create_submission(self.executor.now, &mut self.buffer);
         self.executor.submit_request(submission, Continuation::OneShot(token, state));
     }
 
@@ -119,6 +131,9 @@ impl<T> ClientMachine<T> {
                 }
             }
             let session = self.create_session(state.options.timeout);
+            state.guard = (state.claim.as_ref()).and_then(|claim| {
+                ExpiryGuard::new(claim, session, state.start_delay, self.executor.now)
+            });
             state.session = Some(Session { is_interactive: true, ..session });
         }
         let step = create_step(state);
@@ -133,7 +148,28 @@ impl<T> ClientMachine<T> {
     ) {
         let state = &mut *transaction.0;
         let session = state.session.unwrap_or_else(|| self.create_session(Some(Duration::ZERO)));
-        let (operations, session) = match step {
+        let now = self.executor.now;
+        let step_session =
+            if matches!(step, Step::Settle(_)) { session.to_settling() } else { session };
+        if let Some(guard) = &mut state.guard
+            && !matches!(
+                step,
+                Step::Emit(InteractiveEvent::Finished(_) | InteractiveEvent::Aborted)
+            )
+            && now < step_session.cutoff
+            && guard.needs_inspection(session, now)
+        {
+            let submission = guard.start_inspection(step_session, now, &mut self.buffer);
+            let continuation = Continuation::KeyInspection(token, transaction, Box::new(step));
+            return self.executor.submit_request(submission, continuation);
+        }
+        if let Some(result) = &state.inspection_result
+            && matches!(step, Step::Validate(_) | Step::Settle(_))
+        {
+            let step = state.finish((**result).clone());
+            return self.run_step(token, transaction, step);
+        }
+        let (operations, mut session) = match step {
             // Reservations are not deferred, so at the offered rate they would take the whole capacity.
             Step::Fetch(ref reads)
                 if state.is_first_fetch()
@@ -183,6 +219,9 @@ impl<T> ClientMachine<T> {
                 return self.replies.push_back((token, Reply::Interactive(transaction, event)));
             }
         };
+        if let Some(guard) = state.guard.as_ref().filter(|_| operations.can_write()) {
+            session = guard.limit_session(session);
+        }
         let submission = Submission::from_transaction(&operations, session);
         self.executor.submit_request(submission, Continuation::Interactive(token, transaction));
     }

@@ -97,6 +97,24 @@ impl KeyClaim {
         transaction.insert(self.get_row_key(), &row).set_ttl(self.get_row_lifetime());
     }
 
+    /// Returns the failure of a request that has not executed.
+    pub fn create_failure(&self, error: Error) -> Failure {
+        Failure {
+            attempt_count: 1,
+            idempotency_key: Some(Box::new(self.key.clone())),
+            ..error.into()
+        }
+    }
+
+    /// Returns the result of a request that finds `row` under its key.
+    pub fn repeat_outcome(&self, row: RowRef) -> Result<Commit, Failure> {
+        let failure =
+            self.create_failure(Error::new(ErrorCode::ConditionFailed, "the key is used"));
+        let mut settlement = Settlement::new(self.clone(), failure, true);
+        let verdict = settlement.handle_row(row);
+        settlement.into_result(verdict)
+    }
+
     pub fn interpret_row(&self, row: RowRef) -> Verdict {
         let get_bytes = |field| row.get_field(field).and_then(ValueRef::as_bytes);
         let key = quote_bytes(&self.key.name);
@@ -225,11 +243,7 @@ impl Settlement {
         match result {
             Ok(_) if self.is_inserting => return Some(Verdict::Unchanged),
             Ok(commit) => match read_get_result(&mut commit.results.as_slice()) {
-                Ok(Some(current)) => {
-                    let label = current.row.get_field(LABEL_FIELD).and_then(ValueRef::as_str);
-                    self.failure.label = label.map(Into::into);
-                    return Some(self.claim.interpret_row(current.row));
-                }
+                Ok(Some(current)) => return Some(self.handle_row(current.row)),
                 Ok(None) if self.failure.is_retryable() => return Some(Verdict::Unchanged),
                 Ok(None) => self.is_inserting = true,
                 Err(error) => return Some(Verdict::Unknown(Failure::from(error).error)),
@@ -244,6 +258,11 @@ impl Settlement {
             Err(failure) => return Some(Verdict::Unknown(create_unsettled_error(failure.error))),
         }
         None
+    }
+
+    fn handle_row(&mut self, row: RowRef) -> Verdict {
+        self.failure.label = row.get_field(LABEL_FIELD).and_then(ValueRef::as_str).map(Into::into);
+        self.claim.interpret_row(row)
     }
 
     /// Returns what to report for the request.

@@ -2,6 +2,8 @@
 //!
 //! The state is a sequence of [`Step`]s. It sends nothing itself.
 
+use std::time::Duration;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
@@ -10,6 +12,7 @@ use super::diagnosis::{
     Diagnosis, DiagnosisResult, append_get, create_earlier_reads, find_failed_operation,
     find_first_error,
 };
+use super::expiry_guard::ExpiryGuard;
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
 use super::reserved_reads::{ReadHistory, select_reserved_reads};
@@ -45,6 +48,11 @@ impl InteractiveTransaction {
     /// Creates a transaction. Its timeout counts from the first machine call.
     pub fn new(options: TransactionOptions) -> Self {
         Self(Box::new(InteractiveState { options, attempt_count: 1, ..Default::default() }))
+    }
+
+    /// States that the caller began the transaction `delay` before the first machine call.
+    pub(crate) fn set_start_delay(&mut self, delay: Duration) {
+        self.0.start_delay = delay;
     }
 
     /// Buffers writes and checks. Their conditions are tested at the commit, and by a read of
@@ -148,6 +156,10 @@ pub(super) struct InteractiveState {
     pub options: TransactionOptions,
     pub session: Option<Session>,
     pub claim: Option<KeyClaim>,
+    pub start_delay: Duration,
+    pub guard: Option<Box<ExpiryGuard>>,
+    /// What an inspection of the key has determined. It replaces every write and settlement.
+    pub inspection_result: Option<Box<Result<Commit, Failure>>>,
     /// The partitions in which the attempt holds a reservation that nothing has released.
     pub reserved_partitions: Vec<PartitionId>,
     /// The partition whose scheduler may hold a grant for the attempt.

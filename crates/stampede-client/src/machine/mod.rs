@@ -13,6 +13,7 @@ mod continuation;
 mod diagnosis;
 mod direct;
 mod executor;
+mod expiry_guard;
 mod forwarding;
 mod home;
 mod idempotency;
@@ -51,9 +52,11 @@ use self::cluster_change::ClusterChange;
 use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
 use self::executor::{Executor, Submission};
+use self::expiry_guard::ExpiryGuard;
+pub(crate) use self::expiry_guard::can_outlive_key;
 use self::idempotency::KeyClaim;
-use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
+use self::interactive::{InteractiveState, Step};
 use self::key_query::KeyQuery;
 pub(crate) use self::key_query::QueryTiming;
 pub use self::known_cluster::ClusterBinding;
@@ -149,6 +152,18 @@ impl<T> ClientMachine<T> {
     /// Runs a one-shot transaction. One that cannot write ignores its idempotency key.
     #[inline]
     pub fn execute(&mut self, transaction: &Transaction, options: &TransactionOptions, token: T) {
+        self.execute_delayed(transaction, options, Duration::ZERO, token);
+    }
+
+    /// Like [`Self::execute`], for a request that its caller sent up to `max_delay` ago.
+    #[inline]
+    pub(crate) fn execute_delayed(
+        &mut self,
+        transaction: &Transaction,
+        options: &TransactionOptions,
+        max_delay: Duration,
+        token: T,
+    ) {
         let session = self.create_session(options.timeout);
         if let Err(error) = validate_user_operations(transaction) {
             return self.reject_transaction(token, error);
@@ -162,7 +177,13 @@ impl<T> ClientMachine<T> {
             |key| KeyClaim::new(key, Some(transaction.as_bytes()), self.settings.key_retention);
         match key.map(claim_key).transpose() {
             Ok(claim) => {
-                self.submit_one_shot(token, Box::new(OneShot::new(transaction, claim, session)))
+                let guard = (claim.as_ref()).and_then(|claim| {
+                    ExpiryGuard::new(claim, session, max_delay, self.executor.now)
+                });
+                self.submit_one_shot(
+                    token,
+                    Box::new(OneShot::new(transaction, claim, guard, session)),
+                )
             }
             Err(error) => self.reject_transaction(token, error),
         }
@@ -289,6 +310,11 @@ impl<T> ClientMachine<T> {
         self.executor.submit_request(submission, Continuation::Readiness(token));
     }
 
+    /// Starts `transaction` ahead of its first read, so that its key is inspected before the logic runs.
+    pub(crate) fn start_transaction(&mut self, transaction: InteractiveTransaction, token: T) {
+        self.start_step(token, transaction, |_| Step::Emit(InteractiveEvent::Read(Ok(Vec::new()))));
+    }
+
     /// Runs `get` and `scan` operations in `transaction`. They see its buffered writes.
     pub fn read(&mut self, transaction: InteractiveTransaction, reads: &Transaction, token: T) {
         self.start_step(token, transaction, |state| state.start_read(reads));
@@ -395,7 +421,7 @@ impl<T> ClientMachine<T> {
         let timeout = timeout.unwrap_or(self.settings.timeout);
         Session {
             priority: Priority(now.0.wrapping_add(self.wall_clock_offset_us)),
-            cutoff: now + (timeout - (timeout / 8).min(MAX_SETTLING_MARGIN)),
+            cutoff: now + (timeout - compute_settling_margin(timeout)),
             deadline: now + timeout,
             reservation: None,
             is_interactive: false,
@@ -407,6 +433,11 @@ impl<T> ClientMachine<T> {
     fn reject_transaction(&mut self, token: T, error: Error) {
         self.replies.push_back((token, Reply::Transaction(Err(error.into()))));
     }
+}
+
+#[inline]
+fn compute_settling_margin(timeout: Duration) -> Duration {
+    (timeout / 8).min(MAX_SETTLING_MARGIN)
 }
 
 /// Rejects reserved tables, and what would not fit a frame. The server checks everything else.

@@ -5,6 +5,7 @@ mod final_answers;
 mod key_reserve;
 mod lifetimes;
 mod records;
+mod short_retentions;
 
 use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
 use stampede_protocol::client::{Response, ResponseBody};

@@ -1,0 +1,137 @@
+//! Requests whose timeout outlasts the retention of their idempotency key.
+
+use std::time::Duration;
+
+use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
+use stampede_client::{Commit, Failure, IdempotencyKey, TransactionOptions};
+use stampede_protocol::Transaction;
+use stampede_sim::{Options, Simulation, Ticket};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const RETENTION: Duration = Duration::from_secs(10);
+
+fn create_options() -> TransactionOptions {
+    let key = IdempotencyKey::new("payment").with_retention(RETENTION);
+    TransactionOptions::default().with_idempotency_key(key).with_timeout(120 * SECOND)
+}
+
+fn start_deposit(simulation: &mut Simulation, is_interactive: bool) -> Ticket {
+    let (deposit, options) = (create_deposit(simulation, &[HOME]), create_options());
+    simulation.start_request(1, |machine, token| {
+        if !is_interactive {
+            return machine.execute(&deposit, &options, token);
+        }
+        let mut transaction = InteractiveTransaction::new(options);
+        transaction.write(&deposit).unwrap();
+        machine.commit(transaction, token);
+    })
+}
+
+fn wait_for_result(simulation: &mut Simulation, ticket: Ticket) -> Result<Commit, Failure> {
+    match simulation.wait_for_reply(ticket) {
+        Reply::Transaction(result) | Reply::Interactive(_, InteractiveEvent::Finished(result)) => {
+            result
+        }
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+fn execute_deposit(simulation: &mut Simulation, is_interactive: bool) -> Commit {
+    let ticket = start_deposit(simulation, is_interactive);
+    wait_for_result(simulation, ticket).unwrap()
+}
+
+fn execute_deposit_during_outage(
+    simulation: &mut Simulation,
+    is_interactive: bool,
+    duration: Duration,
+) -> Result<Commit, Failure> {
+    let servers = simulation.list_servers();
+    servers[1..].iter().for_each(|&server| simulation.pause_server(server));
+    simulation.run_for(SECOND);
+    let ticket = start_deposit(simulation, is_interactive);
+    simulation.run_for(duration);
+    servers[1..].iter().for_each(|&server| simulation.resume_server(server));
+    wait_for_result(simulation, ticket)
+}
+
+/// Returns a transaction that has read an unrelated row and buffered a deposit.
+fn begin_deposit(simulation: &mut Simulation) -> InteractiveTransaction {
+    let (mut transaction, mut get) =
+        (InteractiveTransaction::new(create_options()), Transaction::new());
+    transaction.write(&create_deposit(simulation, &[HOME])).unwrap();
+    get.get((TABLE, "unrelated"));
+    let ticket =
+        simulation.start_request(2, |machine, token| machine.read(transaction, &get, token));
+    match simulation.wait_for_reply(ticket) {
+        Reply::Interactive(transaction, InteractiveEvent::Read(Ok(_))) => transaction,
+        reply => panic!("unexpected reply {reply:?}"),
+    }
+}
+
+#[test]
+fn resend_that_waits_until_its_key_has_expired_does_not_commit_again() {
+    for (is_interactive, outage_s) in [(false, 7), (true, 7), (false, 67), (true, 90)] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        execute_deposit(&mut simulation, is_interactive);
+        simulation.run_for(3 * SECOND);
+        let result =
+            execute_deposit_during_outage(&mut simulation, is_interactive, outage_s * SECOND);
+        assert_eq!(read_balances(&mut simulation)[0], 1, "{result:?}");
+        assert!(
+            result.map_or_else(|failure| failure.is_outcome_unknown(), |commit| commit.is_replay)
+        );
+    }
+}
+
+#[test]
+fn unused_key_commits_after_an_outage_and_can_be_reused_after_its_retention() {
+    for is_interactive in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        execute_deposit_during_outage(&mut simulation, is_interactive, 2 * RETENTION).unwrap();
+        assert!(execute_deposit(&mut simulation, is_interactive).is_replay);
+        simulation.run_for(RETENTION + SECOND);
+        assert!(!execute_deposit(&mut simulation, is_interactive).is_replay);
+        assert_eq!(read_balances(&mut simulation)[0], 2);
+    }
+}
+
+#[test]
+fn resend_whose_function_outlasts_its_key_is_a_replay() {
+    for is_abort in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        execute_deposit(&mut simulation, true);
+        let transaction = begin_deposit(&mut simulation);
+        simulation.run_for(2 * RETENTION);
+        let ticket = simulation.start_request(2, |machine, token| match is_abort {
+            true => machine.abort(transaction, token),
+            false => machine.commit(transaction, token),
+        });
+        assert!(wait_for_result(&mut simulation, ticket).unwrap().is_replay);
+        assert_eq!(read_balances(&mut simulation)[0], 1);
+    }
+}
+
+#[test]
+fn function_that_outlasts_the_retention_commits_unless_a_concurrent_request_has() {
+    for (is_reuse, is_concurrent) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        if is_reuse {
+            execute_deposit(&mut simulation, true);
+            simulation.run_for(RETENTION + SECOND);
+        }
+        let transaction = begin_deposit(&mut simulation);
+        if is_concurrent {
+            execute_deposit(&mut simulation, true);
+        }
+        // The commit before a reuse is indistinguishable from a concurrent one after the retention.
+        simulation.run_for(if is_reuse && !is_concurrent { 8 * SECOND } else { 2 * RETENTION });
+        let ticket =
+            simulation.start_request(2, |machine, token| machine.commit(transaction, token));
+        let result = wait_for_result(&mut simulation, ticket);
+        assert_eq!(result.is_err_and(|failure| failure.is_outcome_unknown()), is_concurrent);
+        assert_eq!(read_balances(&mut simulation)[0], 1 + i64::from(is_reuse));
+    }
+}
