@@ -60,6 +60,8 @@ The rule now exists once, in the client (`machine/expiry_guard.rs`), and the gat
 that a paused server could execute later. An interactive transaction inspects its key before its function runs, and again after each half of the retention. An unused key now counts as
 proof for a minute after half of the retention, not after all of it.
 
+A model tester then paused a gateway between the answer "unused" and the write, which committed twice. An answer now counts from the start of its inspection, and a slow one is repeated.
+
 Limiting every timeout to half of the retention was rejected: a function of one second could never commit under a retention of one second.
 
 Tests: `outcomes::short_retentions`, three of whose four failed before. Cost: that round trip, and none under the default retention. A write that has been sent waits for at most the retention.

@@ -118,8 +118,8 @@ impl ExpiryGuard {
         if let Err(error) = check {
             return Some(Err(self.claim.create_failure(error)));
         }
-        // A slower inspection has waited for a primary, which has then answered it.
-        self.checked_at = started_at.max(now - retention / 4);
+        // This process may have paused since the answer, so a slow inspection is repeated.
+        self.checked_at = started_at;
         (self.safe_period, self.min_period, self.max_delay) =
             (retention, retention / 2, Duration::ZERO);
         None
@@ -182,6 +182,7 @@ mod tests {
     fn delayed_write_ends_before_its_key_expires() {
         for (ttl_ms, max_delay_ms, elapsed_ms, expected) in [
             (None, 5000, 10, "990ms"),
+            (None, 0, 1400, "inspect again"),
             (None, 0, 62_000, "refused"),
             (None, 60_600, 0, "refused"),
             (Some(990), 540, 10, "replay"),
@@ -207,6 +208,9 @@ mod tests {
             let report = KeyReport { row, has_expired_commit: false, horizon, cluster_age: None };
             encode(&mut answer.results, &report);
             let outcome = match guard.handle_inspection(Ok(answer), now) {
+                None if guard.needs_inspection(UNLIMITED_SESSION, now) => {
+                    "inspect again".to_owned()
+                }
                 None => format!("{:?}", guard.limit_session(UNLIMITED_SESSION).deadline - now),
                 Some(Ok(_)) => "replay".to_owned(),
                 Some(Err(_)) => "refused".to_owned(),
