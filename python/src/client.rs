@@ -324,7 +324,9 @@ impl Attempt {
 type DecodedCommit = Result<(Vec<OperationResult>, Commit), Failure>;
 
 fn decode_commit(commit: Commit, transaction: &Transaction) -> DecodedCommit {
-    Ok((commit.decode_results(transaction)?, commit))
+    let results = (commit.decode_results(transaction))
+        .map_err(|error| Failure { transaction_id: commit.transaction_id, ..error.into() })?;
+    Ok((results, commit))
 }
 
 fn create_commit_request(
