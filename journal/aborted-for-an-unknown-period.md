@@ -64,6 +64,16 @@ a key first. An import reads its rows until one differs, and needs every partiti
 That need stays (`import_needs_every_partition`). A row can be the effect of a commit whose key belongs to any partition. One that is cut off during the import has
 the same state and input as without it, so it would answer `aborted` for that commit. The error now gives this reason.
 
+## The origin of an export file
+
+A cluster's own outdated export still expired its unused keys (`own_export_expires_unused_key`). Two designs fail. A stored digest of each export gives a wrong `aborted` if a key
+that committed in a clone has restored the exported rows. A cluster id beside the file does so for the export of the abandoned side of a forced recovery, which has the same id.
+
+So `export --output` now stores the identity of the file in its cluster, as a cancelled key: device, inode, length and `ctime`. The file's bytes are unchanged. An import that finds this key
+records no loss, and checks the identity again after each read. Every doubt still gives `expired`: a copy, a pipe, a read token, an export of a backup, or an unavailable partition.
+
+Test: `import_expires_no_key_only_if_the_cluster_has_written_the_export_file`, which failed before. Cost: one cancelled key for each export, and one request for each import of one.
+
 ## Short retentions of other keys
 
 `many_short_retentions_expire_no_recent_key` stays open. To tell an unused key from one whose commit has expired, a partition needs some bits for every

@@ -6,11 +6,16 @@
 use futures_util::{StreamExt, stream};
 use stampede_client::Client;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::result::read_get_result;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Operation, Transaction};
 
 use crate::BackupError;
 use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, query_primary, record_key_loss};
+
+/// The most rows that one request compares, and the number of such requests in flight.
+const COMPARISON_ROW_COUNT: usize = 128;
+const COMPARISON_CONCURRENCY: usize = 128;
 
 /// What one import has recorded in the cluster.
 #[derive(Debug, Default)]
@@ -32,12 +37,15 @@ impl ImportRecorder {
         if self.has_recorded_loss || self.has_checked_keys && !is_export {
             return Ok(());
         }
-        let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+        let partition_count = client.get_partition_count().await?;
+        let partitions = (0..partition_count).map(PartitionId);
         if !is_export && !self.is_unused {
             self.has_checked_keys = has_committed_keys(client, partitions.clone()).await?;
             self.is_unused = !self.has_checked_keys;
         }
-        if self.has_checked_keys && !is_export || !has_changed_rows(client, puts).await {
+        if self.has_checked_keys && !is_export
+            || !has_changed_rows(client, puts, partition_count).await
+        {
             return Ok(());
         }
         if is_export {
@@ -52,18 +60,29 @@ impl ImportRecorder {
 }
 
 /// Returns whether one of `puts` may differ from its stored row.
-async fn has_changed_rows(client: &Client, puts: &Transaction) -> bool {
-    let comparisons = Vec::from_iter(puts.iterate().map(|put| is_stored(client, put)));
-    let results = stream::iter(comparisons).buffer_unordered(REQUEST_CONCURRENCY);
+async fn has_changed_rows(client: &Client, puts: &Transaction, partition_count: u16) -> bool {
+    let mut partitions = vec![Vec::new(); partition_count.into()];
+    for put in puts.iterate() {
+        partitions[usize::from(PartitionId::from_key(put.key, partition_count).0)].push(put);
+    }
+    let batches = partitions.iter().flat_map(|puts| puts.chunks(COMPARISON_ROW_COUNT));
+    let comparisons = Vec::from_iter(batches.map(|puts| are_rows_stored(client, puts)));
+    let results = stream::iter(comparisons).buffer_unordered(COMPARISON_CONCURRENCY);
     results.any(async |is_stored| !is_stored).await
 }
 
-async fn is_stored(client: &Client, put: Operation<'_>) -> bool {
-    let table = String::from_utf8_lossy(put.table);
-    let stored = client.get((&*table, put.key, put.sort_key)).await.ok().flatten();
-    let rows = stored.as_ref().zip(put.get_row());
-    put.ttl_ms.is_none()
-        && rows.is_some_and(|(stored, row)| stored.to_ref().as_bytes() == row.as_bytes())
+async fn are_rows_stored(client: &Client, puts: &[Operation<'_>]) -> bool {
+    let mut gets = Transaction::new();
+    for put in puts {
+        gets.get((&*String::from_utf8_lossy(put.table), put.key, put.sort_key));
+    }
+    let Ok(commit) = client.execute(&gets).await else { return false };
+    let mut results = commit.results.as_slice();
+    puts.iter().all(|put| {
+        let rows = read_get_result(&mut results).ok().flatten().zip(put.get_row());
+        put.ttl_ms.is_none()
+            && rows.is_some_and(|(stored, row)| stored.row.as_bytes() == row.as_bytes())
+    })
 }
 
 async fn has_committed_keys(

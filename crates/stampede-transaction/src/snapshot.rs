@@ -11,6 +11,7 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
@@ -213,9 +214,10 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Returns the number of rows, including those that are overdue.
+    /// Returns the number of rows, including those that are overdue, without idempotency keys.
     pub fn get_row_count(&self) -> u64 {
-        self.state.get_store(Space::Rows).get_record_count() as u64
+        let records = self.state.get_store(Space::Rows).iterate();
+        records.filter(|record| !is_key_group(record.key.group)).count() as u64
     }
 
     /// Returns the memory that the records occupy.

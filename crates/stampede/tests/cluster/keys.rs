@@ -207,3 +207,31 @@ async fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
         get_status(&client, dated_key.with_retention(Duration::from_secs(3600)), None).await;
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
+
+#[tokio::test]
+async fn import_expires_no_key_only_if_the_cluster_has_written_the_export_file() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    let client = cluster.connect().await;
+    wait_for_aborted_key(&client).await;
+    let sent_at = Some(Instant::now());
+    client.execute(&create_increment("charged")).await.unwrap();
+    run_on_cluster(&cluster, &["export", "--output", &path]).await;
+    for (key, is_own) in [("payment", true), ("refund", false)] {
+        client.execute(&create_increment("charged")).await.unwrap();
+        run_on_cluster(&cluster, &["import", &path]).await;
+        let status = get_status(&client, key, sent_at).await;
+        assert_eq!(matches!(status, Status::Aborted { .. }), is_own, "{status:?}");
+        // Another cluster can export the same bytes.
+        std::fs::write(&path, std::fs::read(&path).unwrap()).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn backup_counts_no_cancelled_key_as_a_row() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("backup").display().to_string();
+    get_status(&cluster.connect().await, "payment", None).await;
+    let summary = run_on_cluster(&cluster, &["backup", "--output", &path]).await;
+    assert!(summary.contains("saved 0 rows"), "{summary}");
+}

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_backup::{BackupError, ImportRecorder};
+use stampede_backup::{BackupError, ExportFileId, ImportRecorder};
 use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
@@ -24,7 +24,8 @@ use crate::output::{create_progress_bar, print_json, print_line};
 
 /// Rows pass from the parsing thread to the loader in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
-const QUEUED_CHUNK_COUNT: usize = 16;
+/// The queued chunks are compared with the stored rows together, so that they share round trips.
+const QUEUED_CHUNK_COUNT: usize = 64;
 const KEY_FILE_ERROR: &str = "cannot keep the keys in a temporary file in TMPDIR";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -125,6 +126,10 @@ async fn load_rows(
     client: &Client,
     loader: &mut Loader,
 ) -> anyhow::Result<KeyCounts> {
+    let path = source.path.clone();
+    let read_file_id =
+        || ExportFileId::from_metadata(&path.metadata().ok().filter(|_| path != *"-")?);
+    let (file_id, mut is_recorded) = (read_file_id(), None);
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
@@ -140,8 +145,19 @@ async fn load_rows(
         result
     });
     let mut recorder = ImportRecorder::default();
-    while let Some((chunk, is_export)) = chunks.recv().await {
-        if let Err(error) = recorder.record_rows(client, &chunk, is_export).await {
+    let (mut queued_chunks, mut chunk) = (Vec::new(), Transaction::new());
+    while chunks.recv_many(&mut queued_chunks, QUEUED_CHUNK_COUNT).await > 0 {
+        let is_export = queued_chunks.iter().any(|&(_, is_export)| is_export);
+        chunk.clear();
+        queued_chunks.drain(..).for_each(|(puts, _)| chunk.append(&puts));
+        if let Some(file_id) = file_id.as_ref().filter(|_| is_export && is_recorded.is_none()) {
+            // Without an answer, the file counts as an export of another cluster.
+            is_recorded = Some(file_id.is_recorded(client).await.unwrap_or(false));
+        }
+        // The file may change during the import.
+        let is_own_export = is_recorded == Some(true) && file_id == read_file_id();
+        if !is_own_export && let Err(error) = recorder.record_rows(client, &chunk, is_export).await
+        {
             client.check_server_release("an import").await?;
             if !matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable())
             {
