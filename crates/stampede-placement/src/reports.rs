@@ -54,8 +54,7 @@ pub(crate) fn record_server(cluster: &mut Cluster, report: &ServerReport) -> boo
     let is_removed = cluster.is_removed_by_operator(id);
     let server = cluster.get_server_mut(id);
     // An empty server may reuse the id of a removed one.
-    let is_returning =
-        report.has_loaded_cluster_record || server.incarnation == Some(report.incarnation);
+    let is_returning = report.has_joined_before || server.incarnation == Some(report.incarnation);
     // Servers that keep their data may merely have exchanged addresses.
     let is_successor = server.incarnation != Some(report.incarnation)
         && server.totals.replica_count == 0

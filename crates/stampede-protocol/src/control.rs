@@ -158,9 +158,9 @@ pub struct ServerReport {
     /// Its reachability, and what only a status needs.
     #[serde(deserialize_with = "read_trailing_field")]
     pub diagnostics: ServerDiagnostics,
-    /// Whether the process started with a data directory of this cluster, instead of an empty one.
+    /// Whether the process started with a data directory of this cluster, or a planner has answered it.
     #[serde(deserialize_with = "read_trailing_field")]
-    pub has_loaded_cluster_record: bool,
+    pub has_joined_before: bool,
 }
 
 /// A server's observations of its own process.

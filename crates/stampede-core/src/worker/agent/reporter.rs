@@ -327,7 +327,8 @@ impl Reporter {
                 is_address_confirmed: environment.turn.resources.is_address_confirmed,
                 schedule_rates,
             },
-            has_loaded_cluster_record: self.has_loaded_cluster_record,
+            // The planner replies only once the server list with this server is committed.
+            has_joined_before: self.has_loaded_cluster_record || self.last_reply_at.is_some(),
         });
         for (client, request_id) in self.readers.drain(..) {
             let body = ResponseBody::Server(ServerResponse::Report(report.clone()));

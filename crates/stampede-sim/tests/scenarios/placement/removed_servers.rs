@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::admin::status::ServerState;
+use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_sim::{DiskDamage, Simulation};
+use stampede_sim::{DiskDamage, Options, Simulation};
 
 use super::{count_replicas, create_cluster};
 
@@ -13,7 +14,13 @@ const REMOVED: ServerId = ServerId(4);
 
 /// Returns a cluster from which [`REMOVED`] was drained, and removed after `halt_server`.
 fn remove_server(halt_server: fn(&mut Simulation, ServerId)) -> Simulation {
-    let mut simulation = create_cluster(4, 1, 12);
+    drain_and_remove_server(create_cluster(4, 1, 12), halt_server)
+}
+
+fn drain_and_remove_server(
+    mut simulation: Simulation,
+    halt_server: fn(&mut Simulation, ServerId),
+) -> Simulation {
     simulation.call_planner(PlannerRequest::SetDraining(REMOVED, true)).unwrap();
     simulation.run_for(Duration::from_secs(5));
     halt_server(&mut simulation, REMOVED);
@@ -50,6 +57,25 @@ fn removed_server_that_resumes_is_drained() {
     let mut simulation = remove_server(Simulation::pause_server);
     simulation.resume_server(REMOVED);
     assert_drained_until_cancelled(simulation);
+}
+
+#[test]
+fn removed_server_that_resumes_is_drained_also_for_a_new_planner() {
+    let mut simulation = remove_server(Simulation::pause_server);
+    simulation.restart_server(simulation.find_primary(PartitionId::SYSTEM).unwrap());
+    simulation.resume_server(REMOVED);
+    assert_drained_until_cancelled(simulation);
+}
+
+#[test]
+fn removed_server_with_memory_durability_is_drained_after_a_crash() {
+    for halt_server in [Simulation::kill_server, Simulation::cut_power] {
+        let mut options = Options { partition_count: 12, ..Options::new(1, 4) };
+        options.settings.durability = Durability::Memory;
+        let mut simulation = drain_and_remove_server(Simulation::new(options), halt_server);
+        simulation.start_server(REMOVED);
+        assert_drained_until_cancelled(simulation);
+    }
 }
 
 #[test]
