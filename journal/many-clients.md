@@ -42,6 +42,11 @@ A caller that sent one byte and stalled kept one of the handshake permits for 5 
 abort a burst of valid handshakes, which share one thread and finish together. So the oldest are aborted, a few at a time, and only while no handshake has ended for 10 ms.
 Peers have no priority in a burst of valid clients, because a caller is unknown until its handshake ends.
 
-Stalled callers thus leave at one pool per 500 ms, and a peer waits behind those in the listen queue. With 1,000 of them at each of two servers that had 1,024 descriptors,
-the restarted third server was ready after 9.0 s instead of 1.3 s. With 20,000 descriptors, 4,000 caused no delay (one run each). That remains open, as the expected failure
-`backlog_of_stalled_callers_delays_no_peer`. Counting the time in the queue toward a handshake's age would abort valid callers on a slow network.
+Stalled callers thus left at one pool per 500 ms, and a peer waited behind those in the listen queue. With 1,000 of them at each of two servers that had 1,024 descriptors,
+the restarted third server was ready after 9.0 s instead of 1.3 s. With 20,000 descriptors, 4,000 caused no delay (one run each).
+Counting the time in the queue toward a handshake's age would abort valid callers on a slow network.
+
+Now the aborts of more than half of the pool within 500 ms mark every connection that exists as a stalled backlog, in which a handshake gets 20 ms and three round trips. `TCP_INFO` supplies
+the age of a connection and its round trip. The same restart took 1.1 and 1.2 s instead of 9.6 and 9.7 s, and 1.2 s without stalled callers.
+`backlog_of_stalled_callers_delays_no_peer` failed before, and `slow_handshake_after_a_stall_completes_if_its_caller_is_distant_or_new` checks who is spared.
+The cost is that a valid but busy caller in such a backlog may have to connect again. The backlog leaves at about one pool per 20 ms, so its delay is shorter but still grows with its length.

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
 
+use super::connection_timing::read_timing;
 use super::duplicate_id::{check_unique_id, register_peer};
 use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
@@ -98,7 +99,8 @@ pub(crate) async fn accept_connections(
         };
         let state = Arc::clone(&state);
         let warned_period = Arc::clone(&warned_period);
-        handshakes.spawn_handshake(async move {
+        let timing = read_timing(&socket).unwrap_or_default();
+        handshakes.spawn_handshake(timing, async move {
             let handshake = timeout(HANDSHAKE_TIMEOUT, async {
                 wait_for_first_byte(&socket, permit.semaphore()).await?;
                 admit_connection(&state, socket).await

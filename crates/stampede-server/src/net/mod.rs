@@ -2,6 +2,7 @@
 //! worker as a [`Stream`], so name resolution and TLS handshakes never delay a worker.
 
 pub(crate) mod callback;
+mod connection_timing;
 pub(crate) mod dialer;
 pub(crate) mod duplicate_id;
 mod handshake;
