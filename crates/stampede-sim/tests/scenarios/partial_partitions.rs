@@ -1,5 +1,8 @@
 //! Links that fail while the servers at both ends stay healthy (P4).
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage};
 use stampede_protocol::id::PartitionId;
@@ -65,11 +68,17 @@ fn former_learner_relays_to_the_new_primary() {
             simulation.disconnect(primary, peer);
         }
     }
-    let looping_count = intercept(
-        &mut simulation,
-        Verdict::Drop,
-        |message| matches!(message.body, Body::Peer(PeerMessage::Commit(relay, _)) if relay.hop_count > 2),
-    );
+    let looping_count = Rc::new(Cell::new(0));
+    let counter = Rc::clone(&looping_count);
+    simulation.set_filter(move |message| match message.body {
+        // The move must not finish, because a message that crosses its cutover needs more hops.
+        Body::Peer(PeerMessage::Image(_)) => Verdict::Drop,
+        Body::Peer(PeerMessage::Commit(relay, _)) if relay.hop_count > 2 => {
+            counter.set(counter.get() + 1);
+            Verdict::Drop
+        }
+        _ => Verdict::Deliver,
+    });
     let gap = simulation.measure_commit_gap(0, to_millis(700));
     assert!(gap < to_millis(700), "commits paused for {gap:?}");
     assert_eq!(looping_count.get(), 0);

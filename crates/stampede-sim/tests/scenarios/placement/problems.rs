@@ -56,9 +56,17 @@ fn shed_requests_are_critical() {
     options.cpu.commit_cost = Duration::from_millis(1);
     let mut simulation = create_cluster(options);
     let deposit = create_deposit(&simulation, &[HOME]);
-    for _ in 0..10_000 {
-        simulation.start_transaction(1, &deposit);
-        simulation.run_for(Duration::from_micros(250));
+    let primary = simulation.get_members(HOME)[0];
+    // With a few seeds, all of the first 10,000 requests can wait.
+    while simulation
+        .iterate_workers(primary)
+        .all(|worker| worker.get_metrics().transactions.shed_count == 0)
+    {
+        assert!(simulation.get_time().0 < 5_000_000, "no request was shed within 5 s");
+        for _ in 0..10_000 {
+            simulation.start_transaction(1, &deposit);
+            simulation.run_for(Duration::from_micros(250));
+        }
     }
     let problems = simulation.fetch_cluster_status().problems;
     assert!(problems.iter().any(|problem| problem.summary.ends_with("overloaded")), "{problems:?}");
