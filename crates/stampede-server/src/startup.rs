@@ -222,11 +222,13 @@ fn open_writable_log(
     state: &ServerState,
     recovery: Recovery<OsFileSystem>,
 ) -> Result<(), ServerError> {
-    if recovery.reclaim_damaged_segments(read_free_bytes(&state.options.data_directory))? {
+    let mut free_bytes = read_free_bytes(&state.options.data_directory);
+    if recovery.reclaim_damaged_segments(free_bytes)? {
+        free_bytes = read_free_bytes(&state.options.data_directory);
         tracing::warn!("removed the damaged-* files, because the log needs their space");
     }
     let mut log = recovery.finish().map_err(ServerError::LogOpening)?;
-    if let Err(error) = log.reopen_last_segment(read_free_bytes(&state.options.data_directory)) {
+    if let Err(error) = log.reopen_last_segment(free_bytes) {
         tracing::warn!(%error, "cannot continue the last segment; starting a new one");
     }
     state.disk.open_log(log, state.info.worker_count);
