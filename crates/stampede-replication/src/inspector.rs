@@ -101,10 +101,10 @@ impl<'a> ReplicaInspector<'a> {
             < turn.settings.primary_timeout + turn.settings.park_timeout;
         let is_failing =
             |primary: Member| peers.is_nearly_suspected(primary.server, turn.now, &turn.settings);
-        let is_reachable = |server| server != turn.member.server && !peers.is_unreachable(server);
+        let is_reachable = |member: Member| !peers.is_unreachable(member.server);
         is_recent
             && self.get_live_primary().is_none_or(is_failing)
-            && self.replica.iterate_servers().any(is_reachable)
+            && self.replica.get_configuration().is_some_and(|known| known.has_quorum(is_reachable))
     }
 
     /// Returns whether the replica has campaigned for longer than an election takes. The other

@@ -279,7 +279,11 @@ impl Partition {
         frame: Frame<'_>,
         environment: &mut Environment,
     ) -> bool {
+        // The other members may have a primary that only the client reaches.
+        let is_result_unlikely = matches!(origin, Origin::Client(_))
+            && environment.inspect(&self.replica).is_campaign_failing();
         let is_parked = environment.inspect(&self.replica).is_primary_changing()
+            && !is_result_unlikely
             && environment.parked_bytes < environment.turn.settings.max_parked_bytes;
         if is_parked {
             environment.parked_bytes += frame.bytes.len();

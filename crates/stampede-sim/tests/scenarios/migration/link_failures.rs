@@ -3,7 +3,7 @@
 use stampede_protocol::admin::PlannerRequest;
 use stampede_sim::{Direction, FAILOVER_LIMIT, NetworkOptions, Options, Simulation};
 
-use crate::support::{HOME, create_cluster, to_millis};
+use crate::support::{HOME, create_cluster, create_deposit, to_millis};
 
 const SERVER_COUNT: usize = 4;
 
@@ -105,4 +105,22 @@ fn commits_resume_in_time_when_inbound_links_fail_while_a_backup_moves() {
 #[test]
 fn commits_resume_in_time_when_outbound_links_fail_while_a_backup_moves() {
     cut_links_at_each_step(MovedCopy::Backup, Direction::Outbound);
+}
+
+/// The target still reaches the leaving member, which is no quorum of the new configuration.
+#[test]
+fn target_without_a_reachable_quorum_parks_no_request() {
+    let mut simulation = run_move_steps(MovedCopy::Primary, 0).unwrap();
+    let [_, backups @ ..] = simulation.get_members(HOME);
+    let target = simulation.find_spare_server(HOME);
+    let is_primary = |simulation: &Simulation| {
+        simulation.get_replica(target, HOME).is_some_and(|(replica, _)| replica.is_primary())
+    };
+    assert!(simulation.run_until(to_millis(3000), is_primary));
+    backups.into_iter().for_each(|backup| simulation.disconnect(target, backup));
+    assert!(simulation.run_until(FAILOVER_LIMIT, |simulation| !is_primary(simulation)));
+    let (replica, environment) = simulation.get_replica(target, HOME).unwrap();
+    assert_eq!(replica.iterate_servers().count(), SERVER_COUNT);
+    assert!(!environment.inspect(replica).is_primary_changing());
+    simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
 }
