@@ -14,6 +14,17 @@ const CYCLE_RATIO: u64 = 2;
 const MARGIN_SEGMENT_COUNT: u64 = 2;
 const MARGIN_DATA_DIVISOR: u64 = 8;
 const MARGIN_CAPACITY_DIVISOR: u64 = 4;
+/// Entries have stopped when a fetch reaches the margin, so it keeps only this part of what their turns
+/// need. The allocated files then hold the segment in which the last cycle began, its checkpoint, a fetched
+/// image of the same size, and the checkpoint that follows if the fetch fails.
+const FETCH_MARGIN_DIVISOR: u64 = 2;
+
+/// The records for which free space is computed.
+#[derive(Clone, Copy)]
+pub(crate) enum SpaceUsage {
+    Entries,
+    Fetches,
+}
 
 /// What the driver of the log measures.
 #[derive(Clone, Copy, Debug)]
@@ -50,16 +61,25 @@ impl SpaceBudget {
 
     /// Returns the space that a log of `used_bytes` does not need to end a cycle, which has written
     /// `cycle_bytes` of its checkpoints.
-    pub(crate) fn compute_free_bytes(&self, used_bytes: u64, cycle_bytes: u64) -> u64 {
+    pub(crate) fn compute_free_bytes(
+        &self,
+        used_bytes: u64,
+        cycle_bytes: u64,
+        usage: SpaceUsage,
+    ) -> u64 {
         let (segment_bytes, data_bytes) = (self.options.segment_bytes, self.sample.data_bytes);
         // Within a limit that is too low for the data, no copy could be fetched between two cycles.
         let required_bytes = (MIN_LOG_RATIO + CYCLE_RATIO) * data_bytes + 4 * segment_bytes;
         let capacity_bytes =
             self.sample.capacity_bytes.max(required_bytes).min(self.sample.available_bytes);
         let capacity_bytes = capacity_bytes - capacity_bytes % segment_bytes;
-        let margin_bytes = (MARGIN_SEGMENT_COUNT * segment_bytes
+        let divisor = match usage {
+            SpaceUsage::Entries => 1,
+            SpaceUsage::Fetches => FETCH_MARGIN_DIVISOR,
+        };
+        let margin_bytes = (MARGIN_SEGMENT_COUNT * segment_bytes / divisor
             + data_bytes / MARGIN_DATA_DIVISOR)
-            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR);
+            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR / divisor);
         capacity_bytes
             .saturating_sub(used_bytes + data_bytes.saturating_sub(cycle_bytes) + margin_bytes)
     }

@@ -3,6 +3,7 @@
 use super::WalWriter;
 use crate::batch::LogPressure;
 use crate::file_system::FileSystem;
+use crate::space::SpaceUsage;
 
 /// A checkpoint writes an uncommitted entry again, and also the rows that it replaced.
 const UNSTABLE_COPY_COUNT: u64 = 2;
@@ -19,7 +20,7 @@ impl<F: FileSystem> WalWriter<F> {
     /// append.
     pub fn compute_pressure(&self, queued_bytes: u64) -> LogPressure {
         let backlog_bytes = self.metrics.pending_bytes + queued_bytes;
-        let free_bytes = self.compute_free_bytes().saturating_sub(queued_bytes);
+        let free_bytes = self.compute_free_bytes(SpaceUsage::Entries).saturating_sub(queued_bytes);
         let mut space_credit_bytes = free_bytes.div_ceil(1 + UNSTABLE_COPY_COUNT);
         if !self.is_checkpointing() {
             let min_bytes = self.options.segment_bytes / MIN_CREDIT_DIVISOR;
@@ -34,20 +35,21 @@ impl<F: FileSystem> WalWriter<F> {
             is_congested: credit_bytes == 0 || backlog_bytes > max_backlog_bytes / 2,
             has_backlog: backlog_bytes > max_backlog_bytes / CHECKPOINT_BACKLOG_DIVISOR,
             is_space_low: self.is_space_low() || self.is_cycle_overdue(),
-            is_space_exhausted: free_bytes == 0 && self.is_checkpointing(),
+            is_space_exhausted: self.is_checkpointing()
+                && self.compute_free_bytes(SpaceUsage::Fetches) <= queued_bytes,
         }
     }
 
     /// Returns whether checkpoints must run at full speed for the log to stay within its capacity.
     pub(super) fn is_space_low(&self) -> bool {
         self.space.is_space_low(self.segments.count_live_segments())
-            || self.compute_free_bytes() == 0
+            || self.compute_free_bytes(SpaceUsage::Entries) == 0
     }
 
     /// A log without free space cannot wait for a sample or for the next segment.
     pub(super) fn start_cycle_if_exhausted(&mut self) {
         if self.bytes_since_cycle >= self.options.segment_bytes / MIN_CREDIT_DIVISOR
-            && self.compute_free_bytes() == 0
+            && self.compute_free_bytes(SpaceUsage::Entries) == 0
         {
             self.checkpoints.allow_next_cycle();
             self.start_cycle_if_due();
@@ -63,10 +65,10 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     /// Returns the space that neither the backlog nor the current or next cycle needs.
-    fn compute_free_bytes(&self) -> u64 {
+    fn compute_free_bytes(&self, usage: SpaceUsage) -> u64 {
         let used_bytes = self.segments.count_used_bytes()
             + self.pending_record_bytes
             + UNSTABLE_COPY_COUNT * self.unstable_bytes.iter().sum::<u64>();
-        self.space.compute_free_bytes(used_bytes, self.checkpoints.get_cycle_bytes())
+        self.space.compute_free_bytes(used_bytes, self.checkpoints.get_cycle_bytes(), usage)
     }
 }

@@ -140,3 +140,23 @@ fn files_are_removed_after_the_data_shrinks() {
     worker.write_batches(10);
     assert!((disk.get_byte_count() as u64) < 10 * SEGMENT_BYTES);
 }
+
+#[test]
+fn reserve_holds_a_fetched_image_and_the_checkpoint_after_its_failure() {
+    for data_bytes in (SEGMENT_BYTES / 2..6 * SEGMENT_BYTES).step_by(100) {
+        let mut worker = Worker::start(&MemoryFileSystem::new(0), data_bytes, 1 << 30);
+        worker.write_batch(Vec::new());
+        worker.free_bytes = 0;
+        while !worker.log.compute_pressure(0).is_space_exhausted {
+            worker.write_batch(Vec::new());
+        }
+        let metrics = worker.log.get_metrics();
+        // A cycle leaves its checkpoint, and the segment in which that began.
+        let min_bytes = SEGMENT_BYTES + 2 * data_bytes;
+        assert!(
+            metrics.synced_bytes > min_bytes + RECORD_BYTES
+                && metrics.synced_bytes + data_bytes <= metrics.disk_bytes,
+            "data_bytes={data_bytes}: {metrics:?}"
+        );
+    }
+}
