@@ -1,5 +1,6 @@
 //! Finds the images that never end, as after a crash. No replay uses them, so a compaction omits their
 //! content. Otherwise a series of crashes would fill the file system with the starts of one checkpoint.
+//! It also notes the images that do end, which a crash can keep out of the manifest.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,11 +21,18 @@ pub(crate) struct AbandonedImages {
     group_ranges: BTreeMap<StreamKey, Vec<Range<u64>>>,
     /// The first group of each image that is in progress at the replayed record.
     first_groups: BTreeMap<StreamKey, u64>,
+    /// The first group of the last complete image of each stream.
+    complete_groups: BTreeMap<StreamKey, u64>,
 }
 
 impl AbandonedImages {
     pub(crate) fn new(decode_record: ImageRecordDecoder) -> Self {
-        Self { decode_record, group_ranges: BTreeMap::new(), first_groups: BTreeMap::new() }
+        Self {
+            decode_record,
+            group_ranges: BTreeMap::new(),
+            first_groups: BTreeMap::new(),
+            complete_groups: BTreeMap::new(),
+        }
     }
 
     /// Takes the next record of the replay, which is in `group`.
@@ -32,7 +40,7 @@ impl AbandonedImages {
         let Some((image_kind, kind)) = (self.decode_record)(record.body) else { return };
         let key = (record.partition, image_kind);
         if kind == ImageRecordKind::End {
-            self.first_groups.remove(&key);
+            self.complete_groups.extend(self.first_groups.remove_entry(&key));
         } else if kind == ImageRecordKind::Begin
             && let Some(first_group) = self.first_groups.insert(key, group)
         {
@@ -45,6 +53,11 @@ impl AbandonedImages {
         for (key, first_group) in std::mem::take(&mut self.first_groups) {
             self.group_ranges.entry(key).or_default().push(first_group..end_group);
         }
+    }
+
+    /// Returns the partition and the first group of the last complete image of each stream.
+    pub(crate) fn iterate_complete_images(&self) -> impl Iterator<Item = (PartitionId, u64)> {
+        self.complete_groups.iter().map(|(&(partition, _), &group)| (partition, group))
     }
 
     /// Returns a function that tells whether a record is content of an abandoned image. It must get

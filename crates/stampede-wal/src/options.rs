@@ -21,7 +21,8 @@ pub struct LogOptions {
     pub max_backlog_bytes: u32,
     /// The threads that read and verify segments ahead of a replay. With 0, the caller does that.
     pub reader_thread_count: usize,
-    /// Lets a compaction omit the images that never end. By default no record is part of an image.
+    /// Lets a compaction omit the images that never end. The end of an image must be in a batch that
+    /// lists its checkpoint, because a start counts it as one. By default no record is part of an image.
     pub decode_image_record: ImageRecordDecoder,
 }
 

@@ -19,13 +19,16 @@ pub(crate) struct DiskStatus {
     pub error: Option<String>,
     pub(super) is_closing: bool,
     has_maintenance_failed: bool,
+    has_write_failed: bool,
     /// For how long the health checks have observed no progress.
     stall_duration: Duration,
 }
 
 impl DiskStatus {
-    pub(super) fn has_failure(&self) -> bool {
-        self.error.is_some() || self.has_maintenance_failed
+    /// Returns whether the last maintenance, or a write since the last call, has failed. The steps that
+    /// follow a successful maintenance need no delay, even while `error` is set.
+    pub(super) fn take_failure(&mut self) -> bool {
+        std::mem::take(&mut self.has_write_failed) || self.has_maintenance_failed
     }
 
     pub(super) fn is_stalled(&self) -> bool {
@@ -39,6 +42,7 @@ impl DiskStatus {
         metrics: LogMetrics,
     ) {
         self.log = metrics;
+        self.has_write_failed |= result.is_err();
         match result {
             Ok(()) => {
                 self.sync_time += duration;

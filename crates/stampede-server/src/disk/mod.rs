@@ -88,6 +88,8 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     pressure_bits: AtomicU64,
     /// Whether writes fail or do not return. It is set until the first write or health check.
     is_stalled: AtomicBool,
+    /// The last [`WalWriter::is_reclaiming_space`].
+    is_reclaiming_space: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
     pub is_out_of_space: AtomicBool,
     /// The sum of the workers' last [`stampede_core::Worker::count_stored_bytes`].
@@ -112,6 +114,7 @@ impl<F: FileSystem> DiskQueue<F> {
             status: Mutex::default(),
             pressure_bits: AtomicU64::new(LogPressure::default().to_bits()),
             is_stalled: AtomicBool::new(true),
+            is_reclaiming_space: AtomicBool::new(false),
             is_out_of_space: AtomicBool::new(false),
             stored_bytes: AtomicU64::new(0),
             max_stored_bytes: AtomicU64::new(u64::MAX),
@@ -180,10 +183,12 @@ impl<F: FileSystem> DiskQueue<F> {
     }
 
     /// Returns what the workers may log now. A stalled disk does not limit the primaries, whose
-    /// followers commit without it.
+    /// followers commit without it. A log that reclaims space does, because its cycle needs that space.
     pub fn get_pressure(&self) -> LogPressure {
         let mut pressure = LogPressure::from_bits(self.pressure_bits.load(Ordering::Relaxed));
-        if self.is_stalled.load(Ordering::Relaxed) {
+        if !self.is_reclaiming_space.load(Ordering::Acquire)
+            && self.is_stalled.load(Ordering::Relaxed)
+        {
             pressure.credit_bytes = u32::MAX;
         }
         pressure
@@ -272,7 +277,7 @@ impl<F: FileSystem> DiskQueue<F> {
             }
             let Some(maintenance) = log.writer.poll_maintenance() else { continue };
             drop(log);
-            if self.lock_status().has_failure() {
+            if self.lock_status().take_failure() {
                 std::thread::sleep(RETRY_DELAY);
             }
             let result = maintenance.change_files();
@@ -349,6 +354,7 @@ impl<F: FileSystem> DiskQueue<F> {
         }
         self.backlog_bytes.store(log.writer.get_metrics().pending_bytes, Ordering::Relaxed);
         self.pressure_bits.store(log.writer.compute_pressure(0).to_bits(), Ordering::Relaxed);
+        self.is_reclaiming_space.store(log.writer.is_reclaiming_space(), Ordering::Release);
         let has_request = log.delegated_request.is_some();
         let needs_maintenance = log.writer.needs_maintenance();
         drop(log);

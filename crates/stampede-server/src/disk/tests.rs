@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use io_uring::IoUring;
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
-use stampede_wal::{LogOptions, MemoryFileSystem, Recovery};
+use stampede_wal::{LogOptions, MemoryFileSystem, Recovery, SpaceSample};
 
 use super::*;
 
@@ -76,6 +76,60 @@ fn backlog_above_the_limit_abandons_the_disk() {
             assert!(queue.check_health(Duration::MAX).unwrap_err().contains("backlog"));
         },
     );
+}
+
+/// Returns a stalled queue without threads, whose batch waits for a segment on a full file system.
+fn create_full_queue() -> DiskQueue<MemoryFileSystem> {
+    let file_system = MemoryFileSystem::new(1);
+    let open_log = || {
+        let options = LogOptions { segment_bytes: 64 << 10, ..LogOptions::new(true, 1) };
+        let mut recovery = Recovery::open(file_system.clone(), options).unwrap();
+        recovery.replay(drop).unwrap();
+        recovery.finish().unwrap()
+    };
+    let mut log = open_log();
+    log.append_batch(0, create_batch(1));
+    log.close().unwrap();
+    file_system.set_out_of_space(true);
+    let (queue, mut log) = (DiskQueue::new(0), open_log());
+    log.update_space(SpaceSample { data_bytes: 0, capacity_bytes: 0, available_bytes: 0 });
+    queue.open_log(log, 1);
+    queue.submit(0, create_batch(2000));
+    (0..10).for_each(|_| queue.check_progress(Duration::MAX).unwrap());
+    queue
+}
+
+/// Does one step of the maintenance thread, and returns whether it has succeeded.
+fn run_maintenance_step(queue: &DiskQueue<MemoryFileSystem>) -> bool {
+    let mut log = queue.lock_log();
+    let result = log.writer.poll_maintenance().unwrap().change_files();
+    let result = log.writer.handle_maintenance(result);
+    let is_ok = result.is_ok();
+    queue.lock_status().record_maintenance(result, true, log.writer.get_metrics());
+    queue.unlock_log(log);
+    is_ok
+}
+
+#[test]
+fn stalled_log_limits_the_primaries_only_while_it_can_reclaim_space() {
+    let queue = create_full_queue();
+    // These are two allocations, each with a save of the manifest, and the compaction.
+    for _ in 0..5 {
+        run_maintenance_step(&queue);
+        assert_eq!(queue.get_pressure().credit_bytes, 0);
+    }
+    // Later compactions free nothing.
+    (0..10).for_each(|_| _ = run_maintenance_step(&queue));
+    assert_eq!(queue.get_pressure().credit_bytes, u32::MAX);
+}
+
+#[test]
+fn maintenance_is_delayed_only_after_a_failure() {
+    let queue = create_full_queue();
+    for is_ok in [false, true, false, true] {
+        assert_eq!(run_maintenance_step(&queue), is_ok);
+        assert_eq!(queue.lock_status().take_failure(), !is_ok);
+    }
 }
 
 struct TestDisk {

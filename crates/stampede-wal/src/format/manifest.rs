@@ -121,6 +121,18 @@ impl Manifest {
             .is_some_and(|&count| segment_index < count)
     }
 
+    /// Makes the segments before the one of `first_group` obsolete for `partition`, of which a complete
+    /// image begins in that group.
+    pub(crate) fn record_complete_image(&mut self, partition: PartitionId, first_group: u64) {
+        let count = self.sealed_segments.partition_point(|sealed| sealed.end_group <= first_group);
+        // A group number does not identify a segment of format 3.
+        if self.sealed_segments.get(count).is_some_and(|sealed| !sealed.is_version3) {
+            let (counts, index) = (&mut self.obsolete_segment_counts, partition.to_index());
+            counts.resize(counts.len().max(index + 1), 0);
+            counts[index] = counts[index].max(count);
+        }
+    }
+
     /// Appends a segment with the groups before `end_group`. Returns false if there are none.
     pub(crate) fn seal_segment(&mut self, entry: SegmentEntry, end_group: u64) -> bool {
         let has_groups = end_group > self.get_end_group();

@@ -175,6 +175,12 @@ impl<F: FileSystem> Recovery<F> {
         } = self;
         let history = self.history.expect("the log was replayed");
         let watermark_file = WatermarkFile::open(&file_system)?;
+        // Otherwise each crash just after a checkpoint would leave one more copy of the data in the log.
+        if options.is_durable {
+            for (partition, first_group) in self.abandoned_images.iterate_complete_images() {
+                manifest.record_complete_image(partition, first_group);
+            }
+        }
         // This also repairs a damaged or outdated copy.
         let saved_manifest = manifest.encode_payload();
         manifest_file.write_payload(&file_system, &saved_manifest)?;

@@ -17,6 +17,9 @@ pub(super) struct CheckpointScheduler {
     min_start_segment: u64,
     /// The size of the checkpoints of the current cycle.
     cycle_bytes: u64,
+    /// Whether `first_segment` may lag behind `start_segments`. After a start it does so until a batch
+    /// tells the number of partitions.
+    is_first_segment_stale: bool,
 }
 
 impl CheckpointScheduler {
@@ -32,6 +35,7 @@ impl CheckpointScheduler {
             cycle_start_segment: 0,
             min_start_segment: 0,
             cycle_bytes: 0,
+            is_first_segment_stale: true,
         }
     }
 
@@ -46,8 +50,9 @@ impl CheckpointScheduler {
                 *start_segment = (*start_segment).max(Some(segment_number));
             }
         }
+        let is_due = self.is_first_segment_stale && batch.partition_total > 0;
         // The final checkpoint is the only one of a log with memory durability.
-        if self.is_durable && !batch.checkpoints.is_empty() {
+        if self.is_durable && (is_due || !batch.checkpoints.is_empty()) {
             self.advance_first_segment();
         }
     }
@@ -104,6 +109,7 @@ impl CheckpointScheduler {
 
     /// The oldest checkpoints are renewed first, so a cycle frees about as much as it logs.
     fn advance_first_segment(&mut self) {
+        self.is_first_segment_stale = false;
         self.first_segment =
             self.start_segments.iter().copied().min().flatten().unwrap_or_default();
     }

@@ -196,6 +196,7 @@ impl<F: FileSystem> WalWriter<F> {
         result: io::Result<()>,
     ) -> Result<(), WalError> {
         let WriteRequest { group, blocks, file_number, .. } = request;
+        self.segments.is_reclaiming_space = false;
         let length = blocks.len();
         self.blocks = Some(if length <= MAX_GROUP_BYTES { blocks } else { BlockBuffer::default() });
         if result.is_err() {
@@ -231,6 +232,12 @@ impl<F: FileSystem> WalWriter<F> {
     /// Returns whether queued batches wait for maintenance.
     pub fn is_blocked(&self) -> bool {
         self.unsaved_cluster_record.is_some() || self.segments.is_exhausted()
+    }
+
+    /// Returns whether queued batches wait while the log frees space within its own files. That ends with
+    /// the next write, or once a compaction has failed or freed nothing.
+    pub fn is_reclaiming_space(&self) -> bool {
+        self.segments.is_reclaiming_space
     }
 
     /// Returns whether [`Self::poll_maintenance`] has work.
@@ -289,6 +296,7 @@ impl<F: FileSystem> WalWriter<F> {
         let MaintenanceResult { maintenance: Maintenance { directory, change, .. }, mut result } =
             result;
         self.directory = Some(directory);
+        self.segments.is_reclaiming_space &= result.is_ok();
         match change {
             FileChange::NextSegment { entry, .. } => {
                 if self.options.is_durable && result.as_ref().is_err_and(WalError::is_out_of_space)
@@ -429,6 +437,7 @@ impl<F: FileSystem> WalWriter<F> {
         self.pending_record_bytes -= batch.get_uncompressed_bytes() as u64;
         self.unreported_sequences.insert(worker_index, batch.source.sequence);
         let was_checkpointing = self.is_checkpointing();
+        let old_first_segment = self.checkpoints.get_first_segment();
         self.checkpoints.record_batch(&batch.source);
         self.unsaved_checkpoint_bytes += batch.source.checkpoint_bytes as u64;
         if batch.source.checkpoints.iter().any(|&(_, start_segment)| start_segment > 0) {
@@ -441,7 +450,7 @@ impl<F: FileSystem> WalWriter<F> {
                 (self.is_manifest_stale, self.unsaved_checkpoint_bytes) = (true, 0);
             }
         }
-        if !batch.source.checkpoints.is_empty() {
+        if self.checkpoints.get_first_segment() > old_first_segment {
             self.drop_obsolete_segments();
         }
         if was_checkpointing && !self.is_checkpointing() {

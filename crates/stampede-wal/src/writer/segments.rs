@@ -67,6 +67,9 @@ pub(super) struct SegmentManager<F: FileSystem> {
     can_compact: bool,
     /// Whether a preparation has failed since the truncation of the segments and the last compaction.
     is_compaction_due: bool,
+    has_compaction_failed: bool,
+    /// See [`WalWriter::is_reclaiming_space`](super::WalWriter::is_reclaiming_space).
+    pub(super) is_reclaiming_space: bool,
     /// See [`Compaction::next_group`].
     next_compacted_group: u64,
     next_file_number: u64,
@@ -94,6 +97,8 @@ impl<F: FileSystem> SegmentManager<F> {
             short_file_numbers: list_compacted_files(&manifest),
             can_compact: !listed_files.is_empty(),
             is_compaction_due: false,
+            has_compaction_failed: false,
+            is_reclaiming_space: false,
             next_compacted_group: 0,
             // The file of a damaged segment may be missing.
             next_file_number: listed_numbers
@@ -210,6 +215,8 @@ impl<F: FileSystem> SegmentManager<F> {
     pub(super) fn record_space_failure(&mut self) {
         self.space_failure_count += u32::from(self.is_exhausted());
         self.is_compaction_due = self.space_failure_count > 1;
+        self.is_reclaiming_space =
+            self.is_exhausted() && self.can_compact && !self.has_compaction_failed;
     }
 
     /// Returns the sealed segments whose unused ends must make room for the next one. That is the last
@@ -260,6 +267,7 @@ impl<F: FileSystem> SegmentManager<F> {
         self.next_file_number = compaction.next_file_number;
         self.next_compacted_group = compaction.next_group;
         self.can_compact = compaction.freed_bytes > 0 || has_failed;
+        self.has_compaction_failed = has_failed;
         // The next preparation then tries a whole segment again.
         if compaction.freed_bytes > 0 {
             self.space_failure_count = 1;

@@ -6,3 +6,4 @@ mod durability;
 mod reopening;
 mod space;
 mod support;
+mod unlisted_checkpoints;
