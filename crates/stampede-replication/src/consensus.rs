@@ -351,6 +351,24 @@ impl Consensus {
         self.handle_vote_request(successor, &request, copy, context);
     }
 
+    /// Casts the vote of a primary that has announced a successor for `epoch`, which a member has
+    /// entered. That member's rejection of a repeated round overtakes the acknowledgements that wait for
+    /// its disk, and deposes the primary. The successor requests no vote before it has this one.
+    pub fn vote_for_announced_successor(
+        &mut self,
+        epoch: Epoch,
+        copy: &mut LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        if let Some(handover) = self.get_primary().and_then(Primary::get_handover)
+            && handover.is_announced()
+            && epoch == copy.get_epoch().to_next()
+        {
+            let last = copy.log.get_last_position();
+            self.handle_take_over(context.turn.member, handover.successor, last, copy, context);
+        }
+    }
+
     #[cold]
     fn start_following(
         &mut self,

@@ -179,6 +179,7 @@ impl Replica {
                 self.handle_acknowledgement(sender, acknowledgement, false, context);
             }
             Message::Reject(ref rejection) => {
+                consensus.vote_for_announced_successor(rejection.epoch, copy, context);
                 consensus.observe_epoch(rejection.epoch, copy, context);
                 if let Some(primary) = consensus.get_primary_mut()
                     && rejection.epoch == copy.get_epoch()

@@ -9,7 +9,8 @@ use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_sim::{
-    Body, FAILOVER_LIMIT, Message, NetworkOptions, Node, Options, Simulation, Verdict,
+    Body, DiskCondition, FAILOVER_LIMIT, Message, NetworkOptions, Node, Options, Simulation,
+    Verdict,
 };
 
 use crate::support::{
@@ -216,4 +217,42 @@ fn backup_does_not_vote_for_a_successor_that_it_suspects() {
     simulation.inject_message((source, backup), HOME, &PeerMessage::Replication(notice));
     simulation.run_for(3 * ROUND_TRIP);
     assert_eq!(simulation.get_replica_status(backup, HOME).unwrap().epoch, epoch);
+}
+
+/// The rejection of a repeated round overtakes the acknowledgements that wait for the disks.
+#[test]
+fn primary_votes_for_its_successor_when_a_rejection_deposes_it() {
+    let mut simulation = create_distant_cluster(0);
+    let [source, target, backup] = simulation.get_members(HOME);
+    let probe = create_deposit(&simulation, &[HOME]);
+    let notice_count =
+        intercept(&mut simulation, Verdict::Deliver, |message| is_take_over(message, |_| true));
+    for probe_count in 0..10 * WARM_UP_PROBE_COUNT {
+        if probe_count == WARM_UP_PROBE_COUNT {
+            simulation
+                .start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
+        }
+        if notice_count.get() > 0 {
+            break;
+        }
+        simulation.start_transaction(PROBE_CLIENT_INDEX, &probe);
+        simulation.run_for(PROBE_INTERVAL);
+    }
+    for server in [target, backup] {
+        simulation.set_disk_condition(server, DiskCondition::Stalled);
+    }
+    let vote_count = intercept(&mut simulation, Verdict::Deliver, move |message| {
+        message.source == source.into()
+            && message.partition == HOME
+            && matches!(&message.body,
+                Body::Peer(PeerMessage::Replication(ReplicationMessage::Vote(vote)))
+                    if vote.is_granted && !vote.is_pre_vote && vote.candidate.server == target)
+    });
+    simulation.run_for(simulation.get_options().settings.retransmit_interval + 5 * ROUND_TRIP);
+    assert_ne!(vote_count.get(), 0);
+    for server in [target, backup] {
+        simulation.set_disk_condition(server, DiskCondition::Healthy);
+    }
+    simulation.run_for(3 * ROUND_TRIP);
+    assert_eq!(simulation.find_primary(HOME), Some(target));
 }
