@@ -30,4 +30,8 @@ With 10 ms of delay, a model tester then saw an empty server at a dead one's add
 for that check, for at most the repair delay (`successor_receives_all_copies_although_its_address_is_confirmed_late`, which failed before).
 
 The zone of an unreachable server without copies no longer counts for the zone limit, which had forced repairs onto it
-(`zone_of_an_unreachable_new_server_attracts_no_repair`, which failed before). A drain from one unreachable server to another still leaves its primaries.
+(`zone_of_an_unreachable_new_server_attracts_no_repair`, which failed before).
+
+The same tester's drain from one unreachable server to another left its primaries, because the target had no link to the leaving primary. That link is now required,
+and a draining primary that accepts no connection first hands its role to a backup that does (`drain_finishes_between_two_servers_that_accept_no_connection`, which failed before).
+The cost is one more handover for each of its primaries.

@@ -102,10 +102,22 @@ impl<'a> Members<'a> {
             && !self.partition.route.replicas.contains(&target.info.id)
     }
 
-    /// Returns whether `target` can have a link to each member but `removed`. One end must accept it.
+    /// Returns whether `target` can have a link to the primary, and to each other member but `removed`.
+    /// One end must accept it.
     fn can_connect_target(self, removed: ServerId, target: &Server) -> bool {
-        target.accepts_connections()
-            || self.iterate_others(removed).all(Server::accepts_connections)
+        let needs_link = |id| id != removed || self.partition.route.primary == Some(id);
+        let mut peers = self.iterate_servers().filter(|member| needs_link(member.info.id));
+        target.accepts_connections() || peers.all(Server::accepts_connections)
+    }
+
+    /// Returns a backup to take the role of a draining primary that accepts no connection. The only
+    /// target for its copy may accept none either.
+    pub fn choose_primary_for_drain(self) -> Option<ServerId> {
+        let primary = self.cluster.servers.get(&self.partition.route.primary?)?;
+        if primary.mode != ServerMode::Draining || primary.accepts_connections() {
+            return None;
+        }
+        Some(self.iterate_role_candidates().find(|member| member.accepts_connections())?.info.id)
     }
 
     /// Returns whether `target` may replace `removed` now, in a paced copy.

@@ -361,14 +361,17 @@ fn correct_primary_role(cluster: &mut Cluster, moves: &mut MoveDriver, id: Parti
     let partition = cluster.get_partition(id);
     // A new planner forgets how long each server has been down, so it does not move needlessly.
     let is_optional = cluster.record.is_balancing_paused || id == PartitionId::SYSTEM;
-    if is_optional && !partition.placement.is_pinned {
+    let drain_primary = Members::new(cluster, id).choose_primary_for_drain();
+    if is_optional && !partition.placement.is_pinned && drain_primary.is_none() {
         return false;
     }
     let route_version = partition.route.version;
     let elapsed = partition.handover_requested_at.map_or(Duration::MAX, |time| cluster.now - time);
     let returning = find_returning_primary(cluster, id).filter(|_| elapsed >= RETURN_INTERVAL);
-    let choose_substitute =
-        || (elapsed >= SUBSTITUTION_INTERVAL).then(|| choose_substitute_primary(cluster, id))?;
+    let choose_substitute = || {
+        (elapsed >= SUBSTITUTION_INTERVAL)
+            .then(|| drain_primary.or_else(|| choose_substitute_primary(cluster, id)))?
+    };
     let Some(target) = returning.or_else(choose_substitute) else { return false };
     let action = CommandAction::HandOver(target);
     cluster.partitions[id.to_index()].handover_requested_at = Some(cluster.now);

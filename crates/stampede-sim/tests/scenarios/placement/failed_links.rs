@@ -107,3 +107,23 @@ fn zone_of_an_unreachable_new_server_attracts_no_repair() {
         assert!(!members.contains(&unreachable) && !members.contains(&lost), "{members:?}");
     }
 }
+
+#[test]
+fn drain_finishes_between_two_servers_that_accept_no_connection() {
+    let mut simulation = Simulation::new(Options { partition_count: 16, ..Options::new(1, 3) });
+    let new_servers = [(); 2].map(|()| {
+        let server = simulation.add_server(1);
+        withhold_address_confirmation(&mut simulation, server);
+        server
+    });
+    simulation.run_for(Duration::from_secs(4));
+    for server in [ServerId(1), new_servers[0]] {
+        assert_ne!(super::count_replicas(&simulation, server).0, 0, "server {server}");
+        simulation.call_planner(PlannerRequest::SetDraining(server, true)).unwrap();
+        simulation.run_for(Duration::from_secs(15));
+        for partition in simulation.list_partitions() {
+            let members = simulation.get_members(partition);
+            assert!(!members.contains(&server), "partition {partition} is on {members:?}");
+        }
+    }
+}
