@@ -74,10 +74,10 @@ with redirected requests ran alone while all others waited. A fixed period of 51
 
 ## Dips during a long overload
 
-**Open.** A model's sweep of the scenarios found another failing offset, and ran that load for 8 s instead of 3.4: 15,000 baskets of 20 rows a second, about twice the capacity. In six of seven seeds,
-one second had 365 to 1,987 commits. Each dip that ended within its run took about a second. `goodput_of_contended_transactions_is_level_during_a_long_overload` is the expected failure. All figures are simulated.
+**Found by** a model's sweep of the scenarios, which met another failing offset and ran that load for 8 s instead of 3.4: 15,000 baskets of 20 rows a second, about twice the capacity. In six of seven seeds,
+one second had 365 to 1,987 commits. Each dip that ended within its run took about a second. The figures are simulated, apart from the last paragraph.
 
-**Cause.** The backlogs of the homes drift apart by a period or more, so one home runs alone while the windows of the others are full of younger attempts. Those prepare each revoked intent again at once, and the
+**The first guess was wounds.** The backlogs of the homes drift apart by a period or more, so one home runs alone while the windows of the others are full of younger attempts. Those prepare each revoked intent again at once, and the
 next older transaction wounds it again. In 100 ms of a dip, 57 commits came with 10,817 wounds, and the workers were 76 to 98% busy. Moves for load add to it, although all servers are saturated.
 
 | Attempt, none kept | Seeds | Commits a second in the last 4 s | Worst second |
@@ -90,3 +90,36 @@ next older transaction wounds it again. In 100 ms of a dip, 57 commits came with
 | Balancing paused | 4 | 5,910 | 1,075 |
 
 None removes the dips, and the restart would change every contended workload.
+
+**Cause.** A trace of each home's window showed dips with few wounds. The writers of one period do not wait for each other, nor do its readers. So votes outnumbered waits, and the window grew by a quarter in
+each tick, to as many as 20,000 `Prepare`s at one home. Admission does not count deferred tasks, so nothing else bounded them. The backlog thus moved into the queues of saturated workers and into the lock tables.
+There votes timed out and were repeated, by the thousand in 100 ms, and in one run partitions failed over.
+
+**Fix.** While a worker is over 80% busy, and its unqueued votes take over 10 ms plus three round trips, it lowers a second limit by a quarter in each tick, as far as 512. That limit counts only tasks with a
+contended participant, or other load could fill it and starve them.
+
+**Test.** `goodput_of_contended_transactions_is_level_during_a_long_overload`, formerly an expected failure.
+
+Commits a second, as the mean and the worst second of one run of 6 to 10 s. The first row has three runs of 8 s at 15,000 before, and four of 14 s at 18,000 with new seeds after.
+
+| Rows, interactive share, round trip | Offered | Before | After |
+|---|--:|--:|--:|
+| 20, none, 0.2 ms | | 6,030; 167 | 8,440; 5,323 |
+| 20, 2%, 0.2 ms | 15,000 | 6,090; 3,561 | 8,640; 7,063 |
+| 2 to 200, none, 0.2 ms | 8,000 | 3,030; 1,662 | 5,400; 4,739 |
+| 2 to 60, 2%, 3 ms | 8,000 | 4,990; 2,722 | 5,270; 3,044 |
+| 2 to 10, none, 8 ms | 30,000 | 23,670; 3,794 | 23,390; 3,794 |
+| 20, none, 8 ms | 15,000 | 3,890; 123 | 4,720; 123 |
+
+At 3 and 8 ms the worst second is now the first, in which transactions create their rows and so take write locks.
+
+**Cost.** On a busy worker whose votes are late for another reason, such as a slow disk or uncontended load, contended transactions get only 512 `Prepare`s at a time.
+
+**Failed attempts.** Delaying the repeated `Prepare` of an intent that was revoked twice left a second of 3,922, and gained nothing on top of the fix. Shorter queues gave no clear gain either. A threshold of 20 or 40 ms
+left seconds of 4,982 and 2,586. Without the allowance for round trips, 2 to 10 rows at 8 ms lost a fifth.
+
+**What remains.** Refusals start only at 8,192 deferred tasks or near their timeout, which took about 5 s here. While the queues then shrink to 1,024, the homes' backlogs differ in age, and a second can be a third below the
+mean. With 20 rows at 8 ms, the seconds after the first two range from 3,600 to 8,400.
+
+The effect on real servers is unmeasured. On a machine with a load average above 100 the generator lagged, so one run of each build was void: 818 commits a second before and 513 after, with longest commit gaps of
+2,390 and 361 ms. Both audits passed.

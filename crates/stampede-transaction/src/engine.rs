@@ -15,6 +15,7 @@ use stampede_protocol::transaction::{
 };
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
+use stampede_transport::FailureDetector;
 
 use crate::caller::Caller;
 use crate::concurrency::LockManager;
@@ -73,10 +74,15 @@ impl Engine {
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
-    pub fn check_timeouts(&mut self, now: Timestamp) {
+    pub fn check_timeouts(&mut self, now: Timestamp, busy_fraction: f32, peers: &FailureDetector) {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
             let timeouts = &self.policies.timeouts;
             self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
+            let round_trips =
+                peers.iterate_responsive(now).map(|server| peers.get_min_round_trip(server));
+            let round_trip = round_trips.max().unwrap_or_default();
+            let vote_latency = self.policies.period.get_vote_latency();
+            self.coordinator.adapt_window(busy_fraction, vote_latency, round_trip);
             self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();

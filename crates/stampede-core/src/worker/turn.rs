@@ -168,7 +168,8 @@ impl Worker {
             self.agent.handle_peer_change(&mut self.environment);
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
-        self.engine.check_timeouts(self.environment.turn.start_time);
+        let (turn, peers) = (&self.environment.turn, &self.environment.peers);
+        self.engine.check_timeouts(turn.start_time, turn.pressure.busy_fraction, peers);
         self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);

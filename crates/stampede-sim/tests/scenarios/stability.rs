@@ -34,12 +34,9 @@ fn goodput_of_contended_transactions_does_not_fall_under_overload() {
     assert!(100 * get_goodput(&overloaded) >= 85 * get_goodput(&saturated), "{overloaded}");
 }
 
-/// An expected failure: see `journal/scenarios-that-fail-under-other-seeds.md`. Most seeds have such a
-/// second, so a change of timings does not make the test pass.
 #[test]
-#[should_panic(expected = "the goodput has fallen")]
 fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
-    for seed in 1..=6 {
+    let check_seed = |seed| {
         let mut experiment = create_experiment(Disturbance::Migration);
         experiment.options = Experiment::create_cluster_options(seed, Duration::from_micros(200));
         let commit_counts = experiment.measure_goodput(15_000.0, 8);
@@ -47,7 +44,13 @@ fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
             commit_counts.iter().all(|&commit_count| 100 * commit_count >= 85 * 5000),
             "the goodput has fallen with seed {seed}: {commit_counts:?} commits a second"
         );
-    }
+    };
+    // Each seed takes over half a minute of CPU time.
+    std::thread::scope(|scope| {
+        for seed in 1..=6 {
+            scope.spawn(move || check_seed(seed));
+        }
+    });
 }
 
 #[test]

@@ -39,6 +39,7 @@ use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
 use self::tokens::TokenTable;
 use self::votes::Votes;
+use self::window::VOTE_ROUND_TRIP_COUNT;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Requester};
@@ -354,9 +355,20 @@ impl Coordinator {
                 schedule(Job { partition, slot, kind: JobKind::CheckAttempt });
             }
         });
-        self.attempts.window.adapt_limit();
         self.attempts.release_memory();
         crate::shrink_buffer(&mut self.results);
+    }
+
+    /// Adapts the [window] to the load of the worker, once in each tick.
+    pub fn adapt_window(
+        &mut self,
+        busy_fraction: f32,
+        vote_latency: Duration,
+        round_trip: Duration,
+    ) {
+        let vote_delay = vote_latency.saturating_sub(VOTE_ROUND_TRIP_COUNT * round_trip);
+        self.attempts.window.adapt_limit();
+        self.attempts.window.adapt_contended_limit(busy_fraction, vote_delay);
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.
@@ -566,9 +578,8 @@ impl Coordinator {
             });
         }
         check_queue(context, is_stalled)?;
-        if reservation.is_none()
-            && !is_stalled
-            && self.attempts.window.must_defer(&votes, context.now)
+        let is_contended = self.attempts.window.has_contended_participant(&votes, context.now);
+        if reservation.is_none() && !is_stalled && is_contended && self.attempts.window.must_defer()
         {
             let job = Job { partition: home, slot, kind: JobKind::StartAttempt };
             if !self.attempts.window.try_defer(job, id.is_some(), context.now) {
@@ -615,6 +626,7 @@ impl Coordinator {
             deadline: context.now + Duration::from_millis(execute.timeout_ms.into()),
             phase,
             is_blocked: false,
+            is_contended,
             stalled_participant,
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
             timeout_count: 0,

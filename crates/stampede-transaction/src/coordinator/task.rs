@@ -86,6 +86,8 @@ pub(super) struct Task {
     /// The task has waited long for a lock or for an unavailable partition. It uses no CPU time, and
     /// must not keep other requests from being admitted.
     pub is_blocked: bool,
+    /// The [window](super::window) counted a participant as contended when the task arrived.
+    pub is_contended: bool,
     /// A participant that is unresponsive or waits for a stalled intent. Until that ends, the task takes
     /// no room in the [window](super::window).
     pub stalled_participant: Option<PartitionId>,

@@ -6,6 +6,11 @@
 //!
 //! The home of a hot row on a slow network has thousands of `Prepare`s in flight without any backlog.
 //! So the limit is low only while waiting causes more messages than voting does.
+//!
+//! The transactions of one period do not wait for each other, so that limit grows while a backlog
+//! drains, and admission does not count deferred tasks. A second limit therefore keeps the backlog out
+//! of the queues of busy workers, where its votes would time out. It counts only contended tasks, so
+//! that other load cannot starve them.
 
 use std::time::Duration;
 
@@ -15,6 +20,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::deferred::DeferredQueue;
+use super::task::Task;
 use super::votes::Votes;
 use crate::context::Policies;
 use crate::job::Job;
@@ -29,12 +35,22 @@ const SHEDDING_DEFERRED_COUNT: usize = 1024;
 const WOUND_WEIGHT: isize = 8;
 /// How long a partition counts as contended after it has queued a `Prepare`.
 const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
+/// A worker is saturated while its busy fraction and the mean delay of its unqueued votes exceed these.
+const SATURATED_BUSY_FRACTION: f32 = 0.8;
+const SATURATED_VOTE_DELAY: Duration = Duration::from_millis(10);
+/// The part of a vote's latency that is no delay: the round trips of its `Prepare` and of its
+/// replication, and one for jitter.
+pub(super) const VOTE_ROUND_TRIP_COUNT: u32 = 3;
 
 pub(super) struct PrepareWindow {
     /// The participants that the running attempts have sent a `Prepare`.
-    pub prepare_count: usize,
+    prepare_count: usize,
     /// The `prepare_count` from which tasks for contended partitions are deferred.
     limit: usize,
+    /// The part of `prepare_count` that belongs to [contended tasks](Task::is_contended).
+    contended_prepare_count: usize,
+    /// The `contended_prepare_count` from which those tasks are deferred.
+    contended_limit: usize,
     /// The yes votes since the limit was last adapted, less the messages that waiting has caused.
     vote_surplus: isize,
     /// When each contended partition stops counting as such.
@@ -48,6 +64,8 @@ impl Default for PrepareWindow {
         Self {
             prepare_count: 0,
             limit: MIN_LIMIT,
+            contended_prepare_count: 0,
+            contended_limit: usize::MAX,
             vote_surplus: 0,
             contention_deadlines: FxHashMap::default(),
             deferred_jobs: DeferredQueue::default(),
@@ -57,6 +75,22 @@ impl Default for PrepareWindow {
 }
 
 impl PrepareWindow {
+    /// Adds the `Prepare`s of `task` to the counts.
+    #[inline]
+    pub fn add_prepares(&mut self, task: &Task) {
+        let prepare_count = task.count_window_prepares();
+        self.prepare_count += prepare_count;
+        self.contended_prepare_count += usize::from(task.is_contended) * prepare_count;
+    }
+
+    /// Subtracts the `Prepare`s of `task` from the counts.
+    #[inline]
+    pub fn remove_prepares(&mut self, task: &Task) {
+        let prepare_count = task.count_window_prepares();
+        self.prepare_count -= prepare_count;
+        self.contended_prepare_count -= usize::from(task.is_contended) * prepare_count;
+    }
+
     /// Counts the message `body` of the participant `partition` of a running attempt.
     #[inline]
     pub fn record_message(&mut self, partition: PartitionId, body: &CommitBody, now: Timestamp) {
@@ -82,14 +116,28 @@ impl PrepareWindow {
         self.limit = limit.max(MIN_LIMIT);
     }
 
-    /// Returns whether a new task with the participants of `votes` has to wait for its turn.
+    /// Lowers the limit of contended tasks in each tick in which the worker is saturated, and else raises it.
+    pub fn adapt_contended_limit(&mut self, busy_fraction: f32, vote_delay: Duration) {
+        let is_saturated =
+            busy_fraction > SATURATED_BUSY_FRACTION && vote_delay > SATURATED_VOTE_DELAY;
+        self.contended_limit = if is_saturated {
+            (self.contended_limit.min(self.contended_prepare_count) * 3 / 4).max(MIN_LIMIT)
+        } else {
+            self.contended_limit.saturating_add(self.contended_limit / 4)
+        };
+    }
+
+    /// Returns whether one of the participants of `votes` is a contended partition.
     #[inline]
-    pub fn must_defer(&self, votes: &Votes, now: Timestamp) -> bool {
-        (self.is_full() || self.deferred_jobs.get_job_count() > 0)
-            && votes
-                .get_voters()
-                .iter()
-                .any(|voter| self.contention_deadlines.get(&voter.share.partition) > Some(&now))
+    pub fn has_contended_participant(&self, votes: &Votes, now: Timestamp) -> bool {
+        let mut partitions = votes.get_voters().iter().map(|voter| voter.share.partition);
+        partitions.any(|partition| self.contention_deadlines.get(&partition) > Some(&now))
+    }
+
+    /// Returns whether a new contended task has to wait for its turn.
+    #[inline]
+    pub fn must_defer(&self) -> bool {
+        self.is_full() || self.deferred_jobs.get_job_count() > 0
     }
 
     /// Records that the backlog is an overload.
@@ -120,6 +168,33 @@ impl PrepareWindow {
 
     #[inline]
     fn is_full(&self) -> bool {
-        self.prepare_count >= self.limit
+        self.prepare_count >= self.limit || self.contended_prepare_count >= self.contended_limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn saturation_limits_only_the_prepares_of_contended_tasks() {
+        let cases = [
+            (1.0, 50, 5000, true),
+            (0.3, 50, 5000, false),
+            (1.0, 1, 5000, false),
+            (1.0, 50, 100, false),
+        ];
+        for case @ (busy_fraction, delay_ms, contended_prepare_count, expected) in cases {
+            let mut window = PrepareWindow {
+                prepare_count: 5000,
+                contended_prepare_count,
+                ..Default::default()
+            };
+            window.adapt_limit();
+            window.adapt_contended_limit(busy_fraction, Duration::from_millis(delay_ms));
+            assert_eq!(window.must_defer(), expected, "{case:?}");
+            (0..2).for_each(|_| window.adapt_contended_limit(0.0, Duration::ZERO));
+            assert!(!window.must_defer(), "the limit has outlasted the saturation: {case:?}");
+        }
     }
 }
