@@ -13,4 +13,5 @@ the log. What remained was less than one image, so each later fetch ended at the
 
 **Cost.** Writes can wait for up to one more segment of a fetch.
 
-**Limit.** The reserve follows the server's own data. An image that has grown well beyond the outdated copy still needs free space, as can one beside tens of megabytes of uncommitted entries.
+**Open.** The reserve follows the data of the outdated copy. An image that has grown well beyond it still needs free space. So can one beside uncommitted entries of that copy, which count four times
+(`reserve_holds_a_fetched_image_beside_uncommitted_entries`, an expected failure). After twelve crashes under load, 1 of 99 clusters stayed unready for 30 s. That this was its cause is inferred, not traced.

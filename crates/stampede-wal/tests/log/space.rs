@@ -3,7 +3,8 @@
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
-    DiskBatch, LogOptions, MemoryFileSystem, Recovery, SpaceSample, SyncReport, WalWriter,
+    DiskBatch, EncodedBatch, LogOptions, MemoryFileSystem, Recovery, SpaceSample, SyncReport,
+    WalWriter,
 };
 
 use crate::support::*;
@@ -143,10 +144,22 @@ fn files_are_removed_after_the_data_shrinks() {
 
 #[test]
 fn reserve_holds_a_fetched_image_and_the_checkpoint_after_its_failure() {
+    check_fetch_within_reserve(0);
+}
+
+#[test]
+#[should_panic = "no space for a fetch"]
+fn reserve_holds_a_fetched_image_beside_uncommitted_entries() {
+    check_fetch_within_reserve(SEGMENT_BYTES / 2);
+}
+
+fn check_fetch_within_reserve(unstable_bytes: u64) {
     for data_bytes in (SEGMENT_BYTES / 2..6 * SEGMENT_BYTES).step_by(100) {
         let mut worker = Worker::start(&MemoryFileSystem::new(0), data_bytes, 1 << 30);
         worker.write_batch(Vec::new());
         worker.free_bytes = 0;
+        let batch = DiskBatch { unstable_bytes, ..DiskBatch::default() };
+        worker.log.append_batch(1, EncodedBatch::new(batch));
         while !worker.log.compute_pressure(0).is_space_exhausted {
             worker.write_batch(Vec::new());
         }
@@ -156,7 +169,7 @@ fn reserve_holds_a_fetched_image_and_the_checkpoint_after_its_failure() {
         assert!(
             metrics.synced_bytes > min_bytes + RECORD_BYTES
                 && metrics.synced_bytes + data_bytes <= metrics.disk_bytes,
-            "data_bytes={data_bytes}: {metrics:?}"
+            "no space for a fetch and a checkpoint of data_bytes={data_bytes}: {metrics:?}"
         );
     }
 }
