@@ -10,7 +10,7 @@ Traces of the writer showed three causes.
 | A compaction of over 500 ms counted as a stalled disk, which does not limit its primaries. They queued 45 MB of entries, whose uncommitted part the checkpoint wrote twice more | The limit holds until the next write, or until a compaction fails or frees nothing | `stalled_log_limits_the_primaries_only_while_it_can_reclaim_space` |
 | After one failed allocation, every step of maintenance waited 100 ms. Removing the fragments of dropped segments, one a step, then exceeded a disk timeout of 5 s | Only the step after a failure waits | `maintenance_is_delayed_only_after_a_failure` |
 
-With the first fix alone, a server still could not start in 2 of about 75 clusters. With all three that happened in none of 99, but in one a server [stayed unready](full-disk-copy-never-catches-up.md).
+With the first fix alone, a server still could not start in at least 2 of 76 clusters. With all three that happened in none of 99, but in one a server [stayed unready](full-disk-copy-never-catches-up.md).
 
 **Cost.** Writes to a server's primaries wait while it compacts its log. If the disk hangs just then, they wait until `--disk-timeout-ms`.
 
