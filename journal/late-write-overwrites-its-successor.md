@@ -66,3 +66,7 @@ Limiting every timeout to half of the retention was rejected: a function of one 
 
 Tests: `outcomes::short_retentions`, three of whose four failed before. Cost: that round trip, and none under the default retention. A write that has been sent waits for at most the retention.
 A function that outlasts the retention gets `outcome_unknown` if it reuses a key that expired within the last minute, or makes no call for another minute.
+
+A model tester showed that a short timeout is no protection, so `until_settled` had the bug too: a resend waited in three paused servers, or was retransmitted after 1.3 s
+of packet loss, and committed again. Every request under a retention below 12 hours now inspects its key first, at the cost of one round trip
+(`short_retention_sends_no_write_before_an_inspection`, which failed before). Neither held messages nor paused servers reproduced the second commit in the simulator.

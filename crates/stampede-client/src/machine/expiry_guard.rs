@@ -2,6 +2,7 @@
 //!
 //! A resend is sent in the first half of the retention, so its key outlives the next half. A request that
 //! may run longer inspects the key first. If that has no outcome, none can expire for a whole retention.
+//! Under a short retention every request does, because a paused server or a retransmission can outlast it.
 
 use std::time::Duration;
 
@@ -30,13 +31,19 @@ pub(super) struct ExpiryGuard {
     max_delay: Duration,
     /// An inspection is due once less than this remains of `safe_period`.
     min_period: Duration,
+    /// Whether the retention is short, and no inspection has succeeded yet.
+    is_inspection_required: bool,
     /// The start of the running inspection.
     inspection_started_at: Option<Timestamp>,
 }
 
 /// Returns whether a resend may outlive its key, if it was sent up to `max_delay` ago and runs for `timeout`.
 pub(crate) fn can_outlive_key(retention: Duration, max_delay: Duration, timeout: Duration) -> bool {
-    max_delay.saturating_add(timeout) > retention / 2
+    is_short_retention(retention) || max_delay.saturating_add(timeout) > retention / 2
+}
+
+fn is_short_retention(retention: Duration) -> bool {
+    retention / 2 < SUFFICIENT_PERIOD
 }
 
 impl ExpiryGuard {
@@ -55,6 +62,7 @@ impl ExpiryGuard {
                 safe_period: retention / 2,
                 max_delay,
                 min_period: SUFFICIENT_PERIOD,
+                is_inspection_required: is_short_retention(retention),
                 inspection_started_at: None,
             })
         })
@@ -62,7 +70,8 @@ impl ExpiryGuard {
 
     /// Returns whether an inspection must precede a request with `session`.
     pub fn needs_inspection(&self, session: Session, now: Timestamp) -> bool {
-        self.get_safe_end() < session.deadline.min(now + self.min_period)
+        self.is_inspection_required
+            || self.get_safe_end() < session.deadline.min(now + self.min_period)
     }
 
     pub fn is_inspecting(&self) -> bool {
@@ -119,7 +128,7 @@ impl ExpiryGuard {
             return Some(Err(self.claim.create_failure(error)));
         }
         // This process may have paused since the answer, so a slow inspection is repeated.
-        self.checked_at = started_at;
+        (self.checked_at, self.is_inspection_required) = (started_at, false);
         (self.safe_period, self.min_period, self.max_delay) =
             (retention, retention / 2, Duration::ZERO);
         None

@@ -9,5 +9,6 @@ mod outcomes;
 mod pacing;
 mod routing;
 mod seeds;
+mod short_retentions;
 mod slow_paths;
 mod unavailability;
