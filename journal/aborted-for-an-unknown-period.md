@@ -102,3 +102,8 @@ Clients of the last release neither store nor read answers.
 
 Tests: `outage_after_a_key_loss_leaves_an_aborted_key_aborted` and the six of `outcomes::final_answers`, which failed before. Cost: one more write per aborted key,
 whose failure is `outcome_unknown`. A key that was cancelled without an age, and so answered `expired`, no longer becomes `aborted` after an import.
+
+## Large rows counted as changed
+
+A model tester imported unchanged rows of 300 kB, and unused keys became `expired`: a batch of 128 exceeded the limit on results, and a failed comparison counts as a change.
+A batch now holds about 1 MiB (`import_of_unchanged_large_rows_expires_no_key`, which failed before).

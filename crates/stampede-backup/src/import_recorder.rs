@@ -13,8 +13,9 @@ use stampede_protocol::{Operation, Transaction};
 use crate::BackupError;
 use crate::cluster::{REQUEST_CONCURRENCY, call_primaries, query_primary, record_key_loss};
 
-/// The most rows that one request compares, and the number of such requests in flight.
+/// The most rows and bytes that one request compares, and the number of such requests in flight.
 const COMPARISON_ROW_COUNT: usize = 128;
+const COMPARISON_BYTES: usize = 1 << 20;
 const COMPARISON_CONCURRENCY: usize = 128;
 
 /// What one import has recorded in the cluster.
@@ -65,7 +66,11 @@ async fn has_changed_rows(client: &Client, puts: &Transaction, partition_count: 
     for put in puts.iterate() {
         partitions[usize::from(PartitionId::from_key(put.key, partition_count).0)].push(put);
     }
-    let batches = partitions.iter().flat_map(|puts| puts.chunks(COMPARISON_ROW_COUNT));
+    let batches = partitions.iter().flat_map(|puts| {
+        let row_sizes = puts.iter().filter_map(|put| Some(put.get_row()?.as_bytes().len()));
+        let row_count = COMPARISON_BYTES / row_sizes.fold(1, usize::max);
+        puts.chunks(row_count.clamp(1, COMPARISON_ROW_COUNT))
+    });
     let comparisons = Vec::from_iter(batches.map(|puts| are_rows_stored(client, puts)));
     let results = stream::iter(comparisons).buffer_unordered(COMPARISON_CONCURRENCY);
     results.any(async |is_stored| !is_stored).await

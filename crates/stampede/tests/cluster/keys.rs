@@ -235,3 +235,22 @@ async fn backup_counts_no_cancelled_key_as_a_row() {
     let summary = run_on_cluster(&cluster, &["backup", "--output", &path]).await;
     assert!(summary.contains("saved 0 rows"), "{summary}");
 }
+
+#[tokio::test]
+async fn import_of_unchanged_large_rows_expires_no_key() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    wait_for_aborted_key(&client).await;
+    let sent_at = Some(Instant::now());
+    let row = stampede_protocol::Row::new().with("text", "x".repeat(900_000));
+    let mut puts = stampede_protocol::Transaction::new();
+    for index in 0..10 {
+        let mut put = stampede_protocol::Transaction::new();
+        put.put(("images", "lamp", &index.to_string()), &row);
+        client.execute_until_settled(&put, Default::default()).await.unwrap();
+        puts.append(&put);
+    }
+    stampede_backup::ImportRecorder::default().record_rows(&client, &puts, true).await.unwrap();
+    let status = get_status(&client, "payment", sent_at).await;
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+}
