@@ -1,4 +1,4 @@
-"""The import of a cluster's own, outdated export makes an earlier, unused key `expired`, although no key was lost.
+"""The import of a cluster's own, outdated and piped export makes an earlier, unused key `expired`, although no key was lost.
 
 With --control the export is not imported.
 """
@@ -17,7 +17,7 @@ def main() -> tuple[bool, str]:
     start_time = time.monotonic()
     time.sleep(1)
     export_path = cluster.directory / "export.jsonl"
-    cluster.check_command("export", "--output", export_path)
+    export_path.write_text(cluster.check_command("export"))
     cluster.commit_transaction([{"op": "delete", "table": "stock", "key": "lamp"}])
     if not IS_CONTROL:
         cluster.check_command("import", export_path)
