@@ -34,3 +34,26 @@ Seeds 1 to 40 of the scenario keep at least 95% of their capacity. Four real ser
 
 **Failed attempts.** Starting the target from the first round trip never limited a client that joined during an overload.
 Counting every pong above the target as missing limited a path of 40 ms.
+
+## A sudden load caused elections
+
+**Found by** `goodput_holds_when_one_server_drains_a_sudden_load_slowly`, which failed after unrelated changes, at one of 21 seed offsets.
+
+**Cause.** The requests that left before the windows closed delayed pongs beyond 600 ms, so servers suspected each other while their frames still arrived. That left partitions
+without a primary at all 21 offsets, and 41 of 64 in the failing run. There, votes, repeated `Prepare`s and rejected appends kept one link saturated for seven seconds. No server was demoted.
+
+**Fix.** A pong may take ten failure timeouts instead of three, while the peer acknowledges appends and the pongs of all peers are late.
+A single slow server is suspected as early as before, because its peers answer each other promptly. So is a silent one, and one that receives nothing.
+
+| Offsets 0 to 20, with and without direct attempts | Before | After |
+|---|---|---|
+| Offsets with a partition without a primary, sampled each second | 21 | 4 |
+| Commits a second in the first five seconds | 417 to 1,854 | 872 to 1,882 |
+| In the next five | 1,656 to 2,116 | 1,775 to 2,116 |
+
+**Tests.** That scenario, and `pong_timeout_is_longer_while_all_pongs_are_late_and_appends_are_acknowledged`.
+
+**Cost.** A primary whose own link is saturated resigns by itself up to 1.4 s later. Each acknowledged batch costs one more hash lookup.
+
+**A failed attempt.** Requiring only the acknowledgements left every partition its primary, but would keep a single slow server for longer, and one of 42 runs committed only 1,329 a second.
+One link's queue stayed near 900 ms there, and a client raised its target for it. The fix does not rule that out, but none of its 42 runs fell so low.

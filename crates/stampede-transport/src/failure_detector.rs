@@ -24,6 +24,9 @@ const WATCH_DURATION: Duration = Duration::from_secs(10);
 
 /// How many failure timeouts a pong may take while other bytes arrive, as on a saturated link.
 const PONG_TIMEOUT_FACTOR: u32 = 3;
+/// The same while the peer acknowledges appends and the pongs of all peers are late. The link then
+/// works in both directions, and elections would only add to the queues that delay the pong.
+const QUEUED_PONG_TIMEOUT_FACTOR: u32 = 10;
 
 /// From this many unwatched servers on, each is pinged less often, up to [`MAX_PROBE_BACKOFF`].
 /// Under overload all servers answer late, and pings to all of them would sustain it.
@@ -42,6 +45,8 @@ struct Peer {
     /// The last proof that the peer hears this worker.
     last_pong: Timestamp,
     last_ping: Timestamp,
+    /// When the peer's last answer to an append of this worker arrived.
+    last_acknowledgement: Timestamp,
     /// The checks that have pinged the peer since its last frame.
     unanswered_ping_count: u8,
     watched_until: Timestamp,
@@ -247,6 +252,14 @@ impl FailureDetector {
         }
     }
 
+    /// Records that `server` has answered an append of this worker.
+    #[inline]
+    pub fn record_acknowledgement(&mut self, server: ServerId, now: Timestamp) {
+        if let Some(peer) = self.peers.get_mut(&server) {
+            peer.last_acknowledgement = now;
+        }
+    }
+
     /// Records that `server` has answered the ping from `sent_at`.
     pub fn record_round_trip(&mut self, server: ServerId, sent_at: Timestamp, now: Timestamp) {
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| sent_at >= peer.recovered_at)
@@ -328,6 +341,7 @@ impl FailureDetector {
         let long_turn_time = std::mem::take(&mut self.long_turn_time);
         let busy_time = long_turn_time.min(check_delay).min(settings.failure_timeout / 2);
         self.next_check = now + settings.ping_interval / 2;
+        let is_worker_slow = self.is_worker_slow(now);
         self.peers.retain(|&server, peer| {
             if !peer.is_monitored(now) {
                 return now < peer.known_until;
@@ -339,8 +353,12 @@ impl FailureDetector {
             peer.last_frame = now.min(peer.last_frame + stall);
             peer.last_pong = now.min(peer.last_pong + stall);
             let (silence, pong_age) = (now - peer.last_frame, now - peer.last_pong);
+            let is_pong_queued =
+                is_worker_slow && now - peer.last_acknowledgement < settings.failure_timeout;
+            let factor =
+                if is_pong_queued { QUEUED_PONG_TIMEOUT_FACTOR } else { PONG_TIMEOUT_FACTOR };
             let is_silent = silence >= settings.failure_timeout
-                || pong_age >= settings.failure_timeout * PONG_TIMEOUT_FACTOR;
+                || pong_age >= settings.failure_timeout * factor;
             if is_silent && !peer.is_suspected {
                 tracing::info!(%server, ?silence, ?pong_age, "suspecting server");
                 peer.is_suspected = true;
@@ -442,6 +460,41 @@ mod tests {
             now = deadline;
         }
         write_count / 20
+    }
+
+    /// Returns the milliseconds until server 1 is suspected, which sends frames but no pong, and
+    /// acknowledges appends for `acknowledged_ms`. Server 2 sends pongs if `is_other_prompt`.
+    fn measure_suspicion_delay_ms(acknowledged_ms: u64, is_other_prompt: bool) -> Option<u64> {
+        let [member, late, other] =
+            [0, 1, 2].map(|id| Member { server: ServerId(id), incarnation: Incarnation(1) });
+        let (start, settings) = (Timestamp(10_000_000), Settings::default());
+        let mut detector = FailureDetector::new(member, 0, start);
+        let mut outbox = Outbox::new(member, 0, 1);
+        (0..5000).find(|&elapsed_ms| {
+            let now = start + Duration::from_millis(elapsed_ms);
+            for peer in [late, other] {
+                detector.watch_peer(peer.server, now);
+                detector.record_frame(peer, now);
+            }
+            if elapsed_ms <= acknowledged_ms {
+                detector.record_acknowledgement(late.server, now);
+            }
+            detector.record_acknowledgement(other.server, now);
+            if is_other_prompt {
+                detector.record_pong(other, now);
+                detector.record_round_trip(other.server, now, now);
+            }
+            detector.check_peers(now, &settings, &mut outbox);
+            detector.is_suspected(late.server)
+        })
+    }
+
+    #[test]
+    fn pong_timeout_is_longer_while_all_pongs_are_late_and_appends_are_acknowledged() {
+        assert_eq!(measure_suspicion_delay_ms(5000, false), Some(2000));
+        assert_eq!(measure_suspicion_delay_ms(1000, false), Some(1200));
+        assert_eq!(measure_suspicion_delay_ms(0, false), Some(600));
+        assert_eq!(measure_suspicion_delay_ms(5000, true), Some(600));
     }
 
     #[test]

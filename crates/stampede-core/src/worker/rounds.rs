@@ -81,9 +81,10 @@ impl RoundDispatcher {
         partitions: &mut PartitionTable,
         environment: &mut Environment,
     ) {
-        let Environment { turn, view, outbox, replication, .. } = environment;
+        let Environment { turn, view, outbox, replication, peers, .. } = environment;
         let worker_index = acknowledgement.id.worker_index;
         if worker_index == turn.worker_index {
+            peers.record_acknowledgement(follower.server, turn.now);
             replication.batches.handle_acknowledgement(
                 follower.server,
                 acknowledgement,
