@@ -30,3 +30,17 @@ Then none of three sales had a demotion, and a server that was stopped for 40 ms
 **Cost.** A small cluster whose packets always queue demotes only for heavy stalls.
 
 **A failed attempt.** Ending a demotion once the delay had moved to another server came too late, and left runs at 1,612 a second.
+
+## Jitter prevents a demotion (open)
+
+**Found by** a model tester of placement. On links of 2 ms with 1 ms of jitter, one of three servers gained a one-way delay of 15 ms and kept its primaries.
+
+**Cause.** That jitter gives every server a network delay of 3 to 4 ms, which the rule above takes for an overload. The simulated overload gives about the same.
+
+**Test.** `small_network_delay_at_every_server_prevents_no_demotion`, an expected failure.
+
+| Failed attempt: an overload also needs | Result |
+|---|---|
+| A network delay of 5 ms at every server | The overload mostly stays below that, and a goodput scenario failed at one more of 12 seed offsets |
+| A ping delay plus network delay of 5 ms at two servers | Jitter comes too close: real processes kept the slow server in 1 of 6 runs |
+| A ping delay of 5 ms at two servers | Real processes demoted it in 6 of 6 runs. But the simulated overload demoted a healthy server at 2 of 7 seed offsets, against none before |

@@ -161,6 +161,23 @@ fn server_with_late_pongs_is_demoted_in_a_cluster_of_three_or_four() {
     }
 }
 
+/// An expected failure: see "Known issues" in the README. Jitter of 1 ms gives a network delay of 3 ms.
+#[test]
+#[should_panic(expected = "the slow server keeps its primaries")]
+fn small_network_delay_at_every_server_prevents_no_demotion() {
+    let options =
+        Options { partition_count: 12, network_delay: to_millis(3), ..Options::new(1, 3) };
+    let mut simulation = Simulation::new(options);
+    simulation.start_workload(WorkloadOptions::default());
+    delay_server(&mut simulation, ServerId(1), to_millis(80));
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(
+        list_servers_without_primaries(&simulation),
+        [ServerId(1)],
+        "the slow server keeps its primaries"
+    );
+}
+
 #[test]
 fn demotion_of_a_recovered_or_failed_server_prevents_no_other() {
     let (first, second) = (ServerId(2), ServerId(3));
