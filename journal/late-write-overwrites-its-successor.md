@@ -70,3 +70,8 @@ A function that outlasts the retention gets `outcome_unknown` if it reuses a key
 A model tester showed that a short timeout is no protection, so `until_settled` had the bug too: a resend waited in three paused servers, or was retransmitted after 1.3 s
 of packet loss, and committed again. Every request under a retention below 12 hours now inspects its key first, at the cost of one round trip
 (`short_retention_sends_no_write_before_an_inspection`, which failed before). Neither held messages nor paused servers reproduced the second commit in the simulator.
+
+An earlier reproduction then failed: a write that waited for a locked row ended with the retention, long before its timeout. It now inspects the key again and retries
+(`write_waits_for_a_locked_row_beyond_its_retention`, which failed before).
+
+Still open, with no attempt yet: under a retention of 1 s, a first write that TCP retransmits after its resend's key has expired commits too.

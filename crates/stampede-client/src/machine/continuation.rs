@@ -76,7 +76,14 @@ impl<T> ClientMachine<T> {
                 }
             }
             Continuation::Interactive(token, mut transaction) => {
-                let step = transaction.0.handle_result(completion.into_result());
+                let step = match completion.into_result() {
+                    Err(failure)
+                        if transaction.0.should_retry_commit(&failure, self.executor.now) =>
+                    {
+                        Step::Reserve(None)
+                    }
+                    result => transaction.0.handle_result(result),
+                };
                 return self.run_step(token, transaction, step);
             }
             Continuation::KeyInspection(token, mut transaction, step) => {

@@ -102,6 +102,11 @@ impl ExpiryGuard {
         Session { cutoff, deadline: session.deadline.min(end), ..session }
     }
 
+    /// Returns whether [`Self::limit_session`] may have aborted a write for which `session` has time left.
+    pub fn should_retry_write(&self, failure: &Failure, session: Session, now: Timestamp) -> bool {
+        failure.is_retryable() && now < session.cutoff && self.needs_inspection(session, now)
+    }
+
     /// Takes the result of the inspection. Returns the result of the request, unless it may write.
     pub fn handle_inspection(
         &mut self,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
 
 use super::diagnosis::{
@@ -403,11 +404,21 @@ impl InteractiveState {
             Err(error) => return Err(self.finish_with_failure(error.into(), None)),
         };
         let check_index = reads.iterate().position(|read| Some(read.bytes) == outdated);
-        self.workspace = Workspace::default();
+        (self.workspace, self.phase) = (Workspace::default(), Phase::Idle);
         self.attempt_count += 1;
         self.write_failure = None;
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
         Ok((reads, check_index.map(|index| index as u32)))
+    }
+
+    /// Returns whether the commit failed only because the retention of the key limited its wait.
+    pub fn should_retry_commit(&self, failure: &Failure, now: Timestamp) -> bool {
+        matches!(self.phase, Phase::Committing { .. })
+            && self
+                .guard
+                .as_ref()
+                .zip(self.session)
+                .is_some_and(|(guard, session)| guard.should_retry_write(failure, session, now))
     }
 
     /// Caches the rows that a reservation returned. Without them the attempt reads them itself.

@@ -92,6 +92,12 @@ impl OneShot {
         }
         match (std::mem::replace(&mut self.phase, Phase::Executing), result) {
             (Phase::Executing, Ok(commit)) => return Some(Ok(commit)),
+            (Phase::Executing, Err(failure))
+                if self
+                    .guard
+                    .as_ref()
+                    .is_some_and(|guard| guard.should_retry_write(&failure, self.session, now)) => {
+            }
             (Phase::Executing, Err(failure)) => match Diagnosis::new(&self.operations, failure) {
                 Ok(diagnosis) => self.phase = Phase::Diagnosing(diagnosis),
                 Err(failure) => return self.settle_key(failure),

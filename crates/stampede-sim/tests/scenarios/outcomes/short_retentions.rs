@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, Failure, IdempotencyKey, TransactionOptions};
-use stampede_protocol::Transaction;
-use stampede_sim::{Options, Simulation, Ticket};
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::{Row, Transaction};
+use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
 use crate::support::*;
 
@@ -133,5 +134,26 @@ fn function_that_outlasts_the_retention_commits_unless_a_concurrent_request_has(
         let result = wait_for_result(&mut simulation, ticket);
         assert_eq!(result.is_err_and(|failure| failure.is_outcome_unknown()), is_concurrent);
         assert_eq!(read_balances(&mut simulation)[0], 1 + i64::from(is_reuse));
+    }
+}
+
+#[test]
+fn write_waits_for_a_locked_row_beyond_its_retention() {
+    for is_interactive in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        intercept(&mut simulation, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        // The larger write selects the home, so the row in `HOME` stays locked.
+        let (mut puts, large_row) =
+            (Transaction::new(), Row::new().with("text", "x".repeat(10_000)));
+        puts.put((TABLE, &simulation.find_key(PARTICIPANT)), &large_row);
+        puts.put((TABLE, &simulation.find_key(HOME)), &Row::new().with(FIELD, 0));
+        simulation.execute(2, &puts).unwrap();
+        let ticket = start_deposit(&mut simulation, is_interactive);
+        simulation.run_for(2 * RETENTION);
+        assert!(!simulation.has_reply(ticket), "{:?}", wait_for_result(&mut simulation, ticket));
+        simulation.clear_filter();
+        assert!(!wait_for_result(&mut simulation, ticket).unwrap().is_replay);
     }
 }
