@@ -2,6 +2,19 @@
 
 Each cell lists three runs of `stampede bench`, alternating with the other commit, on one virtual machine of 32 AMD EPYC threads. Latencies are those of checkouts.
 
+| `stampede bench ... --workers 2` | Figure | c14ded4 | f09a241 |
+|---|---|---|---|
+| `flash-sale --rate 400000 --duration 8`, at af0c2b5 | CPU per transaction, us | 12.0, 12.2, 11.6 | 12.5, 12.3, 12.3 |
+| | p99, ms | 7.4, 14.3, 6.4 | 10.9, 7.0, 6.7 |
+| `flash-sale --rate 300000 --duration 6 --idempotency-keys` | CPU per transaction, us | 15.4, 15.7, 14.9 | 16.4, 16.7, 15.5 |
+| | p99, ms | 6.7, 6.9, 6.7 | 6.8, 8.1, 6.5 |
+| `hot-rows --rate 25000 --duration 4` | p99, ms | 3.3, 3.4, 3.0 | 3.2, 3.1, 2.8 |
+| `baskets --stock-rows 20000 --shoppers 20000 --rate 60000 --duration 6`, an overload | Checkouts per second | 1,002, 1,131, 886 | 3,861, 4,273, 5,857 |
+| | Longest commit gap, ms | 1,074, 1,990, 727 | 661, 3,537, 45 |
+| `failover --rate 300000 --duration 5` | Failover gap, ms | 62, 55, 76 | 71, 134, 78 |
+
+An earlier series:
+
 | `stampede bench ...` | Figure | c14ded4 | d51a247 |
 |---|---|---|---|
 | `flash-sale --workers 2 --rate 400000 --duration 10` | CPU per transaction, us | 11.2, 11.3, 11.2 | 11.7, 11.1, 11.6 |
@@ -24,4 +37,4 @@ An earlier series, on a busier host, lacks the last fixes of overload, waits and
 | `hot-rows --rate 25000 --duration 4` | p99, ms | 5.6, 5.3, 3.0 | 5.3, 3.4, 3.3 |
 | `failover --rate 300000 --duration 5` | p99, ms | 115, 90, 87 | 86, 94, 78 |
 
-Keyed transactions and HTTP were not measured.
+HTTP and short key retentions were not measured.
