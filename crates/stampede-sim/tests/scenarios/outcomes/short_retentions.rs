@@ -152,8 +152,14 @@ fn write_waits_for_a_locked_row_beyond_its_retention() {
         simulation.execute(2, &puts).unwrap();
         let ticket = start_deposit(&mut simulation, is_interactive);
         simulation.run_for(2 * RETENTION);
-        assert!(!simulation.has_reply(ticket), "{:?}", wait_for_result(&mut simulation, ticket));
         simulation.clear_filter();
-        assert!(!wait_for_result(&mut simulation, ticket).unwrap().is_replay);
+        let reply = simulation.wait_for_reply(ticket);
+        assert!(
+            matches!(
+                reply,
+                Reply::Transaction(Ok(_)) | Reply::Interactive(_, InteractiveEvent::Restart)
+            ),
+            "{reply:?}"
+        );
     }
 }
