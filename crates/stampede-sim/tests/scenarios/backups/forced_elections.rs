@@ -323,9 +323,12 @@ fn candidate_of_a_higher_lineage_does_not_follow_the_old_primary() {
     Recovery::plan(&simulation, HOME, &[candidate, spare]).unwrap().start_request(&mut simulation);
     simulation.run_for(FAILOVER_LIMIT);
     simulation.heal_network();
-    simulation.release_held_messages();
     let has_primary = |simulation: &Simulation| get_status(simulation, candidate).primary.is_some();
-    assert!(!simulation.run_until(2 * FAILOVER_LIMIT, has_primary));
+    // At the first delivery, the candidate may still suspect the old primary.
+    for deliver_appends in [Simulation::resend_held_messages, Simulation::release_held_messages] {
+        deliver_appends(&mut simulation);
+        assert!(!simulation.run_until(2 * FAILOVER_LIMIT, has_primary));
+    }
     assert_eq!(simulation.find_primary(HOME), None, "the old primary is not fenced");
     let servers = simulation.list_servers();
     simulation.wait_until("no follower reports a primary", |simulation| {
