@@ -18,3 +18,8 @@ the command had ended.
 **Tests.** `restarts::slow_disk` has a power cut, a failover and `--trust-disks`, with syncs of 0.7 and 3 s on each member. All three failed before.
 
 **Cost.** One message within the server for each vote.
+
+## Syncs of 150 ms on a survivor
+
+A model tester of the log measured failovers of 1.1 to 2.5 s in 14 of 16 kills, and at most 0.9 s with syncs of 100 ms. The pauses grow in steps of about two syncs, which
+suggests repeated elections. It is open, and no fix was tried (`slow_disk_delays_failover.py`).
