@@ -300,3 +300,41 @@ fn explicit_float_accepts_the_exponent_of_a_spreadsheet() {
     let rows = read_csv("sku,n\na,1E-05\n", CsvOptions { column_types, ..CsvOptions::default() });
     assert_eq!(rows.unwrap()[0].1, Row::new().with("n", 0.000_01));
 }
+
+#[test]
+fn total_above_footers_of_several_cells_is_an_error() {
+    for text in [
+        "sku,n\na,5\nb,10\nTotal,15\nPrinted by,Ann\n",
+        "sku,n\na,5\nb,10\nTotal,15\nPage,1\n",
+        "sku,n\na,0.1\nb,0.2\nTotal,0.3\nc,4\n",
+        "sku,n\na,5\nb,10\nTotal,99\nPrinted by,Ann\nDate,2026-01-01\nEnd,\n",
+        "sku,n\na,5\nb,10\nTotal,99\nPrinted by,Ann\nsku,n\nc,1\n",
+        "sku,n\na,\"1,200\"\nb,$3\nTotal,\"1,203\"\nPrinted by,Ann\n",
+        "sku,name,n\na,Boots,5\nb,Hat,\nTotal,2 items,5\nPrinted by,Ann,\n",
+        "sku,n,price\na,5,2\nb,10,4\nTotal,15,3\nPage,1,of 1\n",
+        "sku,n\na,5\nb,10\nTotal,15 units\nPrinted by,Ann\n",
+        "name,sku,n\nBoots,1,5\nHat,2,10\nTotal,2,15\nPrinted by,Ann,\n",
+    ] {
+        let result = read_keys(text);
+        let is_expected = |error: &String| error.starts_with("line 4: ") && error.contains("sum");
+        assert!(result.as_ref().is_err_and(is_expected), "{text}{result:?}");
+    }
+}
+
+#[test]
+fn row_with_the_label_of_a_total_is_imported_with_a_notice() {
+    for text in [
+        "sku,n\na,5\nb,10\ntotal,7\nc,3\n",
+        "sku,n\na,0\nb,0\ntotal,0\nc,0\n",
+        "sku,n\na,5\nb,10\ntotal,7\nc,n/a\nd,3\n",
+        "sku,german\na,ein\nbe,sein\nsum,Summe\ntree,Baum\n",
+        "sku,brand\n1,Shell\n2,Aral\n3,Total\n4,Esso\n",
+        "rank,sku,n\n1,Shell,5\n2,Aral,6\n3,Total,7\n4,Esso,\n",
+        "sku,name,n\na,Boots,5\nb,Hat,\ntotal,Oil,\nc,Cap,\n",
+    ] {
+        let rows = read_csv(text, CsvOptions::default()).expect(text);
+        assert_eq!(rows.len(), text.lines().count() - 1);
+        let notices = get_notices(text, CsvOptions::default());
+        assert!(notices.iter().any(|notice| notice.contains("is read as a row")), "{text}");
+    }
+}

@@ -12,6 +12,7 @@ mod notice;
 mod number;
 mod records;
 mod schema;
+mod totals;
 
 use std::io::Read;
 

@@ -11,10 +11,9 @@ use super::inference::ColumnProfile;
 use super::notice::{Notice, NoticeCounter};
 use super::number::NumberFormat;
 use super::records::Record;
+use super::totals::TotalDetector;
 use super::{ColumnType, CsvOptions};
 use crate::ImportError;
-
-const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
 /// The fields of a CSV file, with types that keep all of its cells.
 #[derive(Clone, Debug)]
@@ -47,27 +46,22 @@ impl CsvSchema {
         let mut records = DataRecordReader::new(input, &options)?;
         let number_format = NumberFormat::new(options.decimal_separator, records.delimiter);
         let mut columns = create_columns(&records, &options, number_format)?;
-        let (mut last_record, mut footer, mut skipped_header_count) = (None, None, 0);
+        let column_roles = columns.iter().map(|column| (column.index, column.is_key));
+        let mut totals = TotalDetector::new(column_roles, records.key_index, number_format);
+        let mut skipped_header_count = 0;
         while let Some(record) = records.read_record()? {
             for column in &mut columns {
                 column.add_record(&record);
             }
             if skipped_header_count < records.skipped_headers.get_count() {
                 skipped_header_count = records.skipped_headers.get_count();
-                reject_final_total(last_record.take(), records.key_index)?;
+                totals.check_section_end()?;
             }
-            // A footer has one cell, and may follow a total.
-            let cell_count = record.iterate_trimmed_cells().filter(|cell| !cell.is_empty()).count();
-            if cell_count == 1 && columns.len() > 1 {
-                footer = Some(record);
-            } else {
-                (last_record, footer) = (Some(record), None);
-            }
+            totals.add_record(&record)?;
         }
-        reject_final_total(last_record, records.key_index)?;
-        reject_final_total(footer, records.key_index)?;
 
         let mut notices = Vec::from_iter(records.skipped_titles.0);
+        notices.extend(totals.finish_file()?);
         notices.extend(records.skipped_headers.0);
         let mut fields = Vec::new();
         for Column { index, is_key, profile, trimmed_cells } in columns {
@@ -142,26 +136,4 @@ fn create_columns<R>(
         }
     }
     Ok(columns)
-}
-
-/// Applies [`reject_total`] to the key and to the only text of `last_record`.
-fn reject_final_total(last_record: Option<Record>, key_index: usize) -> Result<(), ImportError> {
-    let Some(record) = last_record else { return Ok(()) };
-    reject_total(record.get_cell(key_index), record.line)?;
-    let texts = record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
-    match Vec::from_iter(texts)[..] {
-        [label] => reject_total(label, record.line),
-        _ => Ok(()),
-    }
-}
-
-/// Rejects the sum that a spreadsheet has below its last row.
-fn reject_total(last_key: &str, line: u64) -> Result<(), ImportError> {
-    let label = last_key.trim().trim_end_matches(':');
-    if TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label)) {
-        let advice = "delete it, or move it up if it is a row";
-        let message = format!("the last record, {last_key:?}, looks like a sum; {advice}");
-        return Err(ImportError::at_line(line, message));
-    }
-    Ok(())
 }

@@ -1,0 +1,168 @@
+//! Rejects the total that a spreadsheet has below its rows.
+//!
+//! A row may also be named `Total`. So the label is an error only if no row follows it in its section, or if
+//! its numbers are the sums of their columns. Otherwise it gets a notice.
+
+use super::notice::{Notice, NoticeCounter};
+use super::number::{NumberFormat, has_unit};
+use super::records::Record;
+use crate::ImportError;
+
+const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+/// Allows for the rounding errors of a sum of floats.
+const RELATIVE_SUM_TOLERANCE: f64 = 1e-9;
+
+/// The filled cells of one column so far.
+#[derive(Default)]
+struct ColumnStatistics {
+    index: usize,
+    is_key: bool,
+    number_count: u64,
+    text_count: u64,
+    /// The number of nonzero terms of `sum`.
+    term_count: u64,
+    sum: f64,
+}
+
+/// A record with a total's label, below which there have only been footers.
+struct TotalCandidate {
+    line: u64,
+    label: String,
+    has_sums: bool,
+    /// The columns in which a row is expected to have a number.
+    numeric_indexes: Vec<usize>,
+}
+
+/// Examines the data records of one file, in order.
+pub(super) struct TotalDetector {
+    format: NumberFormat,
+    key_index: usize,
+    columns: Vec<ColumnStatistics>,
+    record_count: u64,
+    candidate: Option<TotalCandidate>,
+    labelled_rows: NoticeCounter,
+}
+
+impl TotalDetector {
+    /// `columns` has the index of each named column, and whether it is the key or the sort key.
+    pub fn new(
+        columns: impl Iterator<Item = (usize, bool)>,
+        key_index: usize,
+        format: NumberFormat,
+    ) -> Self {
+        let columns =
+            columns.map(|(index, is_key)| ColumnStatistics { index, is_key, ..Default::default() });
+        Self {
+            format,
+            key_index,
+            columns: columns.collect(),
+            record_count: 0,
+            candidate: None,
+            labelled_rows: NoticeCounter::default(),
+        }
+    }
+
+    pub fn add_record(&mut self, record: &Record) -> Result<(), ImportError> {
+        if let Some(TotalCandidate { line, label, has_sums: true, .. }) = &self.candidate {
+            return Err(create_total_error(
+                *line,
+                &format!("{label:?} is the sum of the rows above"),
+            ));
+        } else if let Some(label) = find_total_label(record, self.key_index) {
+            self.add_candidate(record, label);
+        } else if self.candidate.as_ref().is_some_and(|total| !self.is_footer(record, total)) {
+            self.candidate = None;
+        }
+        self.record_count += 1;
+        for column in &mut self.columns {
+            column.add_cell(record.get_cell(column.index).trim(), self.format);
+        }
+        Ok(())
+    }
+
+    /// Fails if the records so far end with a total. A repeated header ends a section.
+    pub fn check_section_end(&self) -> Result<(), ImportError> {
+        let Some(TotalCandidate { line, label, .. }) = &self.candidate else { return Ok(()) };
+        Err(create_total_error(*line, &format!("the last record, {label:?}, looks like a sum")))
+    }
+
+    /// Checks the last section, and returns the notice for the rows that have a total's label.
+    pub fn finish_file(self) -> Result<Option<Notice>, ImportError> {
+        self.check_section_end().map(|()| self.labelled_rows.0)
+    }
+
+    fn add_candidate(&mut self, record: &Record, label: &str) {
+        let (line, has_sums) = (record.line, self.has_column_sums(record));
+        self.labelled_rows.add_occurrence(line, || {
+            format!("{label:?} is read as a row; delete the record if it is a sum")
+        });
+        let numeric_columns = self.columns.iter().filter(|column| {
+            column.number_count > column.text_count
+                && (column.number_count == self.record_count
+                    || is_numeric(record.get_cell(column.index).trim(), self.format))
+        });
+        let numeric_indexes = numeric_columns.map(|column| column.index).collect();
+        self.candidate =
+            Some(TotalCandidate { line, label: label.to_owned(), has_sums, numeric_indexes });
+    }
+
+    /// Returns whether `record` has a number below several others, and each such number is their sum.
+    fn has_column_sums(&self, record: &Record) -> bool {
+        let columns = self.columns.iter().filter(|column| !column.is_key && column.term_count > 1);
+        let comparisons = Vec::from_iter(columns.filter_map(|column| {
+            let value = self.format.parse_number(record.get_cell(column.index).trim())?.to_float();
+            Some((value - column.sum).abs() <= value.abs() * RELATIVE_SUM_TOLERANCE)
+        }));
+        !comparisons.is_empty() && !comparisons.contains(&false)
+    }
+
+    /// A footer has one cell, or its numeric columns have text or are all empty.
+    fn is_footer(&self, record: &Record, total: &TotalCandidate) -> bool {
+        let cells = total.numeric_indexes.iter().map(|&index| record.get_cell(index).trim());
+        let mut cells = cells.filter(|cell| !cell.is_empty()).peekable();
+        (record.iterate_filled_cells().count() == 1 && self.columns.len() > 1)
+            || (cells.peek().is_none() && !total.numeric_indexes.is_empty())
+            || cells.any(|cell| !is_numeric(cell, self.format))
+    }
+}
+
+impl ColumnStatistics {
+    fn add_cell(&mut self, cell: &str, format: NumberFormat) {
+        if let Some(number) = format.parse_number(cell) {
+            self.number_count += 1;
+            self.term_count += u64::from(number.to_float() != 0.0);
+            self.sum += number.to_float();
+        } else if is_formatted_number(cell, format) {
+            self.number_count += 1;
+        } else if !cell.is_empty() {
+            self.text_count += 1;
+        }
+    }
+}
+
+fn is_numeric(cell: &str, format: NumberFormat) -> bool {
+    format.parse_number(cell).is_some() || is_formatted_number(cell, format)
+}
+
+/// Returns whether `cell` is like `$4.25`, or like `1,200` in a `format` without digit groups.
+fn is_formatted_number(cell: &str, format: NumberFormat) -> bool {
+    !cell.is_empty()
+        && !cell.contains(char::is_alphabetic)
+        && (has_unit(cell) || format.is_separator_required(cell))
+}
+
+/// Returns the key or the only text of `record`, if it is one of [`TOTAL_LABELS`].
+fn find_total_label(record: &Record, key_index: usize) -> Option<&str> {
+    let mut texts =
+        record.iterate_trimmed_cells().filter(|cell| cell.contains(char::is_alphabetic));
+    let only_text = texts.next().filter(|_| texts.next().is_none());
+    [Some(record.get_cell(key_index)), only_text].into_iter().flatten().find(|cell| {
+        let label = cell.trim().trim_end_matches(':');
+        TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label))
+    })
+}
+
+fn create_total_error(line: u64, reason: &str) -> ImportError {
+    let advice = "delete it and any footer, or make it the first row if it is a row";
+    ImportError::at_line(line, format!("{reason}; {advice}"))
+}
