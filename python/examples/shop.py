@@ -7,7 +7,7 @@ Run it against a cluster, such as one from `stampede local`:
 | Table    | Key     | Sort key | Row                                                    |
 |----------|---------|----------|--------------------------------------------------------|
 | stock    | sku     |          | price, and the units that are available, held and sold |
-| carts    | shopper |          | one field per sku, with its quantity                   |
+| carts    | shopper |          | one field per sku, with its quantity; it expires       |
 | orders   | shopper | order id | items, total, state                                    |
 | receipts | shopper | order id | the payment id; it outlasts the order's archiving      |
 | leases   | shopper | order id | empty; it expires when the time to pay is over         |
@@ -19,6 +19,7 @@ units.
 """
 
 import contextlib
+import itertools
 import multiprocessing
 import os
 import time
@@ -26,10 +27,19 @@ import uuid
 from collections.abc import Iterator
 
 import stampede
-from stampede import Client, ConditionFailedError, InteractiveTransaction, Row, Transaction
+from stampede import (
+    Client,
+    ConditionFailedError,
+    IdempotencyKey,
+    InteractiveTransaction,
+    Row,
+    Transaction,
+)
 
 RECEIPT_SECONDS = 30 * 86_400
 """No request of an order is repeated after this time."""
+CART_SECONDS = 7 * 86_400
+"""A cart expires this long after its last addition."""
 
 
 def validate_quantity(quantity: object) -> None:
@@ -58,18 +68,25 @@ class Shop:
         """Return the price and the stock of `sku`."""
         return self.client.get("stock", sku) or {}
 
-    def add_to_cart(self, shopper: str, sku: str, quantity: int) -> None:
-        """Add units to a cart, without holding them."""
+    def add_to_cart(
+        self, shopper: str, sku: str, quantity: int, request_id: str | None = None
+    ) -> None:
+        """Add units to a cart, without holding them. A repeat of `request_id` adds none."""
         validate_quantity(quantity)
-        addition = Transaction().update("carts", shopper, add={sku: quantity})
-        self.client.execute(addition, until_settled=True)
+        addition = Transaction().update("carts", shopper, add={sku: quantity}, ttl=CART_SECONDS)
+        key = IdempotencyKey(request_id or stampede.generate_key(), scope=shopper)
+        self.client.execute(addition, idempotency_key=key, until_settled=True)
 
     def reserve_cart(self, shopper: str, order_id: str) -> None:
-        """Turn the cart into an order whose units are held until it is paid or expires."""
+        """Turn the cart into an order whose units are held until it is paid or expires.
+
+        After `RetryableError` or `OutcomeUnknownError`, repeat the call, in any process.
+        `SoldOutError` and `ValueError` are final for `order_id`: no earlier call can commit after
+        them, and the shopper's next checkout needs a new id.
+        """
 
         def reserve(transaction: InteractiveTransaction) -> None:
-            # The receipt makes a repeat harmless. An idempotency key would also repeat an
-            # earlier "sold out", when units may have come back.
+            # The receipt makes a repeat harmless after its idempotency key has expired.
             if transaction.get("receipts", shopper, order_id) is not None:
                 return
             items = transaction.get("carts", shopper)
@@ -102,14 +119,19 @@ class Shop:
             transaction.insert("leases", shopper, order_id, row={}, ttl=self.hold_seconds)
             transaction.delete("carts", shopper)
 
-        while True:
+        # A key repeats its failure, so a changed price needs the next one. Every request of the
+        # order tries the same keys in the same order, and therefore gets the same answer.
+        for key_index in itertools.count():
+            key = IdempotencyKey(f"reserve-{order_id}-{key_index}", scope=shopper)
             try:
-                return self.client.transact(reserve)
+                return self.client.transact(reserve, idempotency_key=key)
             except ConditionFailedError as error:
                 if error.label == "sold_out":
                     raise SoldOutError(error.message) from error
                 if error.label != "price_changed":
                     raise
+            except stampede.FunctionFailedError as error:
+                raise ValueError(f"the cart of order {order_id} was empty or invalid") from error
 
     def pay_order(self, shopper: str, order_id: str, payment_id: str) -> bool:
         """Sell the held units. Return False if the order has expired or has another payment."""
@@ -117,8 +139,9 @@ class Shop:
             payment.delete("leases", shopper, order_id, conditions=[{"exists": True}])
             row = {"payment_id": payment_id}
             payment.put("receipts", shopper, order_id, row=row, ttl=RECEIPT_SECONDS)
+            key = IdempotencyKey(payment_id, scope=shopper)
             with contextlib.suppress(ConditionFailedError):
-                self.client.execute(payment, idempotency_key=payment_id, until_settled=True)
+                self.client.execute(payment, idempotency_key=key, until_settled=True)
                 return True
         # This may be a repeat after the order was archived, or after its idempotency key expired.
         receipt = self.client.get("receipts", shopper, order_id)
@@ -216,7 +239,8 @@ def main() -> None:
         )
         server.start()
         server.join()
-        print("Eve's lost answer:", client.get_status(idempotency_key=payment_id).status)
+        key = IdempotencyKey(payment_id, scope=eve)
+        print("Eve's lost answer:", client.get_status(idempotency_key=key).status)
         print("Eve resends her payment:", shop.pay_order(eve, order_id, payment_id))
         print("Eve's orders:", list(shop.list_orders(eve).values()))
         print("In stock:", shop.browse_product(sku))

@@ -74,3 +74,54 @@ def test_repeats_after_archiving_have_no_effect_and_the_same_answer(client, tabl
         assert shop.pay_order(table, "1", f"{table}-payment")
         assert not shop.pay_order(table, "1", f"{table}-other-payment")
     assert client.get("stock", table) == {"price": 30, "available": 9, "held": 0, "sold": 1}
+
+
+@pytest.mark.parametrize("has_price_changed", [False, True])
+def test_first_request_cannot_commit_after_its_resend_was_sold_out(
+    client, table, has_price_changed
+):
+    example = runpy.run_path(str(EXAMPLE))
+    first_shop, second_shop = example["Shop"](client), example["Shop"](client)
+    first_shop.add_product(table, price=30, quantity=0)
+    first_shop.add_to_cart(table, table, 1)
+    if has_price_changed:
+        second_shop.browse_product = mock.Mock(side_effect=[{"price": 40}, {"price": 30}])
+
+    def resend_and_restock(sku):
+        del first_shop.browse_product
+        with pytest.raises(example["SoldOutError"]):
+            second_shop.reserve_cart(table, "1")
+        client.execute(stampede.Transaction().update("stock", sku, add={"available": 1}))
+        return {"price": 30}
+
+    first_shop.browse_product = resend_and_restock
+    with pytest.raises(example["SoldOutError"]):
+        first_shop.reserve_cart(table, "1")
+    first_shop.reserve_cart(table, "2")
+    assert first_shop.list_orders(table) == {"2": "reserved"}
+
+
+def test_order_that_found_an_empty_cart_reserves_no_later_cart(client, table):
+    shop = runpy.run_path(str(EXAMPLE))["Shop"](client)
+    for _ in range(2):
+        with pytest.raises(ValueError, match="empty"):
+            shop.reserve_cart(table, "1")
+        if not shop.browse_product(table):
+            shop.add_product(table, price=30, quantity=5)
+        shop.add_to_cart(table, table, 1)
+    assert shop.list_orders(table) == {}
+
+
+def test_cart_expires_and_keys_have_the_shopper_as_scope(client, table):
+    shop = runpy.run_path(str(EXAMPLE))["Shop"](client)
+    shop.add_product(table, price=30, quantity=5)
+    for _ in range(2):
+        shop.add_to_cart(table, table, 1, request_id="addition")
+    [cart] = [row for row in client.scan_table("carts") if row.key == table.encode()]
+    assert cart.row == {table: 1}
+    assert cart.ttl is not None
+    shop.reserve_cart(table, "1")
+    assert shop.pay_order(table, "1", "payment")
+    for name in ("addition", "payment"):
+        key = stampede.IdempotencyKey(name, scope=table)
+        assert client.get_status(idempotency_key=key).status == "committed"

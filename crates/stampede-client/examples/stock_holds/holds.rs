@@ -7,14 +7,18 @@
 
 use std::time::Duration;
 
-use stampede_client::{Client, Comparison, Error, ErrorCode, Failure, Row, Scan, Transaction};
+use stampede_client::{
+    Client, Comparison, Error, ErrorCode, Failure, IdempotencyKey, Row, Scan, Transaction,
+    TransactionOptions,
+};
 
 /// The label of an operation that fails if its request has committed before.
 const REPEAT_LABEL: &str = "repeat";
 /// No request is repeated after this time.
 const RECEIPT_TTL: Duration = Duration::from_secs(30 * 86_400);
 
-/// Takes `quantity` units of `sku` for `duration`. Returns false if too few are available.
+/// Takes `quantity` units of `sku` for `duration`. Returns false if too few are available, which is final
+/// for `hold_id`.
 pub async fn hold_units(
     client: &Client,
     (sku, hold_id): (&str, &str),
@@ -35,7 +39,9 @@ pub async fn hold_units(
         quantity,
     );
     hold.put(("leases", sku, hold_id), &Row::new()).set_ttl(duration);
-    try_commit(client, &hold).await
+    // Without the key, a delayed request could commit after its resend has returned false.
+    let key = IdempotencyKey::new(format!("hold-{hold_id}")).with_scope(sku);
+    try_commit(client, &hold, TransactionOptions::default().with_idempotency_key(key)).await
 }
 
 /// Turns a hold into a sale. Returns false if it has expired.
@@ -47,7 +53,7 @@ pub async fn pay_hold(client: &Client, (sku, hold_id): (&str, &str)) -> Result<b
         .set_label(REPEAT_LABEL);
     payment.delete(("leases", sku, hold_id)).if_exists(true);
     payment.delete(("holds", sku, hold_id));
-    try_commit(client, &payment).await
+    try_commit(client, &payment, TransactionOptions::default()).await
 }
 
 /// Returns the units of the expired holds of `sku` to its stock, and returns their number.
@@ -65,7 +71,7 @@ pub async fn release_expired_holds(client: &Client, sku: &str) -> Result<i64, Fa
             release.check(("leases", sku, &hold.sort_key)).if_exists(false);
             release.delete(("holds", sku, &hold.sort_key)).if_version(hold.version);
             release.update(("stock", sku)).add("available", quantity);
-            if try_commit(client, &release).await? {
+            if try_commit(client, &release, TransactionOptions::default()).await? {
                 returned_count += quantity;
             }
         }
@@ -75,8 +81,12 @@ pub async fn release_expired_holds(client: &Client, sku: &str) -> Result<i64, Fa
 }
 
 /// Returns whether the conditions of `transaction` held, now or in the request that it repeats.
-async fn try_commit(client: &Client, transaction: &Transaction) -> Result<bool, Failure> {
-    match client.execute(transaction).await {
+async fn try_commit(
+    client: &Client,
+    transaction: &Transaction,
+    options: TransactionOptions,
+) -> Result<bool, Failure> {
+    match client.execute_with(transaction, &options).await {
         Err(failure) if failure.error.code == ErrorCode::ConditionFailed => {
             Ok(failure.label.as_deref() == Some(REPEAT_LABEL))
         }

@@ -6,7 +6,7 @@ mod holds;
 
 use std::time::Duration;
 
-use stampede_client::{Client, ClientOptions, Row, Transaction};
+use stampede_client::{Client, ClientOptions, IdempotencyKey, Row, Transaction};
 
 use self::holds::{hold_units, pay_hold, release_expired_holds};
 
@@ -14,7 +14,9 @@ use self::holds::{hold_units, pay_hold, release_expired_holds};
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let address = std::env::args().nth(1).ok_or("usage: stock_holds HOST:PORT")?;
     let client = Client::connect(ClientOptions::new([address])).await?;
-    let (sku, duration) = ("example-sku", Duration::from_secs(1));
+    // Each run has its own sku, because the id of a hold is never reused.
+    let sku = &*format!("example-sku-{}", IdempotencyKey::generate_name());
+    let duration = Duration::from_secs(1);
     let mut restock = Transaction::new();
     restock.put(("stock", sku), &Row::new().with("available", 3));
     client.execute(&restock).await?;
@@ -24,7 +26,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     tokio::time::sleep(duration).await;
     println!("ada pays late: {}", pay_hold(&client, (sku, "ada")).await?);
     println!("units returned: {}", release_expired_holds(&client, sku).await?);
-    println!("bob holds 2: {}", hold_units(&client, (sku, "bob"), 2, duration).await?);
-    println!("bob pays: {}", pay_hold(&client, (sku, "bob")).await?);
+    println!("bob holds 2: {}", hold_units(&client, (sku, "bob-2"), 2, duration).await?);
+    println!("bob pays: {}", pay_hold(&client, (sku, "bob-2")).await?);
     Ok(())
 }

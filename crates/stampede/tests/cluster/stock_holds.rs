@@ -35,8 +35,8 @@ async fn expired_hold_returns_its_units_once() {
     .await;
     assert_eq!(returned_count, 3);
     assert!(!pay_hold(&client, ("sku", "late")).await.unwrap());
-    assert!(!hold_units(&client, ("sku", "next"), 4, long).await.unwrap());
-    assert!(hold_units(&client, ("sku", "next"), 3, long).await.unwrap());
+    assert!(!hold_units(&client, ("sku", "next-2"), 4, long).await.unwrap());
+    assert!(hold_units(&client, ("sku", "next-3"), 3, long).await.unwrap());
 }
 
 #[tokio::test]
@@ -54,4 +54,17 @@ async fn repeats_and_negative_quantities_change_no_stock() {
     }
     assert!(hold_units(&client, ("sku", "bob"), -1, duration).await.is_err());
     assert_eq!(client.get(("stock", "sku")).await, Ok(Some(Row::new().with("available", 5))));
+}
+
+#[tokio::test]
+async fn delayed_request_holds_nothing_after_its_resend_was_refused() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    for available_count in [0, 1] {
+        let mut restock = Transaction::new();
+        restock.put(("stock", "sku"), &Row::new().with("available", available_count));
+        client.execute(&restock).await.unwrap();
+        let result = hold_units(&client, ("sku", "ada"), 1, Duration::from_secs(3600)).await;
+        assert_eq!(result, Ok(false));
+    }
 }
