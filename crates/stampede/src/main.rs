@@ -3,6 +3,7 @@
 pub mod cluster_arguments;
 pub mod commands;
 pub mod exit;
+pub mod json_error;
 pub mod output;
 
 use std::process::ExitCode;
@@ -31,9 +32,21 @@ fn install_abort_hook() {
     }));
 }
 
+/// Exits after invalid arguments, `--help` or `--version`.
+fn parse_arguments() -> Arguments {
+    Arguments::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr()
+            && let Some(form) = json_error::JsonErrorForm::from_arguments(std::env::args_os())
+        {
+            form.print_error(&anyhow::Error::msg(error.to_string()));
+        }
+        error.exit()
+    })
+}
+
 fn main() -> ExitCode {
     install_abort_hook();
-    match Arguments::parse().command.run() {
+    match parse_arguments().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error),
     }

@@ -164,3 +164,46 @@ async fn encoding_ascii_is_not_windows_1252() {
     run_with_input(&cluster, line, "key,name\na,café\n").await.into_stdout();
     assert_eq!(run_line(&cluster, "get stock a").await.into_json(), json!({"name": "café"}));
 }
+
+#[tokio::test]
+async fn import_of_json_lines_rejects_each_flag_for_csv() {
+    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows.jsonl");
+    std::fs::write(&path, r#"{"table":"t","key":"k","row":{"n":"1"}}"#).unwrap();
+    for flag in [
+        "--type n=integer",
+        "--key-column n",
+        "--sort-key-column n",
+        "--delimiter tab",
+        "--decimal-separator comma",
+    ] {
+        let result = run_line(&cluster, &format!("import {} {flag}", path.display())).await;
+        result.assert_failure(2, flag.split(' ').next().unwrap());
+    }
+    assert_eq!(run_line(&cluster, "get t k").await.into_stdout(), "null\n");
+}
+
+#[tokio::test]
+async fn each_failure_of_a_data_command_prints_one_json_error() {
+    let mut cluster = TestCluster::start().await;
+    cluster.kill_all();
+    for (line, exit_code, status) in [
+        ("get t k --token-file missing", 2, Some("aborted")),
+        ("put t k {} --ca-file missing", 2, Some("aborted")),
+        ("put t k {", 2, Some("aborted")),
+        ("scan t k --token-file missing", 2, Some("aborted")),
+        ("scan t k --limit 0", 2, Some("aborted")),
+        ("transact missing.json", 1, Some("aborted")),
+        ("transaction-status", 2, Some("unknown")),
+        ("transaction-status --idempotency-key k --token-file missing", 2, Some("unknown")),
+        ("locate k --timeout-ms 100", 4, None),
+        ("import missing.csv --dry-run", 2, None),
+    ] {
+        let result = run_line(&cluster, &format!("{line} --json")).await;
+        result.assert_failure(exit_code, "error: ");
+        let response: Value = result.stdout.parse().expect(line);
+        let code = if exit_code == 4 { "unavailable" } else { "invalid_request" };
+        assert_eq!(response["error"]["code"], code, "{line}");
+        assert_eq!(response["status"].as_str(), status, "{line}");
+    }
+}

@@ -20,7 +20,7 @@ pub struct Arguments {
 pub async fn run(Arguments { row, request }: Arguments) -> anyhow::Result<()> {
     let mut transaction = Transaction::new();
     transaction.get(row.to_row_key());
-    let outcome = request.run_read(&request.cluster.create_client()?, &transaction).await?;
+    let outcome = request.run_read(&request.create_client()?, &transaction).await?;
     match &outcome.results[0] {
         result if request.json => print_json(&JsonResult::from(result)),
         result => print_json(&result.get_row().map(|row| RowView(row.to_ref()))),

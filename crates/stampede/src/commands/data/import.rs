@@ -20,6 +20,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
 use crate::exit::UsageError;
+use crate::json_error::JsonErrorForm;
 use crate::output::{create_progress_bar, print_json, print_line};
 
 /// Rows pass from the parsing thread to the loader in chunks of this size.
@@ -48,15 +49,15 @@ pub struct Arguments {
     /// Check the file and write nothing
     #[arg(long)]
     dry_run: bool,
-    /// Print JSON
+    /// Print JSON, for a failure too
     #[arg(long)]
     json: bool,
     /// The table of every row
     #[arg(long, help_heading = "CSV")]
     table: Option<String>,
-    /// The column that holds the partition key
-    #[arg(long, value_name = "NAME", default_value = "key", help_heading = "CSV")]
-    key_column: String,
+    /// The column that holds the partition key [default: key]
+    #[arg(long, value_name = "NAME", help_heading = "CSV")]
+    key_column: Option<String>,
     /// The column that holds the sort key
     #[arg(long, value_name = "NAME", help_heading = "CSV")]
     sort_key_column: Option<String>,
@@ -75,8 +76,16 @@ pub struct Arguments {
 
 /// Checks and imports the file.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    import_file(&arguments).await.inspect_err(|error| {
+        if arguments.json {
+            JsonErrorForm::WithoutStatus.print_error(error);
+        }
+    })
+}
+
+async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
     let client = if arguments.dry_run { None } else { Some(arguments.cluster.connect().await?) };
-    let source = block_in_place(|| RowSource::open(&arguments))?;
+    let source = block_in_place(|| RowSource::open(arguments))?;
     let mut counts = KeyCounts::default();
     if source.length.is_some() || arguments.dry_run {
         let bar = create_progress_bar("checking", source.length);
@@ -96,7 +105,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             counts = loaded_counts;
         }
     }
-    print_counts(&arguments, counts)
+    print_counts(arguments, counts)
 }
 
 fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> {
@@ -176,12 +185,25 @@ async fn load_rows(
 }
 
 impl Arguments {
+    /// Returns whether a flag for CSV other than `--table` is given.
+    fn has_csv_flags(&self) -> bool {
+        self.key_column.is_some()
+            || self.sort_key_column.is_some()
+            || !self.column_types.is_empty()
+            || self.delimiter.is_some()
+            || self.decimal_separator.is_some()
+    }
+
     /// Returns `None` for JSON Lines.
     fn get_csv_options(&self) -> anyhow::Result<Option<CsvOptions>> {
         let extension = self.file.extension().unwrap_or_default().to_ascii_lowercase();
         let is_csv_implied = self.table.is_some() || extension == "csv" || extension == "tsv";
         let implied_format = if is_csv_implied { Format::Csv } else { Format::Jsonl };
         match (self.format.unwrap_or(implied_format), &self.table) {
+            (Format::Jsonl, None) if self.has_csv_flags() => bail!(UsageError(
+                "--key-column, --sort-key-column, --type, --delimiter and --decimal-separator apply \
+                 to CSV, but the input is read as JSON Lines; remove them, or pass --table if it is CSV"
+            )),
             (Format::Jsonl, None) => Ok(None),
             (Format::Jsonl, Some(_)) => {
                 bail!(UsageError("--table applies to CSV; in JSON Lines each line has a table"))
@@ -191,7 +213,7 @@ impl Arguments {
             }
             (Format::Csv, Some(table)) => Ok(Some(CsvOptions {
                 table: table.clone(),
-                key_column: self.key_column.clone(),
+                key_column: self.key_column.as_deref().unwrap_or("key").to_owned(),
                 sort_key_column: self.sort_key_column.clone(),
                 delimiter: self.delimiter,
                 decimal_separator: self.decimal_separator,

@@ -1,12 +1,14 @@
 //! `stampede locate`.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 
 use clap::Args;
 use serde_json::json;
+use stampede_client::Client;
 use stampede_protocol::id::{PartitionId, ServerId};
 
-use crate::cluster_arguments::ClusterArguments;
+use super::RequestArguments;
+use crate::json_error::JsonErrorForm;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `locate`.
@@ -14,20 +16,24 @@ use crate::output::{print_json, print_line};
 pub struct Arguments {
     /// The partition key
     key: OsString,
-    /// Print JSON
-    #[arg(long)]
-    json: bool,
     #[command(flatten)]
-    cluster: ClusterArguments,
+    request: RequestArguments,
 }
 
 /// Prints the partition and its route.
-pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let client = arguments.cluster.connect().await?;
+pub async fn run(Arguments { key, request }: Arguments) -> anyhow::Result<()> {
+    let result = print_route(&key, &request).await;
+    result.inspect_err(|error| request.print_json_error(JsonErrorForm::WithoutStatus, error))
+}
+
+async fn print_route(key: &OsStr, request: &RequestArguments) -> anyhow::Result<()> {
+    let mut options = request.cluster.to_client_options()?;
+    options.settings.timeout = request.get_timeout().unwrap_or(options.settings.timeout);
+    let client = Client::connect(options).await?;
     let partition_count = client.get_partition_count().await?;
-    let partition = PartitionId::from_key(arguments.key.as_encoded_bytes(), partition_count);
+    let partition = PartitionId::from_key(key.as_encoded_bytes(), partition_count);
     let route = client.get_routing().await?.get_route(partition).cloned().unwrap_or_default();
-    if arguments.json {
+    if request.json {
         let (primary, replicas) = (route.primary, route.replicas);
         return print_json(
             &json!({"partition": partition, "primary": primary, "replicas": replicas}),

@@ -23,6 +23,7 @@ use stampede_client::{
 use stampede_json::{Outcome, TransactionResponse};
 
 use crate::cluster_arguments::ClusterArguments;
+use crate::json_error::JsonErrorForm;
 use crate::output::print_json;
 
 /// The address of one row.
@@ -43,7 +44,7 @@ impl RowArguments {
     }
 }
 
-/// The flags of every subcommand that sends a transaction or a status query.
+/// The flags of every subcommand that sends a transaction or a query.
 #[derive(Args)]
 struct RequestArguments {
     /// Print JSON in the form of the HTTP API, for a failure too
@@ -59,6 +60,21 @@ struct RequestArguments {
 impl RequestArguments {
     fn get_timeout(&self) -> Option<Duration> {
         self.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()))
+    }
+
+    /// Prints the error of a step before the first request, if `--json` is given.
+    fn report_setup_error<T>(&self, result: anyhow::Result<T>) -> anyhow::Result<T> {
+        result.inspect_err(|error| self.print_json_error(JsonErrorForm::Aborted, error))
+    }
+
+    fn print_json_error(&self, form: JsonErrorForm, error: &anyhow::Error) {
+        if self.json {
+            form.print_error(error);
+        }
+    }
+
+    fn create_client(&self) -> anyhow::Result<Client> {
+        self.report_setup_error(self.cluster.create_client())
     }
 
     /// Runs a transaction that cannot write.
@@ -85,8 +101,7 @@ impl RequestArguments {
             timeout: self.get_timeout().or(default_timeout),
             idempotency_key: Some(key),
         };
-        let outcome =
-            execute_transaction(&self.cluster.create_client()?, transaction, &options).await;
+        let outcome = execute_transaction(&self.create_client()?, transaction, &options).await;
         let idempotency_key = transaction.can_write().then_some(key_name.as_str());
         let outcome = outcome.map_err(|error| {
             self.report_failure(

@@ -32,7 +32,11 @@ pub struct Arguments {
 /// Writes the row.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { row, request, .. } = &arguments;
-    let row = if row == "-" { read_text(Path::new(row))? } else { row.clone().into_bytes() };
+    let row = if row == "-" {
+        request.report_setup_error(read_text(Path::new(row)))?
+    } else {
+        row.clone().into_bytes()
+    };
     let transaction =
         build_put(&arguments, &row).map_err(|error| request.report_failure(error, None))?;
     let key_name = arguments.idempotency_key.clone().unwrap_or_else(IdempotencyKey::generate_name);

@@ -42,7 +42,7 @@ pub struct Arguments {
 /// Reads pages up to the limit.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let request = &arguments.request;
-    let client = request.cluster.create_client()?;
+    let client = request.create_client()?;
     let mut scan = build_scan(&arguments).map_err(|error| request.report_failure(error, None))?;
     let mut remaining_count = arguments.limit.unwrap_or(u64::MAX);
     let mut listed = ScanPage::default();

@@ -26,7 +26,7 @@ pub struct Arguments {
 pub async fn run(Arguments { file, idempotency_key, request }: Arguments) -> anyhow::Result<()> {
     let text = match file.as_os_str().as_encoded_bytes() {
         inline if inline.trim_ascii_start().starts_with(b"{") => inline.to_vec(),
-        _ => read_text(&file)?,
+        _ => request.report_setup_error(read_text(&file))?,
     };
     let parse_request = || -> Result<_, Error> {
         let body: TransactionRequest = parse_json(&text)?;

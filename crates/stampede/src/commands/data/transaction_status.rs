@@ -9,6 +9,7 @@ use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
 use super::RequestArguments;
 use crate::cluster_arguments::ClusterArguments;
+use crate::json_error::JsonErrorForm;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `transaction-status`.
@@ -38,7 +39,8 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { idempotency_key, transaction_id, age_ms, key_scope, key_retention_ms, request } =
         arguments;
-    let client = request.cluster.create_client()?;
+    let client = (request.cluster.create_client())
+        .inspect_err(|error| request.print_json_error(JsonErrorForm::Unknown, error))?;
     let body = StatusRequest {
         idempotency_key,
         transaction_id,
