@@ -123,6 +123,8 @@ pub(super) fn recover_workers(
 pub(super) struct DiskThread {
     pub log: WalWriter<MemoryFileSystem>,
     pub timer: Timer,
+    /// Added to the time of each group commit.
+    pub sync_delay: Duration,
     worker_count: u16,
     max_sync_latency: Duration,
     byte_cost: Duration,
@@ -146,6 +148,7 @@ impl DiskThread {
         Self {
             log,
             timer,
+            sync_delay: Duration::ZERO,
             worker_count,
             max_sync_latency: options.max_sync_latency,
             byte_cost: options.disk_byte_cost,
@@ -227,6 +230,7 @@ impl DiskThread {
             self.is_syncing = true;
             self.append_queued_batches();
             let latency = scheduler.draw_duration(self.max_sync_latency)
+                + self.sync_delay
                 + self.byte_cost * self.log.get_metrics().pending_bytes as u32;
             self.timer.set_deadline(scheduler.now + latency, scheduler);
         }

@@ -236,6 +236,10 @@ impl Process {
         self.threads.iter_mut().for_each(|thread| thread.network_delay = delay);
     }
 
+    pub fn set_sync_delay(&mut self, delay: Duration) {
+        self.disk_thread.sync_delay = delay;
+    }
+
     pub fn set_max_log_bytes(&mut self, max_log_bytes: u64) {
         self.threads.iter_mut().for_each(|thread| thread.worker.set_max_log_bytes(max_log_bytes));
     }

@@ -222,6 +222,7 @@ impl Simulation {
         self.heal_network();
         for server in self.list_servers() {
             self.set_disk_condition(server, DiskCondition::Healthy);
+            self.set_sync_delay(server, Duration::ZERO);
             self.set_out_of_memory(server, false);
             self.resume_server(server);
             self.start_server(server);
@@ -235,6 +236,11 @@ impl Simulation {
     pub fn set_disk_condition(&mut self, server: ServerId, condition: DiskCondition) {
         info!(time_us = self.get_time().0, ?condition, "set the disk of server {server}");
         self.servers[get_index(server)].set_disk_condition(condition);
+    }
+
+    /// Adds `delay` to each group commit that the running process of `server` starts.
+    pub fn set_sync_delay(&mut self, server: ServerId, delay: Duration) {
+        self.update_process(server, |process| process.set_sync_delay(delay));
     }
 
     /// Copies the data directory of `server`, for [`DiskDamage::RollBack`].
