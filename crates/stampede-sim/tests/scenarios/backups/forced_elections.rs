@@ -328,8 +328,8 @@ fn candidate_of_a_higher_lineage_does_not_follow_the_old_primary() {
     for deliver_appends in [Simulation::resend_held_messages, Simulation::release_held_messages] {
         deliver_appends(&mut simulation);
         assert!(!simulation.run_until(2 * FAILOVER_LIMIT, has_primary));
+        assert_eq!(simulation.find_primary(HOME), None, "the old primary is not fenced");
     }
-    assert_eq!(simulation.find_primary(HOME), None, "the old primary is not fenced");
     let servers = simulation.list_servers();
     simulation.wait_until("no follower reports a primary", |simulation| {
         Recovery::plan(simulation, HOME, &servers).is_some()
