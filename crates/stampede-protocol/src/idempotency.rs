@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
-use crate::frame::decode;
+use crate::frame::{decode, read_trailing_field};
 use crate::id::LogIndex;
 use crate::{RowRef, ValueRef};
 
@@ -13,6 +13,8 @@ use crate::{RowRef, ValueRef};
 pub const KEY_TABLE: &str = "$keys";
 /// The field of a key's row with the start of the period of its first `aborted` answer, in Unix ms.
 pub const PERIOD_START_FIELD: &str = "period_start_ms";
+/// In a condition of a key's `insert`, this field denotes the clock of the key's partition, in ms.
+pub const CLOCK_FIELD: &str = "clock_ms";
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long an expired key stays known, for a request or status query that was sent in time but delayed.
@@ -85,6 +87,10 @@ pub struct KeyReport<'a> {
     /// The time since `init` or an import into the unused cluster, if it is recorded. An older request may
     /// have gone to another cluster.
     pub cluster_age: Option<Duration>,
+    /// A lower bound of the partition's clock under this and every later primary. It is recent unless
+    /// `row` is unexpired. The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub logged_clock_ms: Option<u64>,
 }
 
 /// The stored row of a key.

@@ -31,6 +31,9 @@ const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
 pub(crate) const IMPORTS_GROUP: &[u8] = b"last_import";
 /// Exceeds the size of every valid `get`.
 const MAX_INSPECTION_BYTES: usize = 4 << 10;
+/// The clock that an inspection reports for an unused key lags by less than this. A client starts no
+/// attempt in the last 125 ms of the shortest retention, so the lag refuses only delayed writes.
+const MAX_REPORTED_CLOCK_LAG_MS: u64 = 50;
 
 /// The start of an import into a cluster without committed keys.
 #[derive(Serialize, Deserialize)]
@@ -149,8 +152,17 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
     let horizon = context.service.key_history.get_key_horizon(key, clock_ms);
     let (has_expired_commit, cluster_age) =
         (state.get_keys().has_tombstone(key), get_cluster_age(context));
+    // A successor's clock can start at the logged value, so no later one bounds its expiry times.
+    let logged_ms = context.service.expiry.logged_ms;
+    let should_log_clock =
+        row.is_none_or(|row| row.ttl_ms == 0) && clock_ms >= logged_ms + MAX_REPORTED_CLOCK_LAG_MS;
+    let logged_clock_ms = Some(if should_log_clock { clock_ms } else { logged_ms });
     let results = &mut Vec::new();
-    encode(results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
+    encode(results, &KeyReport { row, has_expired_commit, horizon, cluster_age, logged_clock_ms });
+    if should_log_clock {
+        log_clock(context);
+        context.primary.finish_entry();
+    }
     caller.hold_response(&mut context.primary, TransactionResponse::Committed { results });
     Ok(())
 }

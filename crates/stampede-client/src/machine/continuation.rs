@@ -176,7 +176,7 @@ impl<T> ClientMachine<T> {
             let step = state.finish((**result).clone());
             return self.run_step(token, transaction, step);
         }
-        let (operations, mut session) = match step {
+        let (mut operations, mut session) = match step {
             // Reservations are not deferred, so at the offered rate they would take the whole capacity.
             Step::Fetch(ref reads)
                 if state.is_first_fetch()
@@ -228,6 +228,7 @@ impl<T> ClientMachine<T> {
         };
         if let Some(guard) = state.guard.as_ref().filter(|_| operations.can_write()) {
             session = guard.limit_session(session);
+            guard.add_write_deadline(&mut operations);
         }
         let submission = Submission::from_transaction(&operations, session);
         self.executor.submit_request(submission, Continuation::Interactive(token, transaction));

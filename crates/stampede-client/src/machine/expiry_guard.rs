@@ -3,16 +3,18 @@
 //! A resend is sent in the first half of the retention, so its key outlives the next half. A request that
 //! may run longer inspects the key first. If that has no outcome, none can expire for a whole retention.
 //! Under a short retention every request does, because a paused server or a retransmission can outlast it.
+//! The write then carries the end of that retention on the clock of the key's partition, which refuses it later.
 
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, create_delay_error,
+    CLOCK_FIELD, DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, create_delay_error,
+    is_key_group,
 };
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::{RowRef, Transaction};
+use stampede_protocol::{Comparison, RowRef, Transaction};
 
 use super::executor::Submission;
 use super::idempotency::KeyClaim;
@@ -35,6 +37,8 @@ pub(super) struct ExpiryGuard {
     is_inspection_required: bool,
     /// The start of the running inspection.
     inspection_started_at: Option<Timestamp>,
+    /// No commit after the last inspection expires before this time on the clock of the key's partition.
+    write_deadline_ms: Option<i64>,
 }
 
 /// Returns whether a resend may outlive its key, if it was sent up to `max_delay` ago and runs for `timeout`.
@@ -64,6 +68,7 @@ impl ExpiryGuard {
                 min_period: SUFFICIENT_PERIOD,
                 is_inspection_required: is_short_retention(retention),
                 inspection_started_at: None,
+                write_deadline_ms: None,
             })
         })
     }
@@ -102,6 +107,22 @@ impl ExpiryGuard {
         Session { cutoff, deadline: session.deadline.min(end), ..session }
     }
 
+    /// Adds the deadline of the last inspection to the insertion of the key, with which `operations` end.
+    pub fn add_write_deadline(&self, operations: &mut Transaction) {
+        let Some(deadline_ms) = self.write_deadline_ms else { return };
+        for operation in std::mem::take(operations).iterate() {
+            match operation.get_row().filter(|_| is_key_group(operation.group)) {
+                Some(row) => {
+                    operations
+                        .insert(self.claim.get_row_key(), row)
+                        .set_ttl(self.claim.get_row_lifetime())
+                        .if_field(CLOCK_FIELD, Comparison::Lt, deadline_ms);
+                }
+                None => operations.push(&operation),
+            }
+        }
+    }
+
     /// Returns whether [`Self::limit_session`] may have aborted a write for which `session` has time left.
     pub fn should_retry_write(&self, failure: &Failure, session: Session, now: Timestamp) -> bool {
         failure.is_retryable() && now < session.cutoff && self.needs_inspection(session, now)
@@ -119,6 +140,7 @@ impl ExpiryGuard {
                 .map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.to_string()))
         });
         let retention = self.claim.get_row_lifetime();
+        let logged_clock_ms = report.as_ref().ok().and_then(|report| report.logged_clock_ms);
         let check = match report {
             // After a longer delay, the row may belong to a reuse of the key.
             Ok(KeyReport { row: Some(row), .. })
@@ -136,6 +158,8 @@ impl ExpiryGuard {
         (self.checked_at, self.is_inspection_required) = (started_at, false);
         (self.safe_period, self.min_period, self.max_delay) =
             (retention, retention / 2, Duration::ZERO);
+        self.write_deadline_ms = logged_clock_ms
+            .map(|clock_ms| (retention.as_millis() as i64).saturating_add_unsigned(clock_ms));
         None
     }
 
@@ -219,7 +243,13 @@ mod tests {
                 time_since_recovery: None,
                 time_since_key_loss: None,
             };
-            let report = KeyReport { row, has_expired_commit: false, horizon, cluster_age: None };
+            let report = KeyReport {
+                row,
+                has_expired_commit: false,
+                horizon,
+                cluster_age: None,
+                logged_clock_ms: None,
+            };
             encode(&mut answer.results, &report);
             let outcome = match guard.handle_inspection(Ok(answer), now) {
                 None if guard.needs_inspection(UNLIMITED_SESSION, now) => {

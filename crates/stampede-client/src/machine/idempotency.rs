@@ -222,6 +222,9 @@ impl Settlement {
         if expects_row {
             // Reported only if the row expires before it is read.
             failure.error = Error::new(Conflict, "the idempotency key expired during the request");
+        } else if failure.error.code == Timeout {
+            // Only the deadline of the key's insertion names an operation, which is not the caller's.
+            failure.error.operation_index = None;
         }
         Ok(Self::new(claim, failure, expects_row))
     }

@@ -244,8 +244,13 @@ mod tests {
                 time_since_recovery: None,
                 time_since_key_loss: Some(time_since_loss),
             };
-            let report =
-                KeyReport { row: None, has_expired_commit: false, horizon, cluster_age: None };
+            let report = KeyReport {
+                row: None,
+                has_expired_commit: false,
+                horizon,
+                cluster_age: None,
+                logged_clock_ms: None,
+            };
             let timing = QueryTiming { max_delay, ..QueryTiming::default() };
             let recorded_period = recorded_s.map(Duration::from_secs);
             let status = compute_status(

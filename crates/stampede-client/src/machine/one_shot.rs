@@ -76,6 +76,7 @@ impl OneShot {
                 return guard.start_inspection(session, now, buffer);
             }
             session = guard.limit_session(session);
+            guard.add_write_deadline(buffer);
         }
         Submission::from_transaction(buffer, session)
     }

@@ -47,7 +47,16 @@ fn answer_inspection(
         time_since_recovery,
         time_since_key_loss: None,
     };
-    encode(&mut results, &KeyReport { row, has_expired_commit: false, horizon, cluster_age: None });
+    encode(
+        &mut results,
+        &KeyReport {
+            row,
+            has_expired_commit: false,
+            horizon,
+            cluster_age: None,
+            logged_clock_ms: None,
+        },
+    );
     harness.commit(&request, &results);
 }
 

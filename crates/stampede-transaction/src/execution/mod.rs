@@ -26,7 +26,7 @@ use self::access::Staged;
 pub(crate) use self::access::{Access, to_row_name};
 use self::range::{RangeOperation, encode_locking_scan};
 use crate::claims::{KeyRange, Mode};
-use crate::expiry::key_lifetimes::compute_key_ttl_ms;
+use crate::expiry::key_lifetimes::{check_key_deadline, compute_key_ttl_ms, find_key_deadline_ms};
 
 /// An execution whose work exceeds this counts against the budget of its turn.
 const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
@@ -310,7 +310,14 @@ impl<'a> Execution<'a> {
         if operation.kind == OperationKind::Insert && current.is_some() && !source.is_intent {
             return operation.check_conditions(current);
         }
-        access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
+        if operation.kind == OperationKind::Insert
+            && !source.is_intent
+            && let Some(deadline_ms) = find_key_deadline_ms(operation)
+        {
+            check_key_deadline(deadline_ms, source.clock_ms)?;
+        } else {
+            access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
+        }
         let expiry_ms =
             operation.ttl_ms.map(|ttl_ms| source.clock_ms + adjust_ttl_ms(operation, row, ttl_ms));
         let change = match operation.kind {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, Failure, IdempotencyKey, TransactionOptions};
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
@@ -19,13 +20,23 @@ fn create_options() -> TransactionOptions {
 }
 
 fn start_deposit(simulation: &mut Simulation, is_interactive: bool) -> Ticket {
-    let (deposit, options) = (create_deposit(simulation, &[HOME]), create_options());
-    simulation.start_request(1, |machine, token| {
+    let deposit = create_deposit(simulation, &[HOME]);
+    start_writes(simulation, 1, &deposit, create_options(), is_interactive)
+}
+
+fn start_writes(
+    simulation: &mut Simulation,
+    client_index: usize,
+    writes: &Transaction,
+    options: TransactionOptions,
+    is_interactive: bool,
+) -> Ticket {
+    simulation.start_request(client_index, |machine, token| {
         if !is_interactive {
-            return machine.execute(&deposit, &options, token);
+            return machine.execute(writes, &options, token);
         }
         let mut transaction = InteractiveTransaction::new(options);
-        transaction.write(&deposit).unwrap();
+        transaction.write(writes).unwrap();
         machine.commit(transaction, token);
     })
 }
@@ -161,5 +172,86 @@ fn write_waits_for_a_locked_row_beyond_its_retention() {
             ),
             "{reply:?}"
         );
+    }
+}
+
+/// Starts a deposit whose home is `HOME`, under a key in `key_partition`.
+fn start_scoped_deposit(
+    simulation: &mut Simulation,
+    client_index: usize,
+    key_partition: PartitionId,
+    is_interactive: bool,
+) -> Ticket {
+    let mut writes = create_deposit(simulation, &[HOME]);
+    // The largest write selects the home.
+    writes
+        .put(("receipts", &simulation.find_key(HOME)), &Row::new().with("text", "x".repeat(1000)));
+    let key = IdempotencyKey::new("payment").with_scope(simulation.find_key(key_partition));
+    let options = TransactionOptions::default()
+        .with_idempotency_key(key.with_retention(RETENTION))
+        .with_timeout(SECOND);
+    start_writes(simulation, client_index, &writes, options, is_interactive)
+}
+
+/// Delivers a first write `delay` after its resend has committed. `inject_fault` precedes the resend.
+fn assert_delayed_write_is_refused(
+    key_partition: PartitionId,
+    delay: Duration,
+    inject_fault: impl Fn(&mut Simulation),
+) {
+    for is_interactive in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        simulation.run_for(3 * RETENTION);
+        intercept(&mut simulation, Verdict::Hold, is_execute_request);
+        let ticket = start_scoped_deposit(&mut simulation, 1, key_partition, is_interactive);
+        assert!(wait_for_result(&mut simulation, ticket).unwrap_err().is_outcome_unknown());
+        assert!(simulation.count_held_messages() > 0);
+        simulation.set_filter(|_| Verdict::Deliver);
+        inject_fault(&mut simulation);
+        let ticket = start_scoped_deposit(&mut simulation, 2, key_partition, is_interactive);
+        assert!(!wait_for_result(&mut simulation, ticket).unwrap().is_replay);
+        simulation.run_for(delay);
+        simulation.release_held_messages();
+        simulation.run_for(SECOND);
+        assert_eq!(read_balances(&mut simulation)[0], 1, "is_interactive {is_interactive}");
+    }
+}
+
+#[test]
+fn first_write_that_arrives_after_the_key_of_its_resend_has_expired_does_not_commit() {
+    for key_partition in [HOME, PARTICIPANT] {
+        for delay in [RETENTION + SECOND, RETENTION + 70 * SECOND] {
+            assert_delayed_write_is_refused(key_partition, delay, |_| {});
+        }
+    }
+}
+
+#[test]
+fn deadline_of_a_delayed_write_holds_after_a_failover_of_its_key() {
+    assert_delayed_write_is_refused(PARTICIPANT, RETENTION + SECOND, |simulation| {
+        let primary = simulation.get_members(PARTICIPANT)[0];
+        simulation.kill_server(primary);
+        wait_for_new_primary(simulation, PARTICIPANT, primary);
+    });
+}
+
+#[test]
+fn prepared_key_commits_after_its_deadline() {
+    for has_failover in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let commit_count = intercept(&mut simulation, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+        });
+        let ticket = start_scoped_deposit(&mut simulation, 1, PARTICIPANT, false);
+        wait_for_result(&mut simulation, ticket).unwrap();
+        simulation.run_for(2 * RETENTION);
+        assert!(commit_count.get() > 0);
+        if has_failover {
+            simulation.kill_server(simulation.get_members(PARTICIPANT)[0]);
+        }
+        simulation.clear_filter();
+        simulation.run_for(3 * SECOND);
+        let ticket = start_scoped_deposit(&mut simulation, 2, PARTICIPANT, false);
+        assert!(wait_for_result(&mut simulation, ticket).unwrap().is_replay);
     }
 }
