@@ -161,17 +161,24 @@ fn write_waits_for_a_locked_row_beyond_its_retention() {
         puts.put((TABLE, &simulation.find_key(PARTICIPANT)), &large_row);
         puts.put((TABLE, &simulation.find_key(HOME)), &Row::new().with(FIELD, 0));
         simulation.execute(2, &puts).unwrap();
-        let ticket = start_deposit(&mut simulation, is_interactive);
+        let mut ticket = start_deposit(&mut simulation, is_interactive);
         simulation.run_for(2 * RETENTION);
+        // An interactive transaction retries by running its function again.
+        if is_interactive {
+            let reply = simulation.wait_for_reply(ticket);
+            let Reply::Interactive(mut transaction, InteractiveEvent::Restart) = reply else {
+                panic!("unexpected reply {reply:?}")
+            };
+            transaction.write(&create_deposit(&simulation, &[HOME])).unwrap();
+            ticket =
+                simulation.start_request(1, |machine, token| machine.commit(transaction, token));
+            simulation.run_for(SECOND);
+        }
+        assert!(!simulation.has_reply(ticket), "{:?}", wait_for_result(&mut simulation, ticket));
         simulation.clear_filter();
-        let reply = simulation.wait_for_reply(ticket);
-        assert!(
-            matches!(
-                reply,
-                Reply::Transaction(Ok(_)) | Reply::Interactive(_, InteractiveEvent::Restart)
-            ),
-            "{reply:?}"
-        );
+        assert!(!wait_for_result(&mut simulation, ticket).unwrap().is_replay);
+        let account = simulation.read_row((TABLE, &simulation.find_key(HOME))).unwrap();
+        assert_eq!(account.get_integer(FIELD), Some(1));
     }
 }
 
