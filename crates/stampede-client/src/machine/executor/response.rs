@@ -101,6 +101,15 @@ impl<C> Executor<C> {
     #[inline]
     fn handle_response(&mut self, slot: Slot, link: LinkIndex, frame: Frame, body: ResponseBody) {
         match (self.requests[slot].kind, body) {
+            // Only a server without `InspectKey` cannot decode it.
+            (Kind::KeyHorizon, ResponseBody::Refused(error))
+                if error.code == ErrorCode::InvalidRequest
+                    && error.message.starts_with("malformed frame body") =>
+            {
+                let message = "a short key retention or a status query by key needs servers of this \
+                               client's release, but they run an earlier one; upgrade the servers first";
+                self.handle_refusal(slot, Error::new(error.code, message));
+            }
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
