@@ -13,6 +13,8 @@ use crate::{RowRef, ValueRef};
 pub const KEY_TABLE: &str = "$keys";
 /// The field of a key's row with the start of the period of its first `aborted` answer, in Unix ms.
 pub const PERIOD_START_FIELD: &str = "period_start_ms";
+/// The field with the same time on the clock of the key's partition. It can be negative.
+pub const PERIOD_START_CLOCK_FIELD: &str = "period_start_clock_ms";
 /// In a condition of a key's `insert`, this field denotes the clock of the key's partition, in ms.
 pub const CLOCK_FIELD: &str = "clock_ms";
 /// How long a key is kept unless its request says otherwise.
@@ -91,6 +93,9 @@ pub struct KeyReport<'a> {
     /// `row` is unexpired. The message may end before this field.
     #[serde(deserialize_with = "read_trailing_field")]
     pub logged_clock_ms: Option<u64>,
+    /// The partition's clock, at which the periods end. The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub clock_ms: Option<u64>,
 }
 
 /// The stored row of a key.

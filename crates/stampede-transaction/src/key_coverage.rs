@@ -158,7 +158,17 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
         row.is_none_or(|row| row.ttl_ms == 0) && clock_ms >= logged_ms + MAX_REPORTED_CLOCK_LAG_MS;
     let logged_clock_ms = Some(if should_log_clock { clock_ms } else { logged_ms });
     let results = &mut Vec::new();
-    encode(results, &KeyReport { row, has_expired_commit, horizon, cluster_age, logged_clock_ms });
+    encode(
+        results,
+        &KeyReport {
+            row,
+            has_expired_commit,
+            horizon,
+            cluster_age,
+            logged_clock_ms,
+            clock_ms: Some(clock_ms),
+        },
+    );
     if should_log_clock {
         log_clock(context);
         context.primary.finish_entry();

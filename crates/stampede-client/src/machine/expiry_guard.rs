@@ -249,6 +249,7 @@ mod tests {
                 horizon,
                 cluster_age: None,
                 logged_clock_ms: None,
+                clock_ms: None,
             };
             encode(&mut answer.results, &report);
             let outcome = match guard.handle_inspection(Ok(answer), now) {

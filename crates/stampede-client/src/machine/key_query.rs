@@ -6,6 +6,7 @@
 //!
 //! That period can shrink. So every `aborted` is first stored in the key's row, as a Unix time since
 //! which nothing has committed under the key. Later queries trust a wall clock only to repeat that answer.
+//! The row also holds that time on the partition's clock, for a client whose wall clock is behind.
 
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, PERIOD_START_FIELD, create_cancellation,
-    create_delay_error,
+    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyReport, PERIOD_START_CLOCK_FIELD,
+    PERIOD_START_FIELD, create_cancellation, create_delay_error,
 };
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{RowRef, Transaction, ValueRef};
@@ -37,10 +38,11 @@ enum Step {
     Cancel(Error),
     /// Gives the failure with this version the lifetime of a cancellation.
     Renew(LogIndex),
-    /// Stores `period_start_ms` in the row with `version`, and then answers `status`.
+    /// Stores the start of the period in the row with `version`, and then answers `status`.
     RecordAnswer {
         version: LogIndex,
         period_start_ms: i64,
+        period_start_clock_ms: Option<i64>,
         status: Status,
     },
 }
@@ -91,11 +93,12 @@ impl KeyQuery {
             Step::Renew(version) => {
                 _ = buffer.update(row_key).if_version(*version).set_ttl(lifetime)
             }
-            Step::RecordAnswer { version, period_start_ms, .. } => {
-                _ = buffer
-                    .update(row_key)
-                    .if_version(*version)
-                    .set(PERIOD_START_FIELD, *period_start_ms)
+            Step::RecordAnswer { version, period_start_ms, period_start_clock_ms, .. } => {
+                let mut update = buffer.update(row_key);
+                update.if_version(*version).set(PERIOD_START_FIELD, *period_start_ms);
+                if let Some(start_ms) = *period_start_clock_ms {
+                    update.set(PERIOD_START_CLOCK_FIELD, start_ms);
+                }
             }
         }
         Submission::from_transaction(buffer, self.session)
@@ -144,8 +147,9 @@ impl KeyQuery {
                 let age = (self.max_age.unwrap_or(Duration::MAX))
                     .saturating_sub(self.timing.skew_margin)
                     .saturating_add(elapsed);
-                let recorded_period =
-                    self.read_recorded_period(fields, unix_time).filter(|&period| age <= period);
+                let recorded_period = self
+                    .read_recorded_period(fields, report, unix_time)
+                    .filter(|&period| age <= period);
                 let retention = self.claim.get_stated_retention();
                 match compute_status(error, report, retention, self.timing, age, recorded_period)? {
                     status @ Status::Aborted { covered_period: Some(period), .. }
@@ -155,10 +159,17 @@ impl KeyQuery {
                         if ttl + age < self.claim.get_row_lifetime() {
                             Step::Renew(row.version)
                         } else {
-                            let period = compute_proven_period(period);
-                            let start = unix_time.saturating_sub(period.min(age + MAX_CLOCK_SKEW));
+                            let period = compute_proven_period(period).min(age + MAX_CLOCK_SKEW);
+                            let start = unix_time.saturating_sub(period);
                             let period_start_ms = start.as_millis() as i64;
-                            Step::RecordAnswer { version: row.version, period_start_ms, status }
+                            let period_start_clock_ms = (report.clock_ms)
+                                .map(|clock_ms| clock_ms as i64 - period.as_millis() as i64);
+                            Step::RecordAnswer {
+                                version: row.version,
+                                period_start_ms,
+                                period_start_clock_ms,
+                                status,
+                            }
                         }
                     }
                     status => return Ok(Some(status)),
@@ -170,11 +181,29 @@ impl KeyQuery {
     }
 
     /// Returns the period up to `unix_time` that an answer in `fields` covers, unless it exceeds the retention.
-    fn read_recorded_period(&self, fields: RowRef, unix_time: Duration) -> Option<Duration> {
+    fn read_recorded_period(
+        &self,
+        fields: RowRef,
+        report: KeyReport,
+        unix_time: Duration,
+    ) -> Option<Duration> {
         let start_ms = fields.get_field(PERIOD_START_FIELD).and_then(ValueRef::as_integer)?;
-        let period = unix_time.checked_sub(Duration::from_millis(start_ms as u64))?;
+        let period = unix_time.checked_sub(Duration::from_millis(start_ms as u64));
+        // A client whose clock is behind also understates the age of a UUID.
+        let min_period = compute_min_recorded_period(fields, report)
+            .and_then(|period| period.checked_sub(self.timing.skew_margin));
+        let period = period.max(min_period)?;
         (period < self.claim.get_stated_retention().max(DEFAULT_KEY_RETENTION)).then_some(period)
     }
+}
+
+/// Returns a lower bound of the period that an answer in `fields` covers. The partition's clock never
+/// runs fast, but a restore sets it back, so the period ends there.
+fn compute_min_recorded_period(fields: RowRef, report: KeyReport) -> Option<Duration> {
+    let start_ms = fields.get_field(PERIOD_START_CLOCK_FIELD).and_then(ValueRef::as_integer)?;
+    let period = Duration::from_millis(report.clock_ms?.checked_sub_signed(start_ms)?);
+    let max_period = report.horizon.time_since_recovery.unwrap_or(Duration::MAX);
+    Some(compute_proven_period(period.min(max_period)))
 }
 
 /// Returns the shortest time on the client's clock that a partition can have reported as `period`.
@@ -250,6 +279,7 @@ mod tests {
                 horizon,
                 cluster_age: None,
                 logged_clock_ms: None,
+                clock_ms: None,
             };
             let timing = QueryTiming { max_delay, ..QueryTiming::default() };
             let recorded_period = recorded_s.map(Duration::from_secs);

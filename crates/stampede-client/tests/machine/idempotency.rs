@@ -55,6 +55,7 @@ fn answer_inspection(
             horizon,
             cluster_age: None,
             logged_clock_ms: None,
+            clock_ms: None,
         },
     );
     harness.commit(&request, &results);

@@ -4,7 +4,7 @@ use super::scan::read_row_version;
 use super::{Change, Condition, Operation, OperationKind, is_reserved_table};
 use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
 use crate::error::{Error, ErrorCode};
-use crate::idempotency::{KEY_TABLE, PERIOD_START_FIELD};
+use crate::idempotency::{KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD};
 use crate::limits::*;
 use crate::value::{ValueRef, read_for_validation};
 
@@ -99,16 +99,16 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     Err(create_name_error("table", operation.table, "is reserved: its name begins with '$'"))
 }
 
-/// Returns whether `update` only sets [`PERIOD_START_FIELD`] in an existing row. An absent row has
-/// version 0, and the packed row of a commit version 1.
+/// Returns whether `update` only sets [`PERIOD_START_FIELD`], and optionally [`PERIOD_START_CLOCK_FIELD`],
+/// in an existing row. An absent row has version 0, and the packed row of a commit version 1.
 #[cold]
 fn is_period_start_update(update: &Operation) -> bool {
-    let mut body = update.body;
-    let Some((field, Change::Set(ValueRef::Integer(_)))) = Change::read(&mut body) else {
-        return false;
+    let fields = [PERIOD_START_FIELD, PERIOD_START_CLOCK_FIELD].map(str::as_bytes);
+    let is_allowed = |(field, change)| {
+        fields.contains(&field) && matches!(change, Change::Set(ValueRef::Integer(_)))
     };
-    field == PERIOD_START_FIELD.as_bytes()
-        && body.is_empty()
+    update.iterate_changes().all(is_allowed)
+        && update.iterate_changes().any(|(field, _)| field == PERIOD_START_FIELD.as_bytes())
         && update.iterate_conditions().any(|condition| matches!(condition, Condition::Version(2..)))
 }
 

@@ -130,9 +130,47 @@ fn answer_is_recorded_although_the_key_reserve_is_exhausted() {
 }
 
 #[test]
-#[should_panic(expected = "a later answer")]
 fn answer_is_unchanged_after_an_import_for_a_client_whose_clock_is_behind() {
     assert_answers_unchanged(|simulation| {
+        call_home(simulation, TransactionRequest::RecordImport);
+        simulation.restart_client(2, -10_000_000);
+    });
+}
+
+#[test]
+fn answer_is_unchanged_after_a_failover_for_a_client_whose_clock_is_an_hour_behind() {
+    assert_answers_unchanged(|simulation| {
+        call_home(simulation, TransactionRequest::RecordKeyLoss);
+        simulation.run_for(100 * SECOND);
+        simulation.kill_server(simulation.get_members(HOME)[0]);
+        simulation.restart_client(2, -3_600_000_000);
+    });
+}
+
+#[test]
+fn stored_answer_covers_no_earlier_request_of_a_client_whose_clock_is_behind() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    for name in (0..100).map(|index| index.to_string()) {
+        simulation.restart_client(2, 0);
+        let before_loss_us = simulation.get_wall_clock_us();
+        call_home(&mut simulation, TransactionRequest::RecordKeyLoss);
+        simulation.run_for(SECOND / 10);
+        let after_loss_us = simulation.get_wall_clock_us();
+        assert!(is_aborted(&mut simulation, &name, after_loss_us), "key {name}");
+        simulation.restart_client(2, -10_000_000);
+        assert!(!is_aborted(&mut simulation, &name, before_loss_us), "key {name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a later answer")]
+fn answer_is_unchanged_after_an_outage_for_a_client_whose_clock_is_behind() {
+    assert_answers_unchanged(|simulation| {
+        let servers = simulation.list_servers();
+        servers.iter().for_each(|&server| simulation.stop_server(server));
+        simulation.run_for(100 * SECOND);
+        servers.iter().for_each(|&server| simulation.start_server(server));
+        simulation.run_for(5 * SECOND);
         call_home(simulation, TransactionRequest::RecordImport);
         simulation.restart_client(2, -10_000_000);
     });
