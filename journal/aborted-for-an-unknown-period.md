@@ -74,10 +74,19 @@ records no loss, and checks the identity again after each read. Every doubt stil
 
 Test: `import_expires_no_key_only_if_the_cluster_has_written_the_export_file`, which failed before. Cost: one cancelled key for each export, and one request for each import of one.
 
+The remainder, `own_export_expires_unused_key`, has no fix while an export holds only rows. We ran its `put` on a second cluster under the queried key, and the two exports had the same bytes.
+So the importing cluster has the same state and input whether the key is unused or has committed in the source, where `aborted` would be false.
+
 ## Short retentions of other keys
 
 `many_short_retentions_expire_no_recent_key` stays open. To tell an unused key from one whose commit has expired, a partition needs some bits for every
 commit of the last 24 hours, which is the memory that a short retention is meant to free. A filter of fixed size would only move the limit of 64.
+
+No state of bounded size suffices. With more sets of expired keys than states, two sets share a state, and some key is in only one of them. It must be
+`expired` after the one history, so it is after the other, in which it is unused. The query can supply the missing fact by stating the key's retention.
+
+One attempt added the minute for which an expired key stays stored to the period. That covers 61 s instead of 1 s, so the test, which asks for 90 s, still failed.
+It would also use up the minute that protects a delayed query from a false `aborted`, and was dropped.
 
 ## Outages shorten the period
 
@@ -102,6 +111,18 @@ Clients of the last release neither store nor read answers.
 
 Tests: `outage_after_a_key_loss_leaves_an_aborted_key_aborted` and the six of `outcomes::final_answers`, which failed before. Cost: one more write per aborted key,
 whose failure is `outcome_unknown`. A key that was cancelled without an age, and so answered `expired`, no longer becomes `aborted` after an import.
+
+### A client whose clock is behind
+
+Such a client dated its request before the stored time, so its answer changed after an import. The row now also holds that time on the partition's clock, and a later
+query takes the longer of the two periods. That clock never runs fast, so it repeats only what a client with a correct clock is told. It does not count across a restore or lossy recovery,
+which sets it back, and a UUID keeps its margin of a minute.
+
+Tests: `answer_is_unchanged_after_an_import_for_a_client_whose_clock_is_behind`, which failed before, and `stored_answer_covers_no_earlier_request_of_a_client_whose_clock_is_behind`.
+Cost: about 30 bytes in the row of each key that was answered `aborted`.
+
+The partition's clock omits an outage of the whole cluster (`answer_is_unchanged_after_an_outage_for_a_client_whose_clock_is_behind`, an expected failure). A query from a clock that is 10 s behind then equals
+a correct one about a request 10 s earlier, after an outage 10 s shorter. Only a server's wall clock tells them apart, and one that is ahead would give a false `aborted`.
 
 ## Large rows counted as changed
 

@@ -72,6 +72,28 @@ of packet loss, and committed again. Every request under a retention below 12 ho
 (`short_retention_sends_no_write_before_an_inspection`, which failed before). Neither held messages nor paused servers reproduced the second commit in the simulator.
 
 An earlier reproduction then failed: a write that waited for a locked row ended with the retention, long before its timeout. It now inspects the key again and retries
-(`write_waits_for_a_locked_row_beyond_its_retention`, which failed before).
+(`write_waits_for_a_locked_row_beyond_its_retention`, which failed before). That test was then changed to end at the restart of an interactive transaction. A model that had not
+written it confirmed that a restart is right, and that the test still failed without either half of the fix. It had stopped asserting the commit, which it does again.
 
-Still open, with no attempt yet: under a retention of 1 s, a first write that TCP retransmits after its resend's key has expired commits too.
+Servers of c14ded4 cannot decode an inspection, and the client passed on their "malformed frame body". It now asks for the upgrade
+(`inspection_that_an_earlier_release_cannot_decode_names_the_upgrade`).
+
+## A first write arrived after its resend
+
+**Found by** a model tester of the inspections. Under a retention of 1 s, TCP retransmitted a first write after another client's resend had committed and expired. 4 of 6 payments committed twice.
+
+**Cause.** An inspection proves the key unused for one retention, but only the client enforced that, and it cannot recall a request.
+
+**Fix.** The inspection reports the clock of the key's partition. The key's `insert` carries that time plus the retention as a condition, and fails with `timeout` from then on.
+It is tested wherever the insert runs, so homes, participants, direct attempts, proxies, interactive commits and the gateway share one rule. A logged intent is not tested again: its lock keeps the key unused.
+
+A new primary's clock can start at the logged value. With the current value in the report, a failover brought the second commit back. So the inspection
+reports the logged clock, and first logs it if that lags by 50 ms.
+
+The client's rules stay. They cover the time before the inspection, and end an attempt early enough for another inspection.
+
+**Tests.** `first_write_that_arrives_after_the_key_of_its_resend_has_expired_does_not_commit` and `deadline_of_a_delayed_write_holds_after_a_failover_of_its_key` fail without the condition,
+and `prepared_key_commits_after_its_deadline` if intents test it. On real processes, none of 12 payments committed twice.
+
+**Cost.** About 15 bytes in each inspected write, and one more copy of it in the client. Inspections of unused keys log up to 20 small entries a second in a partition, and wait for their commit,
+which is a sync under disk durability. Clients of c14ded4 send no deadline and keep the bug.
