@@ -18,10 +18,7 @@ pub(crate) fn update_expiry_index(
     old_expiry_ms: Option<u64>,
     new_expiry_ms: Option<u64>,
 ) {
-    let mut sort_key = SmallVec::<[u8; 128]>::from_elem(0, size_of::<u64>());
-    for part in [&(row.group.len() as u16).to_be_bytes(), row.group, row.sort_key] {
-        sort_key.extend_from_slice(part);
-    }
+    let mut sort_key = encode_expiry_key(0, row);
     if let Some(expiry_ms) = old_expiry_ms {
         sort_key[..size_of::<u64>()].copy_from_slice(&expiry_ms.to_be_bytes());
         index.delete(Key { group: INDEX_GROUP, sort_key: &sort_key }, |_| {});
@@ -33,11 +30,25 @@ pub(crate) fn update_expiry_index(
     }
 }
 
-/// Iterates over the expiry times and keys of the rows in `index`, the earliest first.
-pub(crate) fn iterate_expiry_index(index: &Store) -> impl Iterator<Item = (u64, Key<'_>)> {
+/// Iterates over the expiry times and keys of the rows in `index` from the sort key `start` on, the
+/// earliest first.
+pub(crate) fn iterate_expiry_index<'a>(
+    index: &'a Store,
+    start: &'a [u8],
+) -> impl Iterator<Item = (u64, Key<'a>)> {
     index
-        .scan(INDEX_GROUP, (Bound::Unbounded, Bound::Unbounded), false)
+        .scan(INDEX_GROUP, (Bound::Included(start), Bound::Unbounded), false)
         .filter_map(|record| decode_expiry_key(record.key.sort_key))
+}
+
+/// Returns the sort key that the index has for `row` if that expires at `expiry_ms`.
+#[inline]
+pub fn encode_expiry_key(expiry_ms: u64, row: Key) -> SmallVec<[u8; 128]> {
+    let mut sort_key = SmallVec::from_slice(&expiry_ms.to_be_bytes());
+    for part in [&(row.group.len() as u16).to_be_bytes(), row.group, row.sort_key] {
+        sort_key.extend_from_slice(part);
+    }
+    sort_key
 }
 
 /// Returns the expiry time and the row in a sort key of the index.

@@ -38,7 +38,7 @@ pub use self::access::{AccessKind, AccessRecord, Term};
 use self::apply::apply_batch;
 pub use self::compaction::CompactionCursor;
 use self::digest::DigestPass;
-pub use self::expiry_index::decode_expiry_key;
+pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
 pub use self::image::{
     ImageReader, iterate_before_images, select_table_records, write_image_changes,
 };
@@ -110,7 +110,15 @@ impl PartitionState {
 
     /// Iterates over the expiry times and the keys of the rows that expire, the earliest first.
     pub fn iterate_expiring_rows(&self) -> impl Iterator<Item = (u64, Key<'_>)> {
-        expiry_index::iterate_expiry_index(self.get_store(Space::Expiry))
+        self.iterate_expiring_rows_from(&[])
+    }
+
+    /// Like [`Self::iterate_expiring_rows`], from `start` on, which [`encode_expiry_key`] has returned.
+    pub fn iterate_expiring_rows_from<'a>(
+        &'a self,
+        start: &'a [u8],
+    ) -> impl Iterator<Item = (u64, Key<'a>)> {
+        expiry_index::iterate_expiry_index(self.get_store(Space::Expiry), start)
     }
 
     /// Returns the ranges of rows that count as deleted, without the rows that were written since.

@@ -8,7 +8,7 @@ use stampede_protocol::RowRef;
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_failure, is_key_group};
 use stampede_protocol::mutation::{Mutation, Space};
-use stampede_state::PackedKey;
+use stampede_state::{PackedKey, encode_expiry_key};
 use stampede_store::{Key, Record};
 
 use self::key_lifetimes::pack_cancellation;
@@ -121,14 +121,23 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         work_bytes += usize::from(has_budget) * (WORK_BYTES_PER_DELETION + row_bytes);
         has_budget
     };
-    let overdue_rows: Vec<_> = (state.iterate_expiring_rows())
-        .map_while(|(expiry_ms, key)| (expiry_ms <= clock_ms).then_some(key))
+    let mut candidates = (state.iterate_expiring_rows_from(&context.service.expiry.row_cursor))
+        .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms);
+    let overdue_rows: Vec<_> = (candidates.by_ref())
+        .map(|(_, key)| key)
         .take(MAX_VISITED_ROW_COUNT)
         .filter(|&key| is_unlocked(context, key) || is_skipped_row(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
         .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
         .collect();
+    let next_cursor =
+        { candidates }.next().map(|(expiry_ms, key)| encode_expiry_key(expiry_ms, key));
+    let is_budget_exhausted =
+        overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES;
+    if !is_budget_exhausted {
+        context.service.expiry.row_cursor = next_cursor.unwrap_or_default().into_vec();
+    }
     for (group, sort_key) in &overdue_rows {
         delete_overdue_row(context, Key { group, sort_key });
     }
@@ -138,7 +147,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     }
     watch_covered_period(context);
     context.policies.budget.charge_work(work_bytes);
-    if overdue_rows.len() == MAX_SWEEP_ROW_COUNT || work_bytes >= MAX_SWEEP_WORK_BYTES {
+    if is_budget_exhausted {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
     } else {
         context.primary.get_state().get_overdue_ranges().take();

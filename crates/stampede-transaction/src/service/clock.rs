@@ -19,6 +19,9 @@ pub(crate) struct Expiry {
     pub logged_ms: u64,
     /// The last packed key that a sweep has visited.
     pub key_cursor: Option<Fingerprint>,
+    /// The key of the expiry index at which the next sweep of rows starts. It is empty unless locked rows
+    /// have kept a sweep from reaching the later ones.
+    pub row_cursor: Vec<u8>,
 }
 
 impl Expiry {
@@ -29,6 +32,7 @@ impl Expiry {
             origin_ms: primary.start_clock(logged_ms, now),
             logged_ms,
             key_cursor: None,
+            row_cursor: Vec::new(),
         }
     }
 

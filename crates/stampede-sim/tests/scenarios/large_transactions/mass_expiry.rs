@@ -153,6 +153,29 @@ fn new_primary_locks_exactly_the_range_of_a_scan_that_has_skipped_rows() {
 }
 
 #[test]
+fn mass_of_locked_overdue_rows_does_not_block_the_deletion_of_later_ones() {
+    let (mut simulation, key) = create_intent_with_skipped_rows();
+    // A new primary does not know the skipped ranges, so the intent locks their rows.
+    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    let target = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
+    simulation.migrate(PARTICIPANT, target.unwrap());
+    let row_count = simulation.count_records(PARTICIPANT, Space::Rows);
+    assert!(row_count > ROW_COUNT / 2);
+    let mut puts = Transaction::new();
+    for index in 0..1000 {
+        puts.put(("carts", &key, &index.to_string()), &Row::new()).set_ttl(to_millis(100));
+    }
+    simulation.execute(1, &puts).unwrap();
+    simulation.run_for(to_millis(1500));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), row_count);
+
+    simulation.clear_filter();
+    simulation.run_for(to_millis(3000));
+    // The receipt, `x` and `y`.
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Rows), 3);
+}
+
+#[test]
 fn backup_settles_an_intent_that_has_skipped_rows() {
     let (mut simulation, _) = create_intent_with_skipped_rows();
     let sources = [HOME, PARTICIPANT].map(|id| (id, simulation.get_members(id)[1]));
