@@ -87,6 +87,24 @@ fn goodput_holds_when_one_server_drains_a_sudden_load_slowly() {
     check_goodput_under_overload(1 + (1 << 32), 20_000.0);
 }
 
+/// An expected failure: see "Known issues" in the README. Any of several seeds may show an election,
+/// so a change of timings does not make the test pass.
+#[test]
+#[should_panic(expected = "the load has caused an election")]
+fn sudden_load_of_ten_times_the_network_capacity_causes_no_election() {
+    let sale = SaleExperiment { rate: 20_000.0, duration_ms: 2000, ..BANDWIDTH_LIMITED_SALE };
+    for seed in 1..=12 {
+        let mut simulation = crate::support::create_cluster(sale.create_options(seed));
+        let failover_count = simulation.count_marks("failover");
+        sale.measure_latency(&mut simulation);
+        assert_eq!(
+            simulation.count_marks("failover"),
+            failover_count,
+            "the load has caused an election with seed {seed}"
+        );
+    }
+}
+
 #[test]
 fn servers_have_one_connection_apart_from_those_of_replication() {
     let sale = SaleExperiment { servers: 12, partitions: 192, duration_ms: 200, ..SALE };

@@ -53,6 +53,23 @@ fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
     });
 }
 
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "no transaction was refused")]
+fn overload_of_contended_transactions_is_refused_within_three_seconds() {
+    let mut experiment = create_experiment(Disturbance::Migration);
+    // Slow rounds and interactive baskets lower the capacity, which shortens the test.
+    experiment.options = Experiment::create_cluster_options(1, Duration::from_millis(8));
+    experiment.mix =
+        BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
+    let report = experiment.run_at_rate(3000.0);
+    assert!(2 * report.total.commit_count < report.total.arrival_count, "no overload:\n{report}");
+    assert!(
+        report.failure_counts.contains_key("overloaded"),
+        "no transaction was refused:\n{report}"
+    );
+}
+
 #[test]
 fn contended_baskets_keep_their_goodput_when_rounds_are_slow() {
     let mut experiment = create_experiment(Disturbance::Migration);

@@ -185,6 +185,22 @@ fn scan_ends_although_inserts_below_a_higher_sort_key_outpace_it() {
     assert!(is_complete, "the scan has not ended");
 }
 
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the scan has not ended")]
+fn scan_ends_although_ascending_inserts_below_descending_ones_outpace_it() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "m", "z"], 60_000)).unwrap();
+    let mut cursor = Vec::new();
+    let is_complete = (0..30).any(|page_index| {
+        read_page(&mut simulation, PARTICIPANT, &mut cursor);
+        let [low, high] = [format!("c{page_index:02}"), format!("x{:02}", 99 - page_index)];
+        simulation.execute(1, &create_large_puts(&simulation, &[&low, &high], 60_000)).unwrap();
+        cursor.is_empty()
+    });
+    assert!(is_complete, "the scan has not ended");
+}
+
 #[test]
 fn outpaced_scan_returns_each_overwritten_row_once_across_changes_of_primary() {
     const INITIAL_KEYS: [&str; 8] = ["a", "b", "c", "m", "n", "x", "y", "z"];
