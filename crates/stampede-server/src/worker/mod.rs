@@ -176,10 +176,11 @@ impl WorkerLoop {
 
     /// Returns the deadline of the next turn.
     fn run_turn(&mut self, now: Timestamp) -> Timestamp {
-        let delay = now - self.deadline.max(std::mem::replace(&mut self.last_turn_start, now));
+        let previous_start = std::mem::replace(&mut self.last_turn_start, now);
+        let delay = now - self.deadline.max(previous_start);
         if delay >= STALL_THRESHOLD {
             // A long turn is work, which another server would need as long for.
-            let cpu_time = self.io.load.measure_period_cpu_time().min(delay);
+            let cpu_time = self.io.load.measure_period_cpu_time(previous_start).min(delay);
             self.core.record_stall(delay - cpu_time);
             self.core.record_turn_cpu_time(cpu_time);
         }
