@@ -7,6 +7,7 @@
 pub(super) mod access;
 mod limit;
 pub(super) mod metadata;
+mod turn_budget;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -25,6 +26,7 @@ use stampede_transport::RequestSource;
 
 use self::limit::InFlightLimit;
 use self::metadata::MetadataQueue;
+use self::turn_budget::TurnBudget;
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
 
@@ -94,6 +96,7 @@ pub(super) struct AdmissionQueue {
     limit: InFlightLimit,
     /// How many more requests may start before the next [`Self::update_limit`].
     free_count: usize,
+    pub turn_budget: TurnBudget,
     last_shed: Option<Timestamp>,
     /// When a request last left the queue to start.
     last_dequeued_at: Timestamp,
@@ -123,6 +126,7 @@ impl Default for AdmissionQueue {
         Self {
             limit: InFlightLimit::default(),
             free_count: InFlightLimit::default().get_count(),
+            turn_budget: TurnBudget::default(),
             last_shed: None,
             last_dequeued_at: Timestamp::default(),
             drained_at: Timestamp::default(),
@@ -167,8 +171,12 @@ impl AdmissionQueue {
             self.free_count = 0;
         }
         // While there is room, counting every request is cheaper than decoding it.
-        if self.free_count > 0 && self.queued_bytes == 0 {
+        if self.free_count > 0
+            && self.queued_bytes == 0
+            && self.turn_budget.get_remaining_count() > 0
+        {
             self.free_count -= 1;
+            self.turn_budget.count_request();
             self.limit.admitted_count += 1;
             return true;
         }
@@ -273,19 +281,21 @@ impl AdmissionQueue {
             !queue.is_empty()
         });
         let kept_count = self.free_count.saturating_sub(MAX_DEQUEUED_COUNT);
-        while self.free_count > kept_count {
+        while self.free_count > kept_count && self.turn_budget.get_remaining_count() > 0 {
             let start = self.last_served_flow.take().map_or(Bound::Unbounded, Bound::Excluded);
             let Some((&flow, queue)) = self.flows.range_mut((start, Bound::Unbounded)).next()
             else {
                 if self.flows.is_empty() { break } else { continue }
             };
             (self.last_served_flow, self.last_dequeued_at) = (Some(flow), now);
-            let remaining_count = std::cell::Cell::new(QUANTUM.min(self.free_count));
+            let max_count = self.free_count.min(self.turn_budget.get_remaining_count());
+            let remaining_count = std::cell::Cell::new(QUANTUM.min(max_count));
             queue.drain_while(
                 |_| remaining_count.get() > 0,
                 |request, bytes| {
                     remaining_count.set(remaining_count.get() - 1);
                     self.free_count -= 1;
+                    self.turn_budget.count_request();
                     self.limit.admitted_count += 1;
                     self.queued_count -= 1;
                     self.queued_bytes -= bytes.len();

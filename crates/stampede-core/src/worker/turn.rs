@@ -98,6 +98,7 @@ impl Worker {
     pub fn record_turn_cpu_time(&mut self, cpu_time: Duration) {
         if cpu_time >= MIN_LONG_TURN_TIME {
             self.environment.peers.record_long_turn(cpu_time);
+            self.admission.turn_budget.record_long_turn(cpu_time);
         }
     }
 
@@ -124,6 +125,7 @@ impl Worker {
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
+        self.admission.turn_budget.begin_turn();
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();

@@ -178,9 +178,7 @@ fn commits_resume_in_time_beside_packet_loss_with_slow_retransmissions() {
     assert_gaps_within_limit(10, |options| measure_gap_beside_packet_loss(options, to_millis(200)));
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_during_an_overload() {
     assert_gaps_within_limit(200, |options| {
         let mut options = Options { worker_counts: vec![1; 5], ..options };

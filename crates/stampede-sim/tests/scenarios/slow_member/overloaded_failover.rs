@@ -94,10 +94,8 @@ fn overloaded_workers_suspect_a_failed_server_in_time_and_no_other() {
     }
 }
 
-/// An expected failure: see "Known issues" in the README. It has the bound of the previous test, and
-/// counts the whole duration of every turn.
+/// It has the bound of the previous test, and counts the whole duration of every turn.
 #[test]
-#[should_panic(expected = "the detection has exceeded 400 ms")]
 fn overloaded_workers_suspect_a_failed_server_within_400_ms() {
     for seed in 1..=500 {
         let (mut simulation, failed) = (create_cluster_with_slow_commits(seed), ServerId(2));
@@ -109,10 +107,8 @@ fn overloaded_workers_suspect_a_failed_server_within_400_ms() {
     }
 }
 
-/// An expected failure: see `journal/scenarios-that-fail-under-other-seeds.md`. A few percent of the
-/// seeds have such a turn, so a change of timings does not make the test pass.
+/// Without the budget of a turn, a few percent of the seeds have such a turn.
 #[test]
-#[should_panic(expected = "has lasted for the failure timeout")]
 fn turns_of_an_overloaded_worker_stay_below_the_failure_timeout() {
     for seed in 1..=500 {
         let mut simulation = create_cluster_with_slow_commits(seed);
