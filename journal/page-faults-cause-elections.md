@@ -9,3 +9,6 @@ were the kernel clearing new pages. The first touch of 32 MiB took 2 to 127 ms o
 **Tried.** Without huge pages in the allocator (`MIMALLOC_ALLOW_THP=0`), 2 of 14 runs had elections, and turns still used up to 278 ms. That is no fix, and its cost in speed was not measured.
 
 **Test.** The expected failure `large_requests_cause_no_election_when_page_faults_are_slow`.
+
+[Bounding a turn's requests by their CPU time](failover-during-an-overload.md#turns-exceeded-the-failure-timeout) does not help, because one request suffices. In the test, the long turn is the reading of one entry from a peer.
+A real worker reads 1 MiB of a peer in a turn, and that bound in the simulator would only hide the bug. A fix must split one execution over turns, or answer pings from another thread. Neither was tried.

@@ -7,12 +7,11 @@ A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vot
 | Scenario | Offsets | Result | What the trace shows |
 |---|---|---|---|
 | `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 19, and also 47 and 57 | 1.00 to 1.16 s | The gap starts 95 to 451 ms before the crash, because the slow server is still the probe's home or participant. Those probes commit at most 0.91 s after the crash |
-| `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 11, 23 and 78 at 1133676; later 4 of 35 | A running server is suspected | In all seven, its turn exceeds the failure timeout. Admission bounds a turn's small requests by their number, 128 from the queue at once, and the scenario charges 2 ms for each. Such turns also delayed the detection of a failure to 774 ms. No fix was tried. Expected failures: `turns_of_an_overloaded_worker_stay_below_the_failure_timeout`, `overloaded_workers_suspect_a_failed_server_within_400_ms` |
 | `busy_worker_allows_for_the_network_delay_in_its_limit` | 4 at b8fc9c6 | A gain of 9.7% instead of over 10% | Not traced. [Half of the run precedes the steady state](clients-misjudged-delays.md#a-path-counted-as-a-queue) |
 
 ## Failovers on a degraded cluster
 
-The longest gap of a probe around one power loss, in ten seeds. It can start before the failure. The last three are expected failures in `slow_member.rs`.
+The longest gap of a probe around one power loss, in ten seeds. It can start before the failure. The second and the third are expected failures in `slow_member.rs`.
 
 | Beside | Gap |
 |---|---|
@@ -23,7 +22,7 @@ The longest gap of a probe around one power loss, in ten seeds. It can start bef
 
 The scenario models packet loss as delays on the links between servers.
 
-**Overload.** [Two causes are fixed](failover-during-an-overload.md). The table has the gaps from before that.
+**Overload.** [Its causes are fixed](failover-during-an-overload.md). The table has the gaps from before that.
 
 **Jitter.** After the failure, every quorum of a shared partition includes the slow server. A connection keeps its order, so each of its packets takes about 160 ms.
 In the traces of three seeds, a probe whose home or participant is on that server needs the detection and up to five such hops, with no timeout or repeated election:

@@ -35,10 +35,22 @@ A table scan now shows an overdue row only under a write lock, as an export does
 **Tests:** `large_transactions::mass_expiry`, with a new primary and a backup while the intent is pending.
 
 **Cost.** The first scan still visits each row once, at 130,000 rows every 20 ms, and deletes up to 15 rows for each that it returns. A new primary does not know the
-ranges, so until the intent ends, a request for a skipped row waits, and the sweep may not reach later rows. Earlier commands reject a backup with such an intent.
+ranges, so until the intent ends, a request for a skipped row waits. Earlier commands reject a backup with such an intent.
 
 ## A scan missed a committed row
 
 A model tester of that change had five transactions each insert into a range that its scan had found empty. A new range had enclosed one whose rows were all deleted,
 the lookup found only the inner one, and so a put split neither. A new range now replaces those that it encloses
 (`put_is_visible_after_a_range_has_enclosed_an_empty_one`, which failed before). No release had this bug.
+
+## Locked rows blocked the sweep
+
+**Found by** a model that read the code. In the simulator, no later row was deleted while an intent locked 190,000 overdue ones.
+
+**Cause.** Each sweep started at the earliest row and visited at most 32,768.
+
+**Fix.** A sweep that reaches that limit leaves a cursor for the next. The first to reach the last overdue row resets it.
+
+**Test:** `mass_of_locked_overdue_rows_does_not_block_the_deletion_of_later_ones`, which failed before.
+
+**Cost.** Each 32,768 locked rows delay a deletion by one sweep period of 100 ms, now also that of an earlier row.

@@ -120,6 +120,8 @@ left seconds of 4,982 and 2,586. Without the allowance for round trips, 2 to 10 
 
 **What remains.** Refusals start only at 8,192 deferred tasks or near their timeout, which took about 5 s here. While the queues then shrink to 1,024, the homes' backlogs differ in age, and a second can be a third below the
 mean. With 20 rows at 8 ms, the seconds after the first two range from 3,600 to 8,400.
+The late refusals are the expected failure `overload_of_contended_transactions_is_refused_within_three_seconds`. Lower limits were not tried: the backlog beside a server that is slow for two seconds
+is almost as old, and [must not be refused](contention-collapse.md#without-shedding).
 
 The effect on real servers is unmeasured. On a machine with a load average above 100 the generator lagged, so one run of each build was void: 818 commits a second before and 513 after, with longest commit gaps of
 2,390 and 361 ms. Both audits passed.

@@ -7,7 +7,7 @@ a [wrong `aborted`](stored-answer-preceded-a-key-loss.md), [needless moves](join
 |---|---|---|---|
 | `move_does_not_duplicate_a_copy_that_diverges_during_it` | 1004, 1007, 1013 | It polled every 2 ms, and so could corrupt a copy after its digest | It corrupts the copy right after the event that starts the image |
 | `home_holds_a_bounded_size_of_results_while_it_awaits_other_votes` | 110 | It counted the results of nine aborted attempts as held for ever | It subtracts them |
-| `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 23 of 100 | Its bound assumed turns of 64 ms, but admission also permits longer ones | A turn's time beyond 64 ms does not count. That is looser, so the fixed bound remains as the expected failure `overloaded_workers_suspect_a_failed_server_within_400_ms` |
+| `overloaded_workers_suspect_a_failed_server_in_time_and_no_other` | 23 of 100 | Its bound assumed turns of 64 ms, but admission also permits longer ones | A turn's time beyond 64 ms does not count. That is looser, so the fixed bound remains in `overloaded_workers_suspect_a_failed_server_within_400_ms`, which [now passes](failover-during-an-overload.md#turns-exceeded-the-failure-timeout) |
 | `fast_disk_gets_a_log_of_about_five_times_the_data` | 116 | It measured 6.016 times the values alone, but the documented six refers to the rows with their keys | None. Dividing by the store's size was undone: that is the memory in use, and loosened the bound by 1.8% |
 | `commits_resume_in_time_during_an_overload` | 107 | This expected failure passed, because none of its 60 seeds showed the gap | It tries 200 |
 | `restart_election_request_is_refused_by_a_process_that_it_does_not_name` | 1076 | It also counted the refusal of another candidate's request | It checks earlier votes apart, and none may be a grant |
