@@ -137,6 +137,10 @@ pub struct TableScan {
     max_rows_per_s: Option<NonZeroU32>,
     next_page_time: Instant,
     failure: Option<Error>,
+    /// The segments that start as others end.
+    queued_segments: Vec<Segment>,
+    /// The segments that ended with a retryable error, or `None` if such an error ends the scan.
+    skipped_count: Option<u16>,
 }
 
 impl TableScan {
@@ -150,16 +154,36 @@ impl TableScan {
         {
             match result.map_err(create_transport_error)? {
                 (segment, Ok(TablePage { rows, cursor })) => {
-                    cursor.into_iter().for_each(|cursor| self.request_page(segment, Some(cursor)));
+                    match cursor {
+                        Some(_) => self.request_page(segment, cursor),
+                        None => self.start_queued_segment(),
+                    }
                     if !rows.is_empty() {
                         self.delay_next_page(rows.len());
                         return Ok(Some(rows));
                     }
                 }
-                (_, Err(error)) => self.failure = Some(error),
+                (_, Err(error)) => match &mut self.skipped_count {
+                    Some(count) if error.code.is_retryable() => {
+                        *count += 1;
+                        self.start_queued_segment();
+                    }
+                    _ => self.failure = Some(error),
+                },
             }
         }
         self.failure.clone().map_or(Ok(None), Err)
+    }
+
+    /// Returns the number of partitions that [`Client::scan_partitions`] has not read completely.
+    pub fn get_skipped_count(&self) -> u16 {
+        self.skipped_count.unwrap_or(0)
+    }
+
+    fn start_queued_segment(&mut self) {
+        if let Some(segment) = self.queued_segments.pop() {
+            self.request_page(segment, None);
+        }
     }
 
     fn request_page(&mut self, segment: Segment, cursor: Option<Vec<u8>>) {
@@ -181,6 +205,32 @@ impl TableScan {
 impl Client {
     /// Starts a scan of the rows that `query` selects, in no particular order.
     pub fn scan_table(&self, query: TableQuery, pace: ScanPace) -> TableScan {
+        let count = pace.concurrency.get();
+        self.scan_segments(
+            query,
+            pace,
+            (0..count).rev().map(|index| Segment { index, count }).collect(),
+        )
+    }
+
+    /// Like [`Self::scan_table`] for `partitions`, but skips the rest of one that stays unavailable.
+    pub fn scan_partitions(
+        &self,
+        query: TableQuery,
+        pace: ScanPace,
+        partitions: &[PartitionId],
+    ) -> TableScan {
+        let segments =
+            partitions.iter().map(|partition| Segment { index: partition.0, count: u16::MAX });
+        TableScan { skipped_count: Some(0), ..self.scan_segments(query, pace, segments.collect()) }
+    }
+
+    fn scan_segments(
+        &self,
+        query: TableQuery,
+        pace: ScanPace,
+        segments: Vec<Segment>,
+    ) -> TableScan {
         let mut scan = TableScan {
             client: self.clone(),
             query,
@@ -188,9 +238,10 @@ impl Client {
             max_rows_per_s: pace.max_rows_per_s,
             next_page_time: Instant::now(),
             failure: None,
+            queued_segments: segments,
+            skipped_count: None,
         };
-        let count = pace.concurrency.get();
-        (0..count).for_each(|index| scan.request_page(Segment { index, count }, None));
+        (0..pace.concurrency.get()).for_each(|_| scan.start_queued_segment());
         scan
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use stampede_client::{Client, TableRow, TableScan, Target, Transaction};
+use stampede_client::{Client, ScanPace, TableQuery, TableRow, TableScan, Target, Transaction};
 use stampede_json::write_row_lines;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -32,22 +32,49 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The commit index of each partition at one time. A row with a higher version has changed since.
 #[derive(Clone, Debug)]
-pub struct VersionLimits(Vec<LogIndex>);
+pub struct VersionLimits(Vec<Result<LogIndex, Error>>);
 
 impl VersionLimits {
     /// Asks the primary of each partition.
     pub async fn fetch(client: &Client) -> Result<Self, Error> {
-        let partitions = stream::iter(0..client.get_partition_count().await?).map(PartitionId);
-        let statuses =
-            partitions.map(|partition| inspect_replica(client, Target::Primary(partition)));
-        let indexes =
-            statuses.buffered(REQUEST_CONCURRENCY).map_ok(|status| status.committed.index);
-        indexes.try_collect().await.map(Self)
+        Self::fetch_indexes(client, |_| false).await
+    }
+
+    /// Like [`Self::fetch`], but succeeds if any partition is available. The rows of the others count as changed.
+    pub async fn fetch_available(client: &Client) -> Result<Self, Error> {
+        let limits = Self::fetch_indexes(client, is_transient_error).await?;
+        match limits.0.first() {
+            Some(Err(error)) if limits.0.iter().all(Result::is_err) => Err(error.clone()),
+            _ => Ok(limits),
+        }
+    }
+
+    async fn fetch_indexes(client: &Client, is_skipped: fn(&Error) -> bool) -> Result<Self, Error> {
+        let fetch_index = |partition| async move {
+            match inspect_replica(client, Target::Primary(PartitionId(partition))).await {
+                Err(error) if !is_skipped(&error) => Err(error),
+                result => Ok((partition, result.map(|status| status.committed.index))),
+            }
+        };
+        let requests = stream::iter(0..client.get_partition_count().await?).map(fetch_index);
+        let indexes: BTreeMap<_, _> =
+            requests.buffer_unordered(REQUEST_CONCURRENCY).try_collect().await?;
+        Ok(Self(indexes.into_values().collect()))
+    }
+
+    fn has_limit(&self, partition: PartitionId) -> bool {
+        self.0[usize::from(partition.0)].is_ok()
     }
 
     fn is_unchanged(&self, row: &TableRow) -> bool {
-        row.version <= self.0[usize::from(PartitionId::from_key(&row.key, self.0.len() as u16).0)]
+        let partition = PartitionId::from_key(&row.key, self.0.len() as u16);
+        self.0[usize::from(partition.0)].as_ref().is_ok_and(|&limit| row.version <= limit)
     }
+}
+
+/// Returns whether a later pass may succeed after `error`.
+pub fn is_transient_error(error: &Error) -> bool {
+    error.code.is_retryable() || error.code == ErrorCode::OutcomeUnknown
 }
 
 /// What one pass over a table did.
@@ -59,6 +86,8 @@ pub struct ArchiveSummary {
     pub archived_count: u64,
     /// The number of those rows whose deletion was acknowledged. The others had changed or were gone.
     pub deleted_count: u64,
+    /// The number of partitions that an outage has left to a later pass.
+    pub skipped_partition_count: u16,
 }
 
 /// Moves rows of one table to one directory.
@@ -95,6 +124,26 @@ impl Archiver {
             }
         }
         self.move_rows(&rows, &lines, &mut summary).await?;
+        Ok(ArchiveSummary { skipped_partition_count: scan.get_skipped_count(), ..summary })
+    }
+
+    /// Like [`Self::archive_rows`], for the rows of `query` in the partitions that are available.
+    pub async fn archive_available_rows(
+        &mut self,
+        query: TableQuery,
+        pace: ScanPace,
+        limits: Option<&VersionLimits>,
+    ) -> Result<ArchiveSummary, BackupError> {
+        // The scan would wait for each unavailable partition in turn. These requests wait together.
+        let current_limits = VersionLimits::fetch_available(&self.client).await?;
+        let partitions = (0..current_limits.0.len() as u16).map(PartitionId);
+        let (available, skipped): (Vec<_>, _) = partitions.partition(|&partition| {
+            current_limits.has_limit(partition)
+                && limits.is_none_or(|limits| limits.has_limit(partition))
+        });
+        let scan = self.client.scan_partitions(query, pace, &available);
+        let mut summary = self.archive_rows(scan, limits).await?;
+        summary.skipped_partition_count += skipped.len() as u16;
         Ok(summary)
     }
 
@@ -131,7 +180,7 @@ impl Archiver {
             }
             let Err(failure) = self.client.execute(&transaction).await else { break };
             // The conditions make it safe to repeat a deletion whose outcome is unknown.
-            let is_transient = failure.is_retryable() || failure.is_outcome_unknown();
+            let is_transient = is_transient_error(&failure.error);
             match failure.error {
                 Error {
                     code: ErrorCode::ConditionFailed, operation_index: Some(index), ..

@@ -247,3 +247,33 @@ async fn archive_continues_after_its_output_is_closed() {
             .await;
     }
 }
+
+#[tokio::test]
+async fn periodic_archive_moves_the_rows_of_the_available_partitions() {
+    let mut cluster = TestCluster::start_with(|options| options.server_count = 6).await;
+    let (client, directory) = (cluster.connect().await, tempfile::tempdir().unwrap());
+    load_orders(&client, 100).await;
+    let routing = client.get_routing().await.unwrap();
+    let get_replicas = |partition| &routing.get_route(partition).unwrap().replicas;
+    let killed_ids = Vec::from_iter(get_replicas(PartitionId(0)).iter().take(2));
+    let is_available = |number: &i64| {
+        let key = (number % 50).to_string();
+        let partition =
+            PartitionId::from_key(key.as_bytes(), cluster.get_options().partition_count);
+        !killed_ids.iter().all(|id| get_replicas(partition).contains(id))
+    };
+    let expected = Vec::from_iter((0..100).filter(is_available));
+    assert!((1..100).contains(&expected.len()));
+    let is_killed = |index: &usize| killed_ids.contains(&&cluster.get_servers()[*index].id);
+    let killed_indexes = Vec::from_iter((0..6).filter(is_killed));
+    killed_indexes.iter().for_each(|&index| cluster.kill_server(index));
+
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["archive", TABLE, "--interval=1", "--unchanged-for=0", "--output-directory"]);
+    command.arg(directory.path()).args(["--cluster", &cluster.get_addresses().join(",")]);
+    let _child = command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let list_numbers = || Vec::from_iter(read_archive(directory.path()).into_keys());
+    wait_until("the available rows are archived", async || list_numbers() == expected).await;
+    killed_indexes.iter().for_each(|&index| cluster.restart_server(index).unwrap());
+    wait_until("all rows are archived", async || list_numbers().len() == 100).await;
+}

@@ -7,8 +7,10 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{ArgGroup, Args};
 use stampede_backup::BackupError;
-use stampede_backup::archive::{ArchiveDirectory, ArchiveSummary, Archiver, VersionLimits};
-use stampede_client::{Client, Error, ErrorCode, TableQuery};
+use stampede_backup::archive::{
+    ArchiveDirectory, ArchiveSummary, Archiver, VersionLimits, is_transient_error,
+};
+use stampede_client::{Client, Error, TableQuery};
 use tokio::time::{Instant, sleep_until};
 
 use crate::commands::data::scan_table;
@@ -40,6 +42,7 @@ pub struct Arguments {
 /// Rows store no time, so their age is told from samples of the partitions' log indexes.
 struct AgeFilter {
     min_age: Duration,
+    skips_unavailable_partitions: bool,
     /// Each sample with the time at which it reaches `min_age`, the oldest first.
     samples: VecDeque<(Instant, VersionLimits)>,
 }
@@ -48,7 +51,11 @@ impl AgeFilter {
     /// Takes a sample, waits until the oldest has `min_age`, and returns the newest that has.
     async fn wait_for_limits(&mut self, client: &Client) -> Result<&VersionLimits, Error> {
         loop {
-            let limits = VersionLimits::fetch(client).await?;
+            let limits = if self.skips_unavailable_partitions {
+                VersionLimits::fetch_available(client).await?
+            } else {
+                VersionLimits::fetch(client).await?
+            };
             let (now, spacing) = (Instant::now(), self.min_age / SAMPLE_COUNT);
             if self.samples.back().is_none_or(|(time, _)| *time + spacing <= now + self.min_age) {
                 self.samples.push_back((now + self.min_age, limits));
@@ -72,6 +79,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut archiver = Archiver { client, table: selection.table.clone(), directory };
     let mut age_filter = (arguments.unchanged_for).map(|age_s| AgeFilter {
         min_age: Duration::from_secs(age_s.into()),
+        skips_unavailable_partitions: arguments.interval.is_some(),
         samples: VecDeque::new(),
     });
     loop {
@@ -79,8 +87,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         match run_pass(&arguments, &mut archiver, &query, age_filter.as_mut()).await {
             Ok(summary) => print_summary(&summary, arguments.json)?,
             Err(BackupError::Cluster(error))
-                if arguments.interval.is_some()
-                    && (error.code.is_retryable() || error.code == ErrorCode::OutcomeUnknown) =>
+                if arguments.interval.is_some() && is_transient_error(&error) =>
             {
                 eprintln!("warning: the pass is incomplete, and will be repeated: {error}");
             }
@@ -103,15 +110,26 @@ async fn run_pass(
         Some(age_filter) => Some(age_filter.wait_for_limits(&archiver.client).await?),
         None => None,
     };
-    let scan = archiver.client.scan_table(query.clone(), arguments.selection.get_pace());
+    let (query, pace) = (query.clone(), arguments.selection.get_pace());
+    if arguments.interval.is_some() {
+        return archiver.archive_available_rows(query, pace, limits).await;
+    }
+    let scan = archiver.client.scan_table(query, pace);
     archiver.archive_rows(scan, limits).await
 }
 
 fn print_summary(summary: &ArchiveSummary, is_json: bool) -> anyhow::Result<()> {
+    let &ArchiveSummary { file_count, archived_count, deleted_count, skipped_partition_count } =
+        summary;
+    if skipped_partition_count > 0 {
+        eprintln!(
+            "warning: the pass is incomplete, and will be repeated: {skipped_partition_count} \
+             partitions were unavailable"
+        );
+    }
     if is_json {
         return print_json(summary);
     }
-    let ArchiveSummary { file_count, archived_count, deleted_count } = summary;
     print_line(format!(
         "archived {archived_count} rows to {file_count} files, and deleted {deleted_count}"
     ))
