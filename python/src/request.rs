@@ -4,13 +4,14 @@ use std::io::{Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use stampede_client::{Error, ErrorCode, Failure};
 use tokio::runtime::Builder;
+use tokio::task::AbortHandle;
 
 use crate::idle_thread::IdleThread;
 use crate::outcome::create_exception;
@@ -94,6 +95,7 @@ impl Runtime {
         Request {
             runtime: self.clone(),
             future: Mutex::new(Some(Box::pin(future))),
+            task: OnceLock::new(),
             is_transaction: false,
         }
     }
@@ -147,6 +149,7 @@ type PendingOutcome = Pin<Box<dyn Future<Output = Outcome> + Send>>;
 pub struct Request {
     runtime: Arc<Runtime>,
     future: Mutex<Option<PendingOutcome>>,
+    task: OnceLock<AbortHandle>,
     is_transaction: bool,
 }
 
@@ -165,16 +168,22 @@ impl Request {
         let (future, mut delivery) = (self.take_future()?, Delivery(Some(deliver)));
         let runtime = self.runtime.get_open_runtime()?;
         let retained_runtime = self.is_transaction.then(|| runtime.clone());
-        runtime.spawn(async move {
+        let task = runtime.spawn(async move {
             delivery.deliver_outcome(future.await);
             retained_runtime.into_iter().for_each(release_runtime);
         });
+        self.task.get_or_init(|| task.abort_handle());
         Ok(())
     }
 }
 
 #[pymethods]
 impl Request {
+    /// Drops the future of a request that an event loop has started.
+    fn abort_task(&self) {
+        self.task.get().into_iter().for_each(AbortHandle::abort);
+    }
+
     /// Sends the request and blocks the calling thread until it ends.
     fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
         let (runtime, mut future) = (self.runtime.get_open_runtime()?, self.take_future()?);

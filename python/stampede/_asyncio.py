@@ -80,7 +80,13 @@ class AsyncInteractiveTransaction(BaseInteractiveTransaction):
 
     async def read(self, reads: Transaction) -> Results:
         """Run any number of `get` and `scan` operations in one request."""
-        return await _run_request(self._handle.read(reads._operations))
+        request = self._handle.read(reads._operations)
+        try:
+            return await _run_request(request)
+        except asyncio.CancelledError:
+            # Otherwise the later reads and the commit would wait for this read.
+            request.abort_task()
+            raise
 
     async def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
         """Read a row, or None if it is absent."""

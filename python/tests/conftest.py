@@ -17,10 +17,10 @@ BINARY = os.environ.get("STAMPEDE_BINARY", DEFAULT_BINARY)
 
 
 @contextlib.contextmanager
-def run_cluster(directory, *arguments):
+def run_cluster(directory, *arguments, server_count=3):
     """Yield the entries of `servers` in the cluster file."""
-    command = [BINARY, "local", "--servers=3", "--partitions=16", "--workers=1", "--dir", directory]
-    with subprocess.Popen([*command, *arguments]) as process:
+    command = [BINARY, "local", f"--servers={server_count}", "--partitions=16", "--workers=1"]
+    with subprocess.Popen([*command, "--dir", directory, *arguments]) as process:
         try:
             cluster_file = directory / "cluster.json"
             deadline = time.monotonic() + 60
@@ -45,6 +45,25 @@ def private_servers(tmp_path):
     """The servers of a cluster that the test may damage."""
     with run_cluster(tmp_path) as servers:
         yield servers
+
+
+@pytest.fixture(scope="module")
+def partial_outage(tmp_path_factory):
+    """The addresses of a cluster, a key of an available partition, and an unavailable key."""
+    with run_cluster(tmp_path_factory.mktemp("outage"), server_count=6) as servers:
+
+        def fetch_replicas(key):
+            command = [BINARY, "locate", key, "--json", "--cluster", servers[0]["address"]]
+            return json.loads(subprocess.check_output(command))["replicas"]
+
+        killed_ids = set(fetch_replicas("0")[:2])
+        keys = map(str, range(1000))
+        available_key = next(key for key in keys if not killed_ids <= set(fetch_replicas(key)))
+        for server in servers:
+            if server["id"] in killed_ids:
+                os.kill(server["pid"], signal.SIGKILL)
+        addresses = [server["address"] for server in servers if server["id"] not in killed_ids]
+        yield addresses, available_key, "0"
 
 
 @pytest.fixture

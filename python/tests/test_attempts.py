@@ -117,3 +117,23 @@ def test_index_of_an_invalid_write_counts_the_writes_before_a_read(client, table
     with pytest.raises(stampede.StampedeError) as raised:
         client.transact(write_rows)
     assert (raised.value.code, raised.value.operation_index) == ("invalid_request", 2)
+
+
+@pytest.mark.parametrize("idempotency_key", [None, "checkout"])
+def test_cancelled_read_of_an_unavailable_partition_does_not_block_the_commit(
+    partial_outage, table, idempotency_key
+):
+    addresses, available_key, unavailable_key = partial_outage
+
+    async def check_out(transaction):
+        transaction.update(table, available_key, add={"balance": -30})
+        for _ in range(2):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(transaction.get(table, unavailable_key), 0.1)
+        return await transaction.get(table, available_key)
+
+    key = idempotency_key and stampede.IdempotencyKey(idempotency_key, scope=available_key)
+    request = stampede.AsyncClient(addresses).transact(check_out, idempotency_key=key, timeout=20)
+    assert asyncio.run(request) == {"balance": -30}
+    with stampede.Client(addresses) as client:
+        assert client.get(table, available_key) == {"balance": -30}

@@ -106,7 +106,7 @@ impl Client {
 ///
 /// Clones refer to the same attempt, and can neither read nor write once it has ended. Concurrent reads
 /// run one after another, and each sees the writes that were buffered before it started. The future of
-/// a read may be dropped at any time.
+/// a read may be dropped at any time, and the attempt then continues without it.
 #[derive(Debug)]
 pub struct TransactionHandle {
     state: Arc<Mutex<SharedState>>,
@@ -171,14 +171,16 @@ async fn run_steps(
     let mut state =
         InteractiveTransaction::new(options.with_timeout(timeout.saturating_sub(delay)));
     state.set_start_delay(delay);
-    while let Some(QueuedStep { writes, keeps_key_open, kind, reply }) =
+    let read_handle = state.get_read_handle();
+    while let Some(QueuedStep { writes, keeps_key_open, kind, mut reply }) =
         if first_step.is_some() { first_step.take() } else { steps.recv().await }
     {
         state.buffer_writes(&writes);
         if keeps_key_open {
             state.keep_key_open();
         }
-        if reply.is_closed() && matches!(kind, StepKind::Read(_)) {
+        let is_read = matches!(kind, StepKind::Read(_));
+        if reply.is_closed() && is_read {
             continue;
         }
         let request = client.run_command(move |machine, sender| match kind {
@@ -187,7 +189,18 @@ async fn run_steps(
             StepKind::Commit => machine.commit(state, sender),
             StepKind::Abort => machine.abort(state, sender),
         });
-        state = match request.await? {
+        let mut request = std::pin::pin!(request);
+        let result = tokio::select! {
+            // The first poll sends the command, which must precede that of the abandonment.
+            biased;
+            result = &mut request => result,
+            () = reply.closed(), if is_read => {
+                let read_handle = read_handle.clone();
+                client.send_command(move |machine| machine.abandon_read(&read_handle));
+                request.await
+            }
+        };
+        state = match result? {
             Reply::Interactive(state, event) => {
                 // The caller may have dropped its future.
                 let _ = reply.send(event);

@@ -9,6 +9,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
 
+use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
     Diagnosis, DiagnosisResult, append_get, create_earlier_reads, find_failed_operation,
     find_first_error,
@@ -80,6 +81,11 @@ impl InteractiveTransaction {
     /// [`discard_transaction`](super::ClientMachine::discard_transaction) instead of dropping it.
     pub fn has_reservation(&self) -> bool {
         !self.0.reserved_partitions.is_empty() || self.0.scheduler.is_some()
+    }
+
+    /// Returns the argument of [`abandon_read`](super::ClientMachine::abandon_read).
+    pub fn get_read_handle(&self) -> ReadHandle {
+        self.0.read_handle.clone()
     }
 
     /// Returns the number of the current attempt, from 1.
@@ -180,15 +186,21 @@ pub(super) struct InteractiveState {
     write_failure: Option<Failure>,
     keeps_key_open: bool,
     phase: Phase,
+    read_handle: ReadHandle,
 }
 
 impl InteractiveState {
     pub fn start_read(&mut self, reads: &Transaction) -> Step {
         self.read_call_count += 1;
+        self.read_handle.set_abandoned(false);
         match validate_operation_kinds(reads, true) {
             Ok(()) => self.resolve_reads(reads),
             Err(error) => Step::Emit(InteractiveEvent::Read(Err(self.create_failure(error)))),
         }
+    }
+
+    pub fn has_abandoned_read(&self) -> bool {
+        matches!(self.phase, Phase::Reading { .. }) && self.read_handle.is_abandoned()
     }
 
     /// Returns whether the running read is the transaction's first, and nothing is fetched or reserved.

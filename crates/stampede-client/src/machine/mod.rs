@@ -6,6 +6,7 @@
 //! [`poll_completion`](ClientMachine::poll_completion). Each request carries a token of the
 //! caller's type `T` and ends with exactly one [`Reply`], by its deadline.
 
+mod abandoned_reads;
 mod backoff;
 mod cluster_change;
 mod contended_rows;
@@ -48,6 +49,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
 use stampede_protocol::{Transaction, quote_bytes};
 
+pub use self::abandoned_reads::ReadHandle;
 use self::cluster_change::ClusterChange;
 use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
@@ -115,6 +117,8 @@ pub struct ClientMachine<T> {
     executor: Executor<Continuation<T>>,
     replies: VecDeque<(T, Reply)>,
     reservations: BTreeMap<u64, PendingReservation<T>>,
+    /// Whether [`Self::abandon_read`] was called in this turn.
+    has_abandoned_reads: bool,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
     /// Holds the operations of a request while it is submitted.
@@ -134,6 +138,7 @@ impl<T> ClientMachine<T> {
             executor: Executor::new(addresses, settings, &mut rng, now),
             replies: VecDeque::new(),
             reservations: BTreeMap::new(),
+            has_abandoned_reads: false,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
             buffer: Transaction::new(),
@@ -370,12 +375,15 @@ impl<T> ClientMachine<T> {
         self.check_new_cluster();
         self.executor.handle_timeouts();
         self.process_completions();
+        if std::mem::take(&mut self.has_abandoned_reads) {
+            self.end_abandoned_reads();
+        }
         self.get_deadline()
     }
 
     /// Returns the time at which the next turn is due.
     pub fn get_deadline(&self) -> Timestamp {
-        self.executor.get_deadline()
+        if self.has_abandoned_reads { self.executor.now } else { self.executor.get_deadline() }
     }
 
     /// Passes each pending action to `handle_output`.

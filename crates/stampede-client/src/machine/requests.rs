@@ -168,6 +168,10 @@ impl<C> RequestTable<C> {
         self.slots.len() - self.free_slots.len()
     }
 
+    pub fn iterate_continuations(&mut self) -> impl Iterator<Item = &mut C> {
+        self.slots.iter_mut().filter_map(|request| request.continuation.as_mut())
+    }
+
     pub fn get_slot_count(&self) -> usize {
         self.slots.len()
     }

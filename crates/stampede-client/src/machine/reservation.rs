@@ -41,6 +41,13 @@ impl<T> ClientMachine<T> {
         self.release_reservation(&mut transaction.0, &Transaction::new());
     }
 
+    /// Ends the waits of abandoned reads. Their transactions still release the reservations.
+    pub(super) fn remove_abandoned_reservations(&mut self) -> Vec<(T, InteractiveTransaction)> {
+        (self.reservations.extract_if(.., |_, pending| pending.transaction.0.has_abandoned_read()))
+            .map(|(_, pending)| (pending.token, pending.transaction))
+            .collect()
+    }
+
     /// Starts to reserve the rows of `reads`. `check_index` is the position of one that was outdated.
     pub(super) fn start_reservation(
         &mut self,

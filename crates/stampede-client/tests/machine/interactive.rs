@@ -253,3 +253,61 @@ fn discarded_transaction_releases_its_reservation() {
         matches!(release.get_body(), TransactionRequest::Reserve(reserve) if reserve.operations.is_empty())
     );
 }
+
+#[test]
+fn commit_neither_awaits_nor_validates_an_abandoned_read() {
+    let mut harness = Harness::new();
+    let transaction = begin_with_reads(&mut harness, TransactionOptions::default());
+    let (handle, mut reads) = (transaction.get_read_handle(), Transaction::new());
+    reads.get(("recommendations", "k"));
+    harness.machine.read(transaction, &reads, ());
+    let fetch = harness.take_request();
+    harness.machine.abandon_read(&handle);
+    let (mut transaction, event) = take_event(&mut harness);
+    assert!(matches!(event, InteractiveEvent::Read(Err(_))));
+    transaction.write(&create_write()).unwrap();
+    harness.machine.commit(transaction, ());
+    let commit = harness.take_request();
+    assert_eq!(commit.list_operations(), "check check_range update");
+    // Neither a late answer nor a late abandonment ends the commit.
+    harness.commit(&fetch, &execute_reads(&Rows::new(), reads.as_bytes()));
+    harness.machine.abandon_read(&handle);
+    harness.machine.finish_turn();
+    assert!(!harness.machine.has_completions());
+    harness.commit(&commit, &[]);
+    assert!(matches!(take_event(&mut harness).1, InteractiveEvent::Finished(Ok(_))));
+}
+
+#[test]
+fn read_is_abandoned_while_it_waits_for_a_reservation() {
+    let (mut harness, mut reads, mut write) =
+        (Harness::new(), Transaction::new(), Transaction::new());
+    reads.get(("t", "k"));
+    write.put(("t", "k"), &create_row(1));
+    let create_transaction = || InteractiveTransaction::new(TransactionOptions::default());
+    let send_commit = |harness: &mut Harness, transaction| {
+        let (mut transaction, _) =
+            run_read(harness, transaction, &Rows::new(), |reads| reads.get(("t", "k")));
+        transaction.write(&write).unwrap();
+        harness.machine.commit(transaction, ());
+        harness.take_request()
+    };
+    // A conflict makes the next transaction reserve the row at its first read.
+    let commit = send_commit(&mut harness, create_transaction());
+    harness.fail_condition(&commit, 0);
+    let reserve = harness.take_request();
+    harness.run_for(std::time::Duration::from_millis(10));
+    harness.commit(&reserve, &execute_reads(&Rows::new(), reads.as_bytes()));
+    let (transaction, _) = take_event(&mut harness);
+    let commit = send_commit(&mut harness, transaction);
+    harness.commit(&commit, &[]);
+    take_event(&mut harness);
+
+    let transaction = create_transaction();
+    let handle = transaction.get_read_handle();
+    harness.machine.read(transaction, &reads, ());
+    assert!(matches!(harness.take_request().get_body(), TransactionRequest::Reserve(_)));
+    harness.machine.abandon_read(&handle);
+    let (transaction, _) = take_event(&mut harness);
+    assert_eq!(send_commit(&mut harness, transaction).list_operations(), "check put");
+}

@@ -146,6 +146,10 @@ impl<C> Executor<C> {
         }
     }
 
+    pub fn iterate_continuations(&mut self) -> impl Iterator<Item = &mut C> {
+        self.requests.iterate_continuations()
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.requests.get_request_count()
     }
