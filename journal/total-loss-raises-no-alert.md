@@ -4,9 +4,10 @@
 
 **Cause.** `partitions{state}` counts copies, and none was left. No example rule used `ready`.
 
-**Fix.** Two rules: no server holds a copy, and a server stays unready. They were not run in Prometheus. The log still has no `ERROR` for this case.
+**Fix.** Two rules: no server holds a copy, and a server stays unready. They were not run in Prometheus.
+A member of a cluster that has neither a copy nor the route to any primary also logs the error for a lost quorum, for all partitions. One that waits for its images has routes.
 
-**Test.** `loss_of_all_copies_meets_an_example_alert`.
+**Tests.** `loss_of_all_copies_meets_an_example_alert`, and `servers_that_have_lost_all_copies_log_the_lost_quorum`, which failed before.
 
 **Failed attempts.** Counting members without a copy or a primary called 65 healthy partitions unavailable while they waited for their images, and such a count makes the log advise `recover`.
 Also requiring a route without a primary counted none of the lost partitions, because an empty server does not know which ones it had.

@@ -100,15 +100,29 @@ pub(crate) async fn forward_status_requests(state: Arc<ServerState>) {
     }
 }
 
-/// Logs an error while copies on this server have no primary.
+/// Counts the copies without a primary. A member of a cluster that has neither a copy nor a route, as
+/// after the loss of all copies, counts every partition.
+fn count_primaryless_partitions(state: &ServerState) -> u64 {
+    let iterate_statuses = || state.workers.iter().map(WorkerHandle::lock_status);
+    let is_empty = iterate_statuses().all(|status| {
+        status.published_at.is_some()
+            && status.core.replica_count == 0
+            && !status.core.has_routed_primary
+    });
+    match state.get_cluster() {
+        Some(cluster) if is_empty => cluster.partition_count.into(),
+        _ => iterate_statuses().map(|status| status.core.primaryless_count).sum(),
+    }
+}
+
+/// Logs an error while this server knows partitions without a primary.
 pub(crate) async fn report_lost_quorums(state: Arc<ServerState>) {
     let mut next_error_at = Instant::now() + QUORUM_LOSS_TIMEOUT;
     let mut is_reported = false;
     loop {
         state.request_status(MAX_STATUS_AGE);
         sleep(QUORUM_CHECK_INTERVAL).await;
-        let statuses = state.workers.iter().map(WorkerHandle::lock_status);
-        let partition_count: u64 = statuses.map(|status| status.core.primaryless_count).sum();
+        let partition_count = count_primaryless_partitions(&state);
         if partition_count == 0 {
             next_error_at = Instant::now() + QUORUM_LOSS_TIMEOUT;
             if std::mem::take(&mut is_reported) {

@@ -20,6 +20,8 @@ pub struct WorkerMetrics {
     pub primary_count: u64,
     /// The replicas that hold a copy and know no responsive primary.
     pub primaryless_count: u64,
+    /// Whether the routing table names the primary of any data partition.
+    pub has_routed_primary: bool,
     /// The primaries with fewer than three current members.
     pub degraded_count: u64,
     /// The rows of all copies.
@@ -70,6 +72,9 @@ impl Worker {
                 .map(Store::get_byte_count)
                 .sum::<usize>() as u64,
             suspected_peer_count: peers.iterate_suspected(self.environment.turn.now).count() as u64,
+            // The first route is that of the system partition.
+            has_routed_primary: (environment.view.routing.routes.iter().skip(1))
+                .any(|route| route.primary.is_some()),
             events: environment.turn.marks.get_counts().clone(),
             transactions: transaction::Counters {
                 shed_count: self.engine.statistics.counters.shed_count + self.admission.shed_count,

@@ -103,3 +103,17 @@ async fn status_without_a_planner_omits_a_removed_server() {
     assert_eq!(status.planner, None);
     assert_eq!(Vec::from_iter(status.servers.iter().map(|server| server.id.0)), [1, 2, 3]);
 }
+
+#[tokio::test]
+async fn servers_that_have_lost_all_copies_log_the_lost_quorum() {
+    let mut cluster = TestCluster::start_with(|options| {
+        options.server_count = 4;
+        options.server_arguments.push("--durability=memory".to_owned());
+    })
+    .await;
+    cluster.kill_all();
+    (0..4).for_each(|index| cluster.restart_server(index).unwrap());
+    let is_error = |line: &str| line.contains("ERROR") && line.contains("no quorum");
+    let has_error = |index| cluster.read_log_tail(index).lines().any(is_error);
+    wait_until("each server logs an error", async || (0..4).all(has_error)).await;
+}
