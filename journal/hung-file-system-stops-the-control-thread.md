@@ -8,4 +8,5 @@
 
 **Fix.** The sample runs on a blocking thread.
 
-**Test.** `servers_commit_while_statfs_hangs` blocks the call with a seccomp filter.
+**Test.** `servers_commit_while_statfs_hangs` blocks the call with a seccomp filter. It resumes only the first call of each main thread. A second call made
+the test itself hang, because a failed start waits until its servers have stopped. The test now has a timeout for the start, and names the process that hangs.

@@ -1,9 +1,15 @@
 //! Servers for which one system call hangs or is forbidden.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 use std::{fs, io};
 
 use crate::harness::{TestCluster, create_increment};
+use crate::slots::acquire_slot;
+
+/// Exceeds the timeout within [`TestCluster::start`], which then waits until its servers have stopped.
+/// A server whose main thread hangs never stops.
+const START_TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Gives `action` to each call of `system_call` by this thread and the processes that it starts.
 /// Returns the descriptor of the listener, if `flags` request one.
@@ -40,11 +46,16 @@ fn resume_startup_calls(listener: i32) {
             return;
         }
         let status = fs::read_to_string(format!("/proc/{}/status", call.pid)).unwrap_or_default();
-        if status.contains(&format!("\nTgid:\t{}\n", call.pid)) && resumed_ids.insert(call.pid) {
+        if !status.contains(&format!("\nTgid:\t{}\n", call.pid)) {
+            continue;
+        }
+        if resumed_ids.insert(call.pid) {
             let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
             let mut response = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
             // SAFETY: `response` has the type that the request reads.
             unsafe { libc::ioctl(listener, libc::SECCOMP_IOCTL_NOTIF_SEND, &raw mut response) };
+        } else {
+            eprintln!("the main thread of process {} hangs in its second call", call.pid);
         }
     }
 }
@@ -58,7 +69,11 @@ fn assert_cluster_commits(system_call: libc::c_long, action: u32, flags: libc::c
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            let cluster = TestCluster::start().await;
+            acquire_slot().await;
+            let result = tokio::time::timeout(START_TIMEOUT, TestCluster::start()).await;
+            let cluster = result.unwrap_or_else(|_| {
+                panic!("no start within {START_TIMEOUT:?} with system_call={system_call} filtered")
+            });
             cluster.connect().await.execute(&create_increment("key")).await.unwrap();
         });
     });
