@@ -12,7 +12,7 @@ Traces of the writer showed three causes.
 
 With the first fix alone, a server still could not start in at least 2 of 76 clusters. With all three that happened in none of 99, but in one a server [stayed unready](full-disk-copy-never-catches-up.md).
 
-**Cost.** Writes to a server's primaries wait while it compacts its log. If the disk hangs just then, they wait until `--disk-timeout-ms`.
+**Cost.** Writes to a server's primaries wait while it compacts its log. After 500 ms they [hand their roles over](compaction-blocks-primaries.md).
 
 **Open.** Neither expected failure of [a full directory](overload-fills-the-disk.md#a-directory-that-is-already-full) has one of these causes. A compaction returns space to the file system before it reuses it,
 so a program that keeps writing can take it, and a directory without a free block has nowhere to write the first fragment.

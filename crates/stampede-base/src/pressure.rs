@@ -49,6 +49,9 @@ pub struct LogPressure {
     pub is_space_low: bool,
     /// Whether the running checkpoint cycle needs all remaining space.
     pub is_space_exhausted: bool,
+    /// Whether the log has stalled without credit while it reclaims space. A primary whose transactions
+    /// wait then hands its role over.
+    pub is_blocked: bool,
 }
 
 impl Default for LogPressure {
@@ -65,6 +68,7 @@ impl LogPressure {
             | u64::from(self.has_backlog) << 33
             | u64::from(self.is_space_low) << 34
             | u64::from(self.is_space_exhausted) << 35
+            | u64::from(self.is_blocked) << 36
     }
 
     /// Inverts [`Self::to_bits`].
@@ -77,6 +81,7 @@ impl LogPressure {
             has_backlog: is_set(33),
             is_space_low: is_set(34),
             is_space_exhausted: is_set(35),
+            is_blocked: is_set(36),
         }
     }
 }

@@ -454,6 +454,14 @@ impl Replica {
         }
     }
 
+    /// Like [`Self::hand_over_to_any_member`], if both other members can commit without this one.
+    #[cold]
+    pub fn hand_over_for_slow_disk(&mut self, context: &mut Context<'_>) {
+        if let Some(primary) = self.consensus.get_primary_mut() {
+            primary.hand_over_for_slow_disk(&self.copy.log, context.get_view());
+        }
+    }
+
     /// Asks the primary whether this server may stop. Only the primary knows which members lag.
     pub fn send_stop_query(&self, context: &mut Context<'_>) {
         if let Some(Member { server, .. }) = self.consensus.get_followed_primary() {

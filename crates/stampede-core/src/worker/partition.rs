@@ -207,6 +207,11 @@ impl Partition {
     pub(super) fn run_job(&mut self, job: Job, environment: &mut Environment, engine: &mut Engine) {
         if let Some(partition) = self.borrow_serving(environment, engine) {
             engine.run_job(partition, job);
+            // A job belongs to a transaction that has waited. Other primaries keep serving reads, because
+            // an election would not end while the disks of the followers are blocked too.
+            if environment.turn.pressure.log.is_blocked {
+                self.replica.hand_over_for_slow_disk(&mut environment.borrow_context());
+            }
         }
     }
 

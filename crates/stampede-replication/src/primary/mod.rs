@@ -510,6 +510,13 @@ impl Primary {
         }
     }
 
+    /// Starts a handover, unless one runs or the quorum needs the disk of this server anyway.
+    pub fn hand_over_for_slow_disk(&mut self, log: &ReplicatedLog, view: View<'_>) {
+        if self.handover.is_none() && self.get_complete_membership(log, view).is_some() {
+            self.hand_over_to_any_member(log, view);
+        }
+    }
+
     /// Panics unless the indexes and the rounds of the log, the followers and the outputs are in order.
     pub fn check_invariants(&self, copy: &LocalCopy, own_member: Member) {
         let log = &copy.log;
@@ -669,10 +676,8 @@ impl Primary {
         // Writes would soon wait for the backlog of this disk, although the followers' disks keep up.
         if detector.check_disk_lag(self.tracker.durable_index, self.completed.index, context.turn)
             && context.turn.pressure.log.is_congested
-            && self.handover.is_none()
-            && self.get_complete_membership(log, context.get_view()).is_some()
         {
-            self.hand_over_to_any_member(log, context.get_view());
+            self.hand_over_for_slow_disk(log, context.get_view());
         }
     }
 

@@ -186,11 +186,12 @@ impl<F: FileSystem> DiskQueue<F> {
     /// followers commit without it. A log that reclaims space does, because its cycle needs that space.
     pub fn get_pressure(&self) -> LogPressure {
         let mut pressure = LogPressure::from_bits(self.pressure_bits.load(Ordering::Relaxed));
-        if !self.is_reclaiming_space.load(Ordering::Acquire)
-            && self.is_stalled.load(Ordering::Relaxed)
-        {
+        let is_reclaiming_space = self.is_reclaiming_space.load(Ordering::Acquire);
+        let is_stalled = self.is_stalled.load(Ordering::Relaxed);
+        if is_stalled && !is_reclaiming_space {
             pressure.credit_bytes = u32::MAX;
         }
+        pressure.is_blocked = is_stalled && pressure.credit_bytes == 0;
         pressure
     }
 

@@ -124,6 +124,18 @@ fn stalled_log_limits_the_primaries_only_while_it_can_reclaim_space() {
 }
 
 #[test]
+fn log_is_blocked_only_while_it_stalls_in_a_compaction() {
+    let queue = create_full_queue();
+    run_maintenance_step(&queue);
+    for is_stalled in [false, true] {
+        queue.is_stalled.store(is_stalled, Ordering::Relaxed);
+        assert_eq!(queue.get_pressure().is_blocked, is_stalled);
+    }
+    (0..15).for_each(|_| _ = run_maintenance_step(&queue));
+    assert!(!queue.get_pressure().is_blocked);
+}
+
+#[test]
 fn maintenance_is_delayed_only_after_a_failure() {
     let queue = create_full_queue();
     for is_ok in [false, true, false, true] {

@@ -125,6 +125,8 @@ pub(super) struct DiskThread {
     pub timer: Timer,
     /// Added to the time of each group commit.
     pub sync_delay: Duration,
+    /// See [`LogPressure::is_blocked`].
+    pub is_blocked: bool,
     worker_count: u16,
     max_sync_latency: Duration,
     byte_cost: Duration,
@@ -149,6 +151,7 @@ impl DiskThread {
             log,
             timer,
             sync_delay: Duration::ZERO,
+            is_blocked: false,
             worker_count,
             max_sync_latency: options.max_sync_latency,
             byte_cost: options.disk_byte_cost,
@@ -177,7 +180,11 @@ impl DiskThread {
     }
 
     pub fn compute_pressure(&self) -> LogPressure {
-        self.log.compute_pressure(self.queued_bytes)
+        let mut pressure = self.log.compute_pressure(self.queued_bytes);
+        if self.is_blocked {
+            (pressure.credit_bytes, pressure.is_congested, pressure.is_blocked) = (0, true, true);
+        }
+        pressure
     }
 
     /// Passes the disk limit and the size of the data of `workers` to the log, if that is due.
@@ -206,7 +213,7 @@ impl DiskThread {
         scheduler: &mut Scheduler,
     ) -> Vec<(usize, SyncReport)> {
         let mut reports = Vec::new();
-        if is_stalled || self.perform_requests().is_err() {
+        if is_stalled || self.is_blocked || self.perform_requests().is_err() {
             self.timer.set_deadline(scheduler.now + RETRY_DELAY, scheduler);
             return reports;
         }

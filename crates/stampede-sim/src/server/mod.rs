@@ -240,6 +240,10 @@ impl Process {
         self.disk_thread.sync_delay = delay;
     }
 
+    pub fn set_log_blocked(&mut self, is_blocked: bool) {
+        self.disk_thread.is_blocked = is_blocked;
+    }
+
     pub fn set_max_log_bytes(&mut self, max_log_bytes: u64) {
         self.threads.iter_mut().for_each(|thread| thread.worker.set_max_log_bytes(max_log_bytes));
     }

@@ -223,6 +223,7 @@ impl Simulation {
         for server in self.list_servers() {
             self.set_disk_condition(server, DiskCondition::Healthy);
             self.set_sync_delay(server, Duration::ZERO);
+            self.set_log_blocked(server, false);
             self.set_out_of_memory(server, false);
             self.resume_server(server);
             self.start_server(server);
@@ -241,6 +242,11 @@ impl Simulation {
     /// Adds `delay` to each group commit that the running process of `server` starts.
     pub fn set_sync_delay(&mut self, server: ServerId, delay: Duration) {
         self.update_process(server, |process| process.set_sync_delay(delay));
+    }
+
+    /// Stalls the log of the running process of `server` without credit, as a long compaction does.
+    pub fn set_log_blocked(&mut self, server: ServerId, is_blocked: bool) {
+        self.update_process(server, |process| process.set_log_blocked(is_blocked));
     }
 
     /// Copies the data directory of `server`, for [`DiskDamage::RollBack`].

@@ -37,6 +37,8 @@ impl<F: FileSystem> WalWriter<F> {
             is_space_low: self.is_space_low() || self.is_cycle_overdue(),
             is_space_exhausted: self.is_checkpointing()
                 && self.compute_free_bytes(SpaceUsage::Fetches) <= queued_bytes,
+            // Only the driver can detect a stall.
+            is_blocked: false,
         }
     }
 

@@ -64,3 +64,50 @@ fn primary_hands_over_before_the_backlog_of_its_disk_delays_writes() {
     }
     simulation.audit();
 }
+
+#[test]
+fn commits_continue_while_one_log_is_blocked() {
+    for server in (1..=3).map(ServerId) {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        // The disk has every entry, so its lag causes no handover.
+        simulation.run_for(to_millis(1000));
+        simulation.set_log_blocked(server, true);
+        let gap = simulation.measure_commit_gap(0, to_millis(5000));
+        assert!(gap < to_millis(200), "commits paused for {gap:?} beside server {server}");
+        simulation.audit();
+    }
+}
+
+#[test]
+fn blocked_logs_of_a_quorum_serve_reads_and_commit_a_waiting_write_once() {
+    for blocked_count in [2, 3] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        simulation.execute(0, &create_transfer(&simulation)).unwrap();
+        simulation.run_for(to_millis(1000));
+        let servers = simulation.get_members(HOME)[..blocked_count].to_vec();
+        servers.iter().for_each(|&server| simulation.set_log_blocked(server, true));
+        assert_eq!(read_balances(&mut simulation), [1, 1]);
+        let ticket = simulation.start_transaction(0, &create_deposit(&simulation, &[HOME]));
+        simulation.run_for(to_millis(800));
+        assert!(!simulation.has_reply(ticket));
+        assert!(simulation.read_row((TABLE, &simulation.find_key(PARTICIPANT))).is_some());
+        servers.iter().for_each(|&server| simulation.set_log_blocked(server, false));
+        simulation.wait_for_transaction(ticket).unwrap();
+        assert_eq!(read_balances(&mut simulation), [2, 1]);
+        simulation.audit();
+    }
+}
+
+#[test]
+fn crashes_during_the_handovers_of_blocked_logs_lose_no_commit() {
+    for seed in 0..18 {
+        let mut simulation = create_loaded_cluster(Options::new(seed, 3));
+        let servers = simulation.list_servers();
+        for &server in &servers[..=seed as usize % 3] {
+            simulation.set_log_blocked(server, true);
+        }
+        simulation.run_for(to_millis(seed * seed));
+        servers.iter().for_each(|&server| simulation.cut_power(server));
+        simulation.audit();
+    }
+}
