@@ -301,8 +301,13 @@ impl<F: FileSystem> WalWriter<F> {
             FileChange::NextSegment { entry, .. } => {
                 if self.options.is_durable && result.as_ref().is_err_and(WalError::is_out_of_space)
                 {
-                    self.segments.record_space_failure();
-                    self.is_manifest_stale |= self.segments.is_exhausted();
+                    if self.segments.has_spare_file_for(&entry) {
+                        // A checkpoint has freed it meanwhile, and the next preparation takes it.
+                        result = Ok(None);
+                    } else {
+                        self.segments.record_space_failure();
+                        self.is_manifest_stale |= self.segments.is_exhausted();
+                    }
                 }
                 self.segments
                     .finish_preparation(entry, result.as_mut().ok().and_then(Option::take));

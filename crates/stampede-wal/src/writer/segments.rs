@@ -211,6 +211,11 @@ impl<F: FileSystem> SegmentManager<F> {
         entry
     }
 
+    /// Returns whether a spare file can replace the file that the preparation of `entry` had to create.
+    pub(super) fn has_spare_file_for(&self, entry: &SegmentEntry) -> bool {
+        self.uncreated_file_number == Some(entry.file_number) && !self.spare_file_numbers.is_empty()
+    }
+
     /// Records that the file system had no space for the next segment.
     pub(super) fn record_space_failure(&mut self) {
         self.space_failure_count += u32::from(self.is_exhausted());

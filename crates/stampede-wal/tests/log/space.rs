@@ -3,8 +3,8 @@
 use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
-    DiskBatch, EncodedBatch, LogOptions, MemoryFileSystem, Recovery, SpaceSample, SyncReport,
-    WalWriter,
+    DiskBatch, EncodedBatch, LogOptions, Maintenance, MemoryFileSystem, Recovery, SpaceSample,
+    SyncReport, WalWriter,
 };
 
 use crate::support::*;
@@ -128,6 +128,72 @@ fn log_whose_segments_fill_the_file_system_starts() {
     while can_write(&mut log) {}
     let (mut log, _) = open_log(disk, create_options(true, 2)).unwrap();
     assert!(can_write(&mut log), "no space after the start");
+}
+
+/// Frees a file while the allocation of another is pending, and then fills the active segment. Returns the
+/// log, that allocation, and the numbers of the durable batches. One more batch waits.
+fn create_log_with_pending_allocation(
+    disk: &MemoryFileSystem,
+) -> (WalWriter<MemoryFileSystem>, Maintenance<MemoryFileSystem>, Vec<u64>) {
+    let (mut log, mut number) = (write_batches(disk.clone(), true, 1), 1);
+    let mut is_in_first_segment = || {
+        number += 1;
+        sync_batch(&mut log, create_batch(number)).segment_number == 0
+    };
+    while is_in_first_segment() {}
+    let first_number = number;
+    disk.set_out_of_space(true);
+    let mut write_batch = |log: &mut WalWriter<MemoryFileSystem>, checkpoints| {
+        number += 1;
+        append_batch(log, DiskBatch { checkpoints, ..create_batch(number) });
+        if let Some(mut request) = log.poll_write() {
+            let result = request.write_blocking();
+            log.handle_completion(request, result).unwrap();
+        }
+    };
+    while !log.needs_maintenance() {
+        write_batch(&mut log, Vec::new());
+    }
+    let allocation = log.poll_maintenance().unwrap();
+    let partitions = (0..PARTITION_TOTAL).map(PartitionId::from_index);
+    write_batch(&mut log, partitions.map(|partition| (partition, 1)).collect());
+    while !log.is_blocked() {
+        write_batch(&mut log, Vec::new());
+    }
+    (log, allocation, Vec::from_iter(first_number..number))
+}
+
+#[test]
+fn file_that_is_freed_during_a_failed_allocation_prevents_the_truncation() {
+    let disk = MemoryFileSystem::new(0);
+    let (mut log, allocation, _) = create_log_with_pending_allocation(&disk);
+    let byte_count = disk.get_byte_count();
+    let result = log.handle_maintenance(allocation.change_files());
+    assert!(log.poll_write().is_none(), "the allocation has succeeded");
+    log.flush_blocking().unwrap();
+    assert!(disk.get_byte_count() >= byte_count, "the log has given up a part of its reserve");
+    result.unwrap();
+}
+
+#[test]
+fn power_cut_after_a_failed_allocation_loses_no_batch() {
+    for operation_count in 0..60 {
+        for inject_failure in [MemoryFileSystem::fail_after, MemoryFileSystem::fail_once_after] {
+            let disk = MemoryFileSystem::new(operation_count);
+            let (mut log, allocation, mut expected) = create_log_with_pending_allocation(&disk);
+            inject_failure(&disk, operation_count);
+            log.handle_maintenance(allocation.change_files()).ok();
+            if (0..3).any(|_| log.flush_blocking().is_ok()) {
+                expected.push(expected.last().unwrap() + 1);
+            }
+            disk.lose_power();
+            let numbers = read_numbers(&disk, true).unwrap();
+            assert!(
+                expected.iter().all(|number| numbers.contains(number)),
+                "operation_count={operation_count}: {numbers:?} lacks some of {expected:?}"
+            );
+        }
+    }
 }
 
 #[test]
