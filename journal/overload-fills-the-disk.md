@@ -85,7 +85,16 @@ was taken. After a restart the writer did not know which files were short, so it
 **Open.** With 56 MB of data on full file systems, 200 writers whose transactions log 14 MB caused write errors in all five runs of a model developer. A copy then lagged for 3 s to over 25 s,
 and once a server exited. Transactions of 1 MB caused none.
 
-**Probable cause.** Any credit admits a whole transaction, and so does each partition without uncommitted entries. A checkpoint writes such an entry twice more, so a few exceed the margin of a cycle.
+Traces of the failed allocations showed three causes.
+
+| Cause | State |
+|---|---|
+| A batch exceeds a segment, so no spare file holds it. The end of a checkpoint repeats the partition's uncommitted entries, here three of 14 MB, and a start needs them in the same batch. This was the first error on six of six servers | Open. A fix needs a batch that spans segments, which changes the format |
+| Any credit admits a whole transaction, and so does each partition without uncommitted entries. A checkpoint writes such an entry twice more, and each leaves the end of a segment unused, so a few exceed the margin of a cycle | Open |
+| An allocation failed after a checkpoint had freed files | [Fixed](failed-allocation-ignores-freed-files.md) |
 
 **Failed attempts.** While space is low, large writes waited whenever the uncommitted bytes exceeded the credit: in one variant for all partitions, in another only for those with uncommitted entries.
 Both still had write errors in two of two runs, and the first lets a partition without a quorum stop the others.
+
+A third attempt deferred large writes while space was low and their partition had 4 MiB uncommitted, and added no checkpoint part to a batch of 8 MiB. With 14 MB, 2 of 5 runs still had write errors,
+and with 7 MB 0 of 4. Checkpoints still ended with three uncommitted entries, which a primary admits while its own space is not low. It was not kept, because a load that fills every batch would stop the checkpoints.
