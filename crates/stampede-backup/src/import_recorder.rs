@@ -25,16 +25,23 @@ pub struct ImportRecorder {
     has_recorded_loss: bool,
     /// Whether the cluster had no committed key.
     is_unused: bool,
+    /// Whether an earlier call found a changed row.
+    has_found_change: bool,
 }
 
 impl ImportRecorder {
     /// Must precede the writing of `puts`. `is_export` says that the file has the form of an export.
+    /// `is_stream` says that `puts` may hold commits from after the previous call, as those of a pipe can.
     pub async fn record_rows(
         &mut self,
         client: &Client,
         puts: &Transaction,
         is_export: bool,
+        is_stream: bool,
     ) -> Result<(), BackupError> {
+        if is_stream && self.has_found_change {
+            (self.has_recorded_loss, self.has_checked_keys) = (false, !self.is_unused);
+        }
         if self.has_recorded_loss || self.has_checked_keys && !is_export {
             return Ok(());
         }
@@ -45,7 +52,7 @@ impl ImportRecorder {
             self.is_unused = !self.has_checked_keys;
         }
         if self.has_checked_keys && !is_export
-            || !has_changed_rows(client, puts, partition_count).await
+            || !(self.has_found_change || has_changed_rows(client, puts, partition_count).await)
         {
             return Ok(());
         }
@@ -55,7 +62,12 @@ impl ImportRecorder {
             // An application that has committed no key here may have sent its requests elsewhere.
             call_primaries(client, partitions, TransactionRequest::RecordImport).await?;
         }
-        *self = Self { has_checked_keys: true, has_recorded_loss: is_export, ..*self };
+        *self = Self {
+            has_checked_keys: true,
+            has_recorded_loss: is_export,
+            has_found_change: true,
+            ..*self
+        };
         Ok(())
     }
 }

@@ -250,7 +250,49 @@ async fn import_of_unchanged_large_rows_expires_no_key() {
         client.execute_until_settled(&put, Default::default()).await.unwrap();
         puts.append(&put);
     }
-    stampede_backup::ImportRecorder::default().record_rows(&client, &puts, true).await.unwrap();
+    stampede_backup::ImportRecorder::default()
+        .record_rows(&client, &puts, true, false)
+        .await
+        .unwrap();
     let status = get_status(&client, "payment", sent_at).await;
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+}
+
+#[tokio::test]
+async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
+    use tokio::io::AsyncWriteExt;
+
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    // A line of this size is imported without waiting for the next.
+    let row = serde_json::json!({"padding": "x".repeat(300_000)});
+    for (table, version) in [("plain", ""), ("exported", r#", "version": 1"#)] {
+        let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
+        command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
+        let mut child =
+            command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let mut input = child.stdin.take().unwrap();
+        let mut write_line = async |key: &str| {
+            let line = format!(
+                "{{\"table\": \"{table}\", \"key\": \"{key}\", \"row\": {row}{version}}}\n"
+            );
+            input.write_all(line.as_bytes()).await.unwrap();
+        };
+        wait_until("the first row is imported", async || {
+            write_line("first").await;
+            client.get((table, "first")).await.unwrap().is_some()
+        })
+        .await;
+        wait_until("the covered period reaches a second", async || {
+            let status = get_status(&client, "undated", None).await;
+            matches!(status, Status::Expired { covered_period: Some(period) } if period.as_secs() >= 1)
+        })
+        .await;
+        let sent_at = Some(Instant::now());
+        write_line("paid").await;
+        drop(input);
+        assert!(child.wait().await.unwrap().success());
+        let status = get_status(&client, table, sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{table}: {status:?}");
+    }
 }

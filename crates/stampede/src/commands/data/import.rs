@@ -135,7 +135,7 @@ async fn load_rows(
     client: &Client,
     loader: &mut Loader,
 ) -> anyhow::Result<KeyCounts> {
-    let path = source.path.clone();
+    let (path, is_spooled) = (source.path.clone(), source.spool_file.is_some());
     let read_file_id =
         || ExportFileId::from_metadata(&path.metadata().ok().filter(|_| path != *"-")?);
     let (file_id, mut is_recorded) = (read_file_id(), None);
@@ -164,8 +164,11 @@ async fn load_rows(
             is_recorded = Some(file_id.is_recorded(client).await.unwrap_or(false));
         }
         // The file may change during the import.
-        let is_own_export = is_recorded == Some(true) && file_id == read_file_id();
-        if !is_own_export && let Err(error) = recorder.record_rows(client, &chunk, is_export).await
+        let is_unchanged = file_id.is_some() && file_id == read_file_id();
+        let is_own_export = is_recorded == Some(true) && is_unchanged;
+        let is_stream = !is_unchanged && !is_spooled;
+        if !is_own_export
+            && let Err(error) = recorder.record_rows(client, &chunk, is_export, is_stream).await
         {
             client.check_server_release("an import").await?;
             if !matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable())
