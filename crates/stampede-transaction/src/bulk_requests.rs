@@ -31,7 +31,7 @@ pub(crate) fn handle_table_scan(
 ) -> Result<(), Error> {
     check_capacity(context)?;
     let mut reader = PageReader::new(request, context.get_clock_ms())?;
-    let result = reader.read_page(&mut context.primary, context.locks);
+    let result = reader.read_page(context);
     context.policies.budget.charge_work(reader.examined_bytes);
     hold_result(context, caller, result);
     Ok(())

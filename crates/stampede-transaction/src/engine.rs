@@ -136,6 +136,7 @@ impl Engine {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         key_coverage::record_history_start(&mut context);
         context.finish_entry();
+        context.service.attach_index = context.primary.get_next_index();
         participant.recover_intents(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);

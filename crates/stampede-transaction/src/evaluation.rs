@@ -62,6 +62,10 @@ pub(crate) fn evaluate_operations<'a>(
             context.record_mark(Mark::LargeExecutionDeferred);
             break;
         }
+        let is_scanned = context.service.ordering_request.is_active(context.now);
+        if is_scanned || context.service.feeds.is_some() {
+            execution.order_additions(|group| is_scanned || context.service.feeds.has_group(group));
+        }
         if !execution.overdue_rows.is_empty() {
             context.charge_execution(execution);
             delete_overdue_rows(context, execution, requester);

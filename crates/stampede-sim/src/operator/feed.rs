@@ -8,7 +8,7 @@ use stampede_protocol::feed::{
     QueuedChange, ReadOptions,
 };
 use stampede_protocol::frame::{decode, decode_next, encode};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_protocol::{Row, RowRef};
 
@@ -24,6 +24,8 @@ pub struct FeedContent {
     pub rows: Vec<Option<Row>>,
     /// The version of each change.
     pub versions: Vec<u64>,
+    /// The transaction of each change.
+    pub transaction_ids: Vec<Option<TransactionId>>,
     /// The number of changes that were dropped.
     pub lost_count: u64,
 }
@@ -68,6 +70,7 @@ pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &st
                 decode_next(&mut page.changes).expect("the change is valid");
             content.positions.push(position);
             content.versions.push(change.version);
+            content.transaction_ids.push(change.transaction_id);
             content.rows.push(change.row.map(|row| RowRef::from_trusted_bytes(row).to_row()));
         }
     }

@@ -8,6 +8,7 @@ use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{Backup, Capture, RestoreStream, recover_partition};
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 
+mod additions;
 mod feeds;
 mod forced_elections;
 mod restores;

@@ -24,6 +24,8 @@ pub(super) struct LatestAddition {
     deltas: SmallVec<[(SmallVec<[u8; 16]>, i64); 1]>,
     /// The first claim since the addition last differed from the one before.
     first_claim_number: ClaimNumber,
+    /// The first claim since the row last had no pending addition.
+    pub overlap_start: ClaimNumber,
 }
 
 impl LatestAddition {
@@ -31,14 +33,20 @@ impl LatestAddition {
     /// differs from the last one.
     #[inline]
     pub fn record_fields(&mut self, fields: &[FieldClaim], next_number: ClaimNumber) -> bool {
-        let mut deltas = self.deltas.iter();
-        let is_equal = iterate_deltas(fields).all(|(field, delta)| {
-            deltas.next().is_some_and(|last| last.1 == delta && is_same_name(&last.0, field))
-        }) && deltas.next().is_none();
+        let is_equal = self.matches_fields(fields);
         if !is_equal {
             self.replace_fields(fields, next_number);
         }
         !is_equal
+    }
+
+    /// Returns whether `fields` add the same amounts as the latest addition.
+    #[inline]
+    pub fn matches_fields(&self, fields: &[FieldClaim]) -> bool {
+        let mut deltas = self.deltas.iter();
+        iterate_deltas(fields).all(|(field, delta)| {
+            deltas.next().is_some_and(|last| last.1 == delta && is_same_name(&last.0, field))
+        }) && deltas.next().is_none()
     }
 
     /// Returns whether all additions from the claim `number` on are equal.

@@ -1,4 +1,4 @@
-//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14, R20).
+//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14, R20, R23).
 //!
 //! All of it is derived state. A new primary rebuilds its part from the replicated intents.
 
@@ -84,11 +84,13 @@ impl LockManager {
                     row_lock = Some(id);
                 }
                 verdict = verdict.max(lock.test_mode(access.mode, &requester));
-                if !lock.can_admit_fields(access.get_escrow_fields(), is_failure) {
+                if !lock.can_admit_fields(access, is_failure) {
                     verdict = verdict.max(lock.test_holders(Mode::Write, &requester));
                 }
             });
             if let Some(id) = row_lock.filter(|_| access.mode == Mode::Add)
+                // Such an addition equals the pending ones, or is not applied.
+                && !(access.is_ordered && self.table[id].has_pending_additions())
                 && (self.table[id].addition)
                     .record_fields(access.get_escrow_fields(), self.holders.next_number)
                 && self.table[id].has_blocked_waiter(WaiterClass::PASSIVE)
@@ -111,6 +113,15 @@ impl LockManager {
             is_free &= self.table[id].test_holders(access.mode, requester) == Verdict::Free;
         });
         is_free
+    }
+
+    /// Returns whether the row of `access` may have a value that the serial order does not contain.
+    pub fn has_mixed_additions(&self, access: &Access, requester: &Requester) -> bool {
+        let (group, extent) = requester.locate_access(access);
+        let mut is_found = false;
+        self.table
+            .visit_extent(group, extent, |id| is_found |= self.table[id].has_mixed_additions());
+        is_found
     }
 
     /// Returns whether a reservation that is older than `requester` is held or queued for the row of
@@ -201,8 +212,7 @@ impl LockManager {
         let create_demand = |access: &Access| {
             let (group, extent) = requester.locate_access(access);
             let lock = self.table.add_user(group, extent);
-            let fields = access.get_escrow_fields();
-            let awaits_escrow = !self.table[lock].can_admit_fields(fields, execution.has_failed());
+            let awaits_escrow = !self.table[lock].can_admit_fields(access, execution.has_failed());
             // The holder is likely to create the field. As writers, its waiters would take turns.
             let will_add = access.creates_field
                 && access.mode == Mode::Write
@@ -231,7 +241,7 @@ impl LockManager {
         let (group, extent) = requester.locate_access(get_single_read(execution)?);
         let id = self.table.add_user(group, extent);
         let lock = &self.table[id];
-        if lock.holder_counts[Mode::Add as usize] == 0
+        if !lock.has_pending_additions()
             || !lock.addition.is_unchanged_since(lock.oldest_claim_number)
         {
             self.table.remove_user(id);

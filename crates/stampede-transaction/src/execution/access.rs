@@ -57,6 +57,8 @@ pub(crate) struct Access<'a> {
     pub stored_length: u32,
     /// Whether it is an addition that locks the row only because it creates its field.
     pub creates_field: bool,
+    /// Whether it is an addition that shares the row only with equal ones (R23).
+    pub is_ordered: bool,
     /// Whether a result holds the version of the staged row.
     pub(super) is_version_reported: bool,
     /// Whether additions are logged as the after-image of the row.
@@ -76,6 +78,7 @@ impl<'a> Access<'a> {
             staged: Staged::Unchanged,
             stored_length: 0,
             creates_field: false,
+            is_ordered: false,
             is_version_reported: false,
             logs_after_image: false,
         }

@@ -27,6 +27,7 @@ use crate::concurrency::LockManager;
 use crate::feed::{FeedSlot, Feeds};
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::records::read_metadata;
+use crate::table_scan::OrderingRequest;
 
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
 pub(crate) const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
@@ -95,6 +96,9 @@ pub struct PartitionService {
     /// Most messages read only the fields before this one.
     pub(crate) interactive: Option<Box<InteractiveState>>,
     pub(crate) key_history: KeyHistory,
+    /// The next log index when the partition was attached. Earlier intents were recovered.
+    pub(crate) attach_index: LogIndex,
+    pub(crate) ordering_request: OrderingRequest,
     /// Indexed by timer.
     deadlines: [Timestamp; Timer::ALL.len()],
 }
@@ -126,6 +130,8 @@ impl PartitionService {
             outcomes: Outcomes::new(primary),
             interactive: None,
             key_history: read_metadata(primary.get_state(), KEY_HISTORY_GROUP).unwrap_or_default(),
+            attach_index: 0,
+            ordering_request: OrderingRequest::default(),
             deadlines: [now; _],
         }
     }

@@ -1,4 +1,4 @@
-//! One page of a table scan. It takes no lock, and so delays no transaction beyond its own duration.
+//! One page of a table scan. It takes no lock, and delays only different [`additions`] to one row.
 //!
 //! Each copy has its own hash order. The cursor holds a position in each order that the scan has used,
 //! so after a change of primary the scan starts another pass and skips the rows that it has returned.
@@ -6,6 +6,7 @@
 //! Ascending inserts into one group could outpace a pass forever. A scan that meets a newer row in its
 //! current group therefore also reads that group from its end, until the two directions meet.
 
+mod additions;
 mod filter;
 mod orders;
 
@@ -23,14 +24,15 @@ use stampede_protocol::table_scan::{
     PageRow, PartitionPage, TableScanRequest, decode_scan_check, encode_table_prefix,
 };
 use stampede_protocol::transaction::StoredRow;
-use stampede_replication::PrimaryHandle;
 use stampede_store::{Cursor, Key, PassOrder, Record, Store};
 
+pub(crate) use self::additions::OrderingRequest;
 use self::filter::RowFilter;
 use self::orders::MAX_ORDER_COUNT;
 pub(crate) use self::orders::ScanOrders;
 use crate::claims::Mode;
 use crate::concurrency::{LockManager, Requester};
+use crate::context::Context;
 use crate::execution::Access;
 
 /// The bytes that one page may examine.
@@ -108,6 +110,13 @@ impl<'a> ScanCursor<'a> {
     }
 }
 
+/// The locks on the rows of `store`.
+struct RowLocks<'a> {
+    manager: &'a LockManager,
+    store: &'a Store,
+    requester: Requester,
+}
+
 /// Reads one page.
 pub(crate) struct PageReader<'a> {
     check: Operation<'a>,
@@ -116,6 +125,8 @@ pub(crate) struct PageReader<'a> {
     clock_ms: u64,
     /// Concatenated [`PageRow`]s.
     rows: Vec<u8>,
+    /// Whether a visited row has different pending additions, which makes the page void.
+    has_mixed_row: bool,
     /// The work so far.
     pub examined_bytes: usize,
 }
@@ -124,39 +135,44 @@ impl<'a> PageReader<'a> {
     pub fn new(request: &TableScanRequest<'a>, clock_ms: u64) -> Result<Self, Error> {
         let check = decode_scan_check(request.check)?;
         let (filter, cursor) = (RowFilter::new(&check), request.cursor);
-        Ok(Self { check, filter, cursor, clock_ms, rows: Vec::new(), examined_bytes: 0 })
+        Ok(Self {
+            check,
+            filter,
+            cursor,
+            clock_ms,
+            rows: Vec::new(),
+            has_mixed_row: false,
+            examined_bytes: 0,
+        })
     }
 
     /// Returns the encoded [`PartitionPage`].
-    pub fn read_page(
-        &mut self,
-        primary: &mut PrimaryHandle,
-        locks: &LockManager,
-    ) -> Result<Vec<u8>, Error> {
+    pub fn read_page(&mut self, context: &mut Context) -> Result<Vec<u8>, Error> {
+        let primary = &mut context.primary;
         let mut cursor = ScanCursor::decode(self.cursor, primary.get_next_index())?;
         let state = primary.get_state();
-        if state.get_intents().iterate().next().is_some_and(|(index, _)| index < cursor.start_index)
-        {
+        // The locks do not show which additions have passed a recovered intent.
+        let awaited_index = cursor.start_index.max(context.service.attach_index);
+        if state.get_intents().iterate().next().is_some_and(|(index, _)| index < awaited_index) {
             return Ok(encode_page(&[], Some(&cursor), true));
         }
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
         let requester = Requester { partition: primary.get_partition(), ..Requester::default() };
-        // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
-        let is_locked = |key: Key| {
-            !locks.is_row_free(
-                &Access::new(key, store.hash_group(key.group), Mode::Guard),
-                &requester,
-            )
-        };
+        let locks = &RowLocks { manager: context.locks, store, requester };
         let (order, mut positions) = (store.get_pass_order(), cursor.resolve_positions(&orders)?);
         let own_position = positions.extract_if(.., |(other, _)| *other == order).next();
         let mut pass = own_position.map_or_else(Cursor::default, |(_, position)| {
             let group_end =
-                self.read_group_end(store, position, cursor.start_index, &positions, is_locked);
+                self.read_group_end(store, position, cursor.start_index, &positions, locks);
             Cursor::from_last_key(position.get_key()).with_group_end(group_end)
         });
-        let Some([group, sort_key]) = &self.read_rows(store, &mut pass, &positions, is_locked)
-        else {
+        let last_key = self.read_rows(store, &mut pass, &positions, locks);
+        let request = &mut context.service.ordering_request;
+        request.record_page(cursor.start_index, self.has_mixed_row, context.now);
+        if self.has_mixed_row {
+            return Ok(encode_page(&[], Some(&cursor), true));
+        }
+        let Some([group, sort_key]) = &last_key else {
             return Ok(encode_page(&self.rows, None, false));
         };
         store.skip_later_appends(&mut pass);
@@ -175,7 +191,7 @@ impl<'a> PageReader<'a> {
         position: Position<'s>,
         start_index: LogIndex,
         positions: &[(PassOrder, Position)],
-        is_locked: impl Fn(Key) -> bool,
+        locks: &RowLocks,
     ) -> Option<&'s [u8]> {
         let range = (Bound::Excluded(position.sort_key), Bound::Included(position.group_end?));
         let next_record = store.scan(position.group, range, false).next();
@@ -186,7 +202,7 @@ impl<'a> PageReader<'a> {
             if self.examined_bytes >= PAGE_BUDGET_BYTES / 2 {
                 return Some(record.key.sort_key);
             }
-            self.visit_record(record, positions, &is_locked);
+            self.visit_record(record, positions, locks);
         }
         Some(position.sort_key)
     }
@@ -197,7 +213,7 @@ impl<'a> PageReader<'a> {
         &mut self,
         record: Record,
         positions: &[(PassOrder, Position)],
-        is_locked: impl Fn(Key) -> bool,
+        locks: &RowLocks,
     ) {
         self.examined_bytes += RECORD_COST_BYTES;
         if let Some((table, key)) = split_group(record.key.group)
@@ -205,7 +221,11 @@ impl<'a> PageReader<'a> {
             && !positions.iter().any(|&(order, position)| position.has_passed(order, record.key))
         {
             self.examined_bytes += record.value.len() + self.check.bytes.len();
-            self.select_row(key, record, || is_locked(record.key))
+            let RowLocks { manager, store, requester } = locks;
+            // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
+            let access = Access::new(record.key, store.hash_group(record.key.group), Mode::Guard);
+            self.has_mixed_row |= manager.has_mixed_additions(&access, requester);
+            self.select_row(key, record, || !manager.is_row_free(&access, requester))
                 .inspect(|row| encode(&mut self.rows, row));
         }
     }
@@ -217,11 +237,11 @@ impl<'a> PageReader<'a> {
         store: &Store,
         pass: &mut Cursor,
         positions: &[(PassOrder, Position)],
-        is_locked: impl Fn(Key) -> bool,
+        locks: &RowLocks,
     ) -> Option<[Vec<u8>; 2]> {
         let (check, mut last_key) = (self.check, None);
         store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
-            self.visit_record(record, positions, &is_locked);
+            self.visit_record(record, positions, locks);
             if self.examined_bytes < PAGE_BUDGET_BYTES {
                 return ControlFlow::Continue(());
             }

@@ -9,7 +9,7 @@ use stampede_protocol::limits::MAX_CONDITION_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::{PageRow, PartitionPage, TableScanRequest};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
-use stampede_protocol::{Comparison, Row, Transaction};
+use stampede_protocol::{Comparison, Row, RowRef, Transaction};
 use stampede_sim::operator::Capture;
 use stampede_sim::{Options, Simulation, Verdict};
 use stampede_state::select_table_records;
@@ -54,6 +54,18 @@ fn read_page(
     for operand in 0..MAX_CONDITION_COUNT as i64 {
         builder.if_field("text", Comparison::Ne, operand);
     }
+    let rows =
+        try_read_page(simulation, partition, &check, cursor).expect("the page does not wait");
+    rows.into_iter().map(|(sort_key, _)| sort_key).collect()
+}
+
+/// Returns the sort keys and rows of the page after `cursor`, which it advances, unless that waits.
+pub(super) fn try_read_page(
+    simulation: &mut Simulation,
+    partition: PartitionId,
+    check: &Transaction,
+    cursor: &mut Vec<u8>,
+) -> Option<Vec<(Vec<u8>, Row)>> {
     let scan = TransactionRequest::ScanTable(TableScanRequest { check: check.as_bytes(), cursor });
     let response =
         simulation.call(Target::Primary(partition), &RequestBody::Transaction(scan)).unwrap();
@@ -62,11 +74,10 @@ fn read_page(
         panic!("the scan failed: {:?}", response.decode());
     };
     let mut page: PartitionPage = decode(results).unwrap();
-    assert!(!page.is_waiting);
     page.cursor.clone_into(cursor);
-    std::iter::from_fn(|| decode_next(&mut page.rows).ok())
-        .map(|row: PageRow| row.sort_key.to_vec())
-        .collect()
+    let rows = std::iter::from_fn(|| decode_next(&mut page.rows).ok())
+        .map(|row: PageRow| (row.sort_key.to_vec(), RowRef::from_trusted_bytes(row.row).to_row()));
+    (!page.is_waiting).then(|| rows.collect())
 }
 
 /// Returns a transaction that puts rows into `PARTICIPANT`, each of which fills a page.

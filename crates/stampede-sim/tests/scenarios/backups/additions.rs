@@ -1,0 +1,131 @@
+//! What feeds and table scans show of additions that share a row (R23).
+
+use stampede_protocol::Transaction;
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::mutation::Space;
+use stampede_sim::operator::{create_feed, drain_feed};
+use stampede_sim::{Options, Simulation, Verdict};
+
+use super::table_scans::try_read_page;
+use crate::support::*;
+
+/// Creates a cluster in which both balances are 1.
+fn create_accounts() -> Simulation {
+    let mut simulation = create_cluster(Options::new(1, 5));
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    assert_eq!(read_balances(&mut simulation), [1; 2]);
+    simulation
+}
+
+fn intercept_commits(simulation: &mut Simulation, verdict: Verdict) {
+    intercept(simulation, verdict, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
+}
+
+/// Adds `amount` to the account of `PARTICIPANT`, after the operations of `transaction`.
+fn add_credit(simulation: &Simulation, mut transaction: Transaction, amount: i64) -> Transaction {
+    transaction.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, amount);
+    transaction
+}
+
+/// Returns the balance in the page of `PARTICIPANT` after `cursor`, unless the page waits.
+fn scan_balance(simulation: &mut Simulation, cursor: &mut Vec<u8>) -> Option<i64> {
+    let mut check = Transaction::new();
+    check.check((TABLE, ""));
+    try_read_page(simulation, PARTICIPANT, &check, cursor)
+        .map(|rows| rows[0].1.get_integer(FIELD).unwrap())
+}
+
+#[test]
+fn feed_has_an_acknowledged_addition_before_a_later_different_one() {
+    for is_multi_partition in [false, true] {
+        let mut simulation = create_accounts();
+        create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+        intercept_commits(&mut simulation, Verdict::Drop);
+        for _ in 0..2 {
+            simulation.execute(1, &create_transfer(&simulation)).expect("equal additions share");
+        }
+        // The `Commit`s are resent only after the credit has arrived.
+        simulation.clear_filter();
+        let homes = &[HOME][..usize::from(is_multi_partition)];
+        let credit = add_credit(&simulation, create_deposit(&simulation, homes), 100);
+        simulation.execute(1, &credit).unwrap();
+        assert_eq!(read_balances(&mut simulation)[1], 103);
+        let rows = drain_feed(&mut simulation, PARTICIPANT, "deposits").rows;
+        let balances = rows.iter().flatten().filter_map(|row| row.get_integer(FIELD));
+        assert_eq!(Vec::from_iter(balances), [2, 3, 103]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the feed has another order")]
+fn feed_has_the_ids_of_equal_additions_in_their_order() {
+    let mut simulation = create_accounts();
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    assert_eq!(read_balances(&mut simulation), [2; 2]);
+    intercept_commits(&mut simulation, Verdict::Drop);
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    let last_id = simulation
+        .execute(1, &create_deposit(&simulation, &[PARTICIPANT]))
+        .unwrap()
+        .transaction_id
+        .unwrap();
+    simulation.clear_filter();
+    assert_eq!(read_balances(&mut simulation), [3, 4]);
+    let ids = drain_feed(&mut simulation, PARTICIPANT, "deposits").transaction_ids;
+    assert_eq!(ids[2], Some(last_id), "the feed has another order");
+}
+
+#[test]
+fn scan_returns_no_addition_without_an_earlier_acknowledged_one() {
+    for has_failover in [false, true] {
+        let (mut simulation, mut cursor) = (create_accounts(), Vec::new());
+        // The scan begins, and waits for an intent.
+        intercept_commits(&mut simulation, Verdict::Drop);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
+        simulation.clear_filter();
+        assert_eq!(read_balances(&mut simulation), [2; 2]);
+
+        intercept_commits(&mut simulation, Verdict::Drop);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        let credit = add_credit(&simulation, Transaction::new(), 100);
+        simulation.execute(1, &credit).unwrap();
+        if has_failover {
+            let primary = simulation.get_members(PARTICIPANT)[0];
+            simulation.kill_server(primary);
+            wait_for_new_primary(&mut simulation, PARTICIPANT, primary);
+        }
+        assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
+        simulation.clear_filter();
+        assert_eq!(read_balances(&mut simulation), [3, 103]);
+        assert_eq!(scan_balance(&mut simulation, &mut cursor), Some(103));
+
+        intercept_commits(&mut simulation, Verdict::Drop);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        let ticket = simulation.start_transaction(1, &credit);
+        let has_reply =
+            simulation.run_until(to_millis(100), |simulation| simulation.has_reply(ticket));
+        assert!(has_reply, "additions still wait after the page");
+    }
+}
+
+#[test]
+fn scan_reads_a_row_that_always_has_different_pending_additions() {
+    let (mut simulation, mut cursor) = (create_accounts(), Vec::new());
+    intercept_commits(&mut simulation, Verdict::Hold);
+    let has_ended = (1..10).any(|amount| {
+        let credit = add_credit(&simulation, create_deposit(&simulation, &[HOME]), amount);
+        let ticket = simulation.start_transaction(1, &credit);
+        // Each intent ends only once the next one exists, or waits for it.
+        simulation.run_until(to_millis(20), |simulation| {
+            simulation.count_records(PARTICIPANT, Space::Intents) == 2
+        });
+        simulation.release_held_messages();
+        simulation.wait_for_transaction(ticket).unwrap();
+        amount > 2 && scan_balance(&mut simulation, &mut cursor).is_some()
+    });
+    assert!(has_ended, "the scan starves");
+}
