@@ -251,7 +251,12 @@ impl Consensus {
             is_no_state: copy.hard_state.is_no_state,
         });
         let message = PeerMessage::Replication(vote);
-        copy.records.send_after_sync(candidate.server, &message, context);
+        if is_pre_vote {
+            // It promises nothing, so it does not wait for unsynced entries.
+            copy.send_after_hard_state_sync(candidate.server, &message, context);
+        } else {
+            copy.records.send_after_sync(candidate.server, &message, context);
+        }
         if is_granted && !is_pre_vote {
             // The replica learns of the sync by receiving its own vote, on whichever worker it then is.
             self.timer.is_vote_unsynced = true;
@@ -260,9 +265,12 @@ impl Consensus {
             }
         }
         // This grant wins the pre-vote, so the vote follows it unasked, as in a handover. That saves
-        // the round trip of the request.
+        // the round trip of the request, but would depose a candidate that the previous vote has elected.
+        let may_have_won =
+            copy.hard_state.vote == Some(candidate) && request.last.epoch < copy.get_epoch();
         let is_voter = |member| member == candidate || member == context.turn.member;
         if pre_vote == Some(PreVoteDecision::Yield)
+            && !may_have_won
             && copy.log.get_configuration().is_some_and(|known| known.has_quorum(is_voter))
         {
             let request = VoteRequest { kind: ElectionKind::Ordinary, ..*request };
@@ -303,7 +311,7 @@ impl Consensus {
         {
             return self.become_primary(Purpose::Succession, configuration, copy, context);
         }
-        if !candidate.record_vote(voter, vote) {
+        if candidate.has_yielded || !candidate.record_vote(voter, vote) {
             return;
         }
         if candidate.kind == ElectionKind::PreVote {
@@ -485,9 +493,11 @@ impl Consensus {
     /// A repeated pre-vote keeps the grants of the earlier one, and the first keeps the election that
     /// has timed out.
     fn become_candidate(&mut self, mut candidate: Candidate) {
-        let is_repeat = matches!(&self.role, Role::Candidate(running)
-            if running.epoch == candidate.epoch && running.kind == candidate.kind);
-        if is_repeat {
+        if let Role::Candidate(running) = &mut self.role
+            && running.epoch == candidate.epoch
+            && running.kind == candidate.kind
+        {
+            running.has_yielded = false;
             return;
         }
         let previous_role = std::mem::replace(&mut self.role, Role::Follower(Follower::default()));
@@ -498,6 +508,22 @@ impl Consensus {
             candidate.overdue_election = Some(previous);
         }
         self.role = Role::Candidate(Box::new(candidate));
+    }
+
+    /// Leaves the next election to another candidate. That one may need the same slow voter as an
+    /// overdue election, which therefore continues.
+    fn yield_campaign(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
+        match &mut self.role {
+            Role::Candidate(candidate) if candidate.overdue_election.is_some() => {
+                candidate.has_yielded = true;
+                candidate.grants.clear();
+            }
+            _ => self.step_down(copy, context),
+        }
+    }
+
+    fn is_campaigning(&self) -> bool {
+        matches!(&self.role, Role::Candidate(candidate) if !candidate.has_yielded)
     }
 
     fn decide_pre_vote(
@@ -524,7 +550,7 @@ impl Consensus {
         let own_last = copy.log.get_last_position();
         if request.last < own_last || request.epoch <= copy.get_epoch() {
             let is_better_candidate =
-                request.epoch > copy.get_epoch() && matches!(self.role, Role::Follower(_));
+                request.epoch > copy.get_epoch() && !self.is_campaigning();
             if copy.log.has_copy() && (is_better_candidate || self.get_followed_primary().is_some())
             {
                 self.step_down(copy, context);
@@ -555,7 +581,7 @@ impl Consensus {
         }
         // The grant may not arrive, and waiting for this candidate would then block every election.
         if view.peers.is_unreachable(candidate.server) {
-            if copy.log.has_copy() && matches!(self.role, Role::Follower(_)) {
+            if copy.log.has_copy() && !self.is_campaigning() {
                 self.restart_campaign(copy, context);
             }
             return PreVoteDecision::Grant;
@@ -569,7 +595,7 @@ impl Consensus {
                     view,
                 );
         if is_preferred && !self.is_collecting_votes() {
-            self.step_down(copy, context);
+            self.yield_campaign(copy, context);
             self.timer.wait_for_votes(&copy.log, context);
             return PreVoteDecision::Yield;
         }

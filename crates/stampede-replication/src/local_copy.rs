@@ -9,6 +9,7 @@ use stampede_protocol::image::{
 };
 use stampede_protocol::limits::MAX_TABLE_NAME_BYTES;
 use stampede_protocol::mutation::{Space, VersionedMutation};
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::Acknowledgement;
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
@@ -44,6 +45,8 @@ pub struct LocalCopy {
     pub(crate) sender: ImageSender,
     checkpointer: Checkpointer,
     pub(crate) hard_state: HardState,
+    /// The disk batch that holds the last change of `hard_state`.
+    hard_state_batch: u64,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
     pub(crate) receiver: ImageReceiver,
@@ -63,6 +66,7 @@ impl LocalCopy {
             sender: ImageSender::new(partition),
             checkpointer: Checkpointer::default(),
             hard_state: HardState::default(),
+            hard_state_batch: 0,
             superseding_lineage: Lineage::default(),
             receiver: ImageReceiver::default(),
             clock: PartitionClock::default(),
@@ -238,6 +242,18 @@ impl LocalCopy {
     pub(crate) fn set_hard_state(&mut self, hard_state: HardState, context: &mut Context<'_>) {
         self.hard_state = hard_state;
         self.records.write_record(&DiskRecord::Election(hard_state), &mut context.shared.disk);
+        self.hard_state_batch = self.records.get_last_batch();
+    }
+
+    /// Sends `message` once the hard state is durable.
+    pub(crate) fn send_after_hard_state_sync(
+        &self,
+        server: ServerId,
+        message: &PeerMessage<'_>,
+        context: &mut Context<'_>,
+    ) {
+        let (disk, partition) = (&mut context.shared.disk, self.get_partition());
+        disk.send_after_sync(self.hard_state_batch, server, partition, message, context.outbox);
     }
 
     /// Raises the commit index to `index`. Returns whether that committed a configuration.

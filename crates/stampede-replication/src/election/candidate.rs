@@ -39,6 +39,8 @@ pub struct Candidate {
     /// During a pre-vote, the election of the current epoch that has timed out. A voter may take any
     /// time to sync its vote, so that election can still be won.
     pub overdue_election: Option<Box<Self>>,
+    /// Whether it counts only the overdue votes until its timer expires, in favor of another candidate.
+    pub has_yielded: bool,
 }
 
 impl Candidate {
@@ -54,6 +56,7 @@ impl Candidate {
             predecessor: None,
             grants: SmallVec::new(),
             overdue_election: None,
+            has_yielded: false,
         }
     }
 

@@ -1,5 +1,7 @@
 //! An election succeeds however long a voter that it needs takes to sync its vote.
 
+use std::time::Duration;
+
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::operator::Recovery;
 use stampede_sim::{DiskCondition, FAILOVER_LIMIT, Options, Simulation};
@@ -84,4 +86,72 @@ fn forced_election_that_needs_a_slow_disk_succeeds() {
             recovery.is_complete(simulation)
         });
     });
+}
+
+const SYNC_DELAY: Duration = to_millis(150);
+const SLOW_SERVER: ServerId = ServerId(1);
+const FAILED_SERVER: ServerId = ServerId(3);
+
+/// Calls `inject_fault` while [`SLOW_SERVER`] has unsynced entries of every partition, and asserts that
+/// all commit again within [`FAILOVER_LIMIT`]. That leaves no time for a second election.
+fn assert_one_election_suffices(inject_fault: impl Fn(&mut Simulation)) {
+    for seed in 0..4 {
+        let mut options = Options { partition_count: 24, ..Options::new(seed, 3) };
+        options.network.latency = to_millis(2);
+        let mut simulation = create_cluster(options);
+        let mut deposits = Vec::new();
+        for partition in simulation.list_partitions() {
+            simulation.migrate(partition, FAILED_SERVER);
+            deposits.push(create_deposit(&simulation, &[partition]));
+        }
+        simulation.set_sync_delay(SLOW_SERVER, SYNC_DELAY);
+        for deposit in deposits.iter().cycle().take(310 + 35 * seed as usize) {
+            simulation.start_transaction(0, deposit);
+            simulation.run_for(to_millis(1));
+        }
+        let fault_time = simulation.get_time();
+        let tickets: Vec<_> =
+            deposits.iter().map(|deposit| simulation.start_transaction(0, deposit)).collect();
+        inject_fault(&mut simulation);
+        for ticket in tickets {
+            simulation.wait_for_transaction(ticket).unwrap();
+        }
+        let gap = simulation.get_time() - fault_time;
+        assert!(gap <= FAILOVER_LIMIT, "seed {seed}: commits paused for {gap:?}");
+        simulation.audit();
+    }
+}
+
+#[test]
+fn commits_resume_in_time_after_a_restart_beside_slow_syncs() {
+    assert_one_election_suffices(|simulation| {
+        simulation.kill_server(FAILED_SERVER);
+        simulation.run_for(to_millis(100));
+        simulation.start_server(FAILED_SERVER);
+    });
+}
+
+#[test]
+fn commits_resume_in_time_after_a_pause_beside_slow_syncs() {
+    assert_one_election_suffices(|simulation| simulation.pause_server(FAILED_SERVER));
+}
+
+#[test]
+fn candidates_that_wait_for_a_slow_voter_do_not_cancel_each_other() {
+    for seed in 0..4 {
+        let options = Options { partition_count: 24, ..Options::new(seed, 3) };
+        let mut simulation = create_cluster(options);
+        // Its log is then the shortest, so the two others campaign.
+        simulation.set_disk_condition(SLOW_SERVER, DiskCondition::Stalled);
+        let partitions = simulation.list_partitions();
+        simulation.execute(0, &create_deposit(&simulation, &partitions)).unwrap();
+        simulation.list_servers().into_iter().for_each(|server| simulation.cut_power(server));
+        simulation.repair_all_faults();
+        let sync_delay = to_millis(1000);
+        simulation.set_sync_delay(SLOW_SERVER, sync_delay);
+        // The first election may split. Each waits for a running sync and for its own.
+        simulation.run_for(5 * sync_delay);
+        assert!(has_all_primaries(&mut simulation), "seed {seed}");
+        simulation.audit();
+    }
 }
