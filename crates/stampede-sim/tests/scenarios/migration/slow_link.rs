@@ -5,7 +5,7 @@ use std::time::Duration;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::{DiskCondition, Options, Simulation};
 
 use super::{Migration, PARTITION};
 use crate::support::{create_deposit, to_millis};
@@ -148,7 +148,11 @@ const THIRD_MEMBER: ServerId = ServerId(3);
 
 /// Creates a cluster of three zones, in which the source shares the zone of the target.
 fn create_migration_within_zone() -> Migration {
-    let mut options = Options { zone_count: 3, ..Options::new(5, 5) };
+    create_migration_within_zone_with_options(Options::new(5, 5))
+}
+
+fn create_migration_within_zone_with_options(mut options: Options) -> Migration {
+    options.zone_count = 3;
     options.log.segment_bytes = 4 << 20;
     options.log.min_checkpoint_interval_bytes = 32 << 20;
     let mut migration = Migration::new(options);
@@ -232,4 +236,37 @@ fn comparison_of_a_move_keeps_its_rate_on_a_saturated_source() {
     simulation.wait_for_planner(ticket).unwrap();
     let duration = simulation.get_time() - start_time;
     assert!(duration < Duration::from_secs(3), "the move took {duration:?}");
+}
+
+#[test]
+fn move_finishes_while_the_third_member_copies_an_image() {
+    let mut options = Options::new(5, 5);
+    options.settings.max_log_bytes = 2 << 20;
+    let mut migration = create_migration_within_zone_with_options(options);
+    let simulation = &mut migration.simulation;
+    simulation.isolate_from_servers(THIRD_MEMBER);
+    simulation.run_for(to_millis(300));
+    simulation.load_rows(PARTITION, 1500, ROW_BYTES as usize);
+    simulation.heal_network();
+    for member in simulation.get_members(PARTITION) {
+        simulation.throttle_link(member, THIRD_MEMBER, LINK_BYTES_PER_S.into());
+    }
+    assert_move_ends_without_third_member(migration);
+}
+
+#[test]
+fn move_finishes_while_the_disk_of_the_third_member_is_stalled() {
+    let mut migration = create_migration_within_zone();
+    migration.simulation.set_disk_condition(THIRD_MEMBER, DiskCondition::Stalled);
+    assert_move_ends_without_third_member(migration);
+}
+
+fn assert_move_ends_without_third_member(mut migration: Migration) {
+    let bytes_per_s = LINK_BYTES_PER_S / 10;
+    write_for(&mut migration.simulation, bytes_per_s, to_millis(1500));
+    let start_time = migration.simulation.get_time();
+    move_under_writes(&mut migration, bytes_per_s, to_millis(50)).unwrap();
+    let duration = migration.simulation.get_time() - start_time;
+    assert!(duration < Duration::from_secs(3), "the move took {duration:?}");
+    migration.simulation.audit();
 }
