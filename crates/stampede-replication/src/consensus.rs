@@ -287,6 +287,7 @@ impl Consensus {
     ) {
         if voter == context.turn.member && !vote.is_pre_vote && vote.epoch == copy.get_epoch() {
             self.timer.is_vote_unsynced = false;
+            copy.vote_sync_time = context.turn.now;
         }
         // A vote of a handover has overtaken the primary's last entries, which this replica would
         // reject in the new epoch. It asks for the vote again if it needs it.
@@ -549,8 +550,7 @@ impl Consensus {
         }
         let own_last = copy.log.get_last_position();
         if request.last < own_last || request.epoch <= copy.get_epoch() {
-            let is_better_candidate =
-                request.epoch > copy.get_epoch() && !self.is_campaigning();
+            let is_better_candidate = request.epoch > copy.get_epoch() && !self.is_campaigning();
             if copy.log.has_copy() && (is_better_candidate || self.get_followed_primary().is_some())
             {
                 self.step_down(copy, context);
@@ -564,7 +564,7 @@ impl Consensus {
             self.timer.wait_for_votes(&copy.log, context);
         }
         let view = context.get_view();
-        if self.timer.is_vote_unsynced {
+        if self.timer.is_vote_unsynced || is_vote_in_flight(copy, view) {
             return PreVoteDecision::Refuse;
         }
         // A learner or a former member needs the votes of both remaining members, either of which
@@ -618,6 +618,18 @@ impl Consensus {
         }
         is_granted
     }
+}
+
+/// Returns whether the replica's vote has left too recently for the barrier of its candidate to have
+/// arrived. A pre-vote that it grants meanwhile could depose that winner.
+fn is_vote_in_flight(copy: &LocalCopy, view: View<'_>) -> bool {
+    let Some(candidate) = copy.hard_state.vote else { return false };
+    let settings = &view.turn.settings;
+    let round_trip = view.peers.compute_round_trip(candidate.server).min(settings.failure_timeout);
+    candidate != view.turn.member
+        && view.peers.is_live(candidate)
+        && copy.log.get_last_position().epoch < copy.get_epoch()
+        && view.turn.now < copy.vote_sync_time + round_trip + settings.campaign_interval
 }
 
 /// Tells the servers that an uncommitted configuration removes that the primary has resigned. They get

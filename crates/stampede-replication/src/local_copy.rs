@@ -47,6 +47,8 @@ pub struct LocalCopy {
     pub(crate) hard_state: HardState,
     /// The disk batch that holds the last change of `hard_state`.
     hard_state_batch: u64,
+    /// When the replica's last vote became durable, and so was sent.
+    pub(crate) vote_sync_time: Timestamp,
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
     pub(crate) receiver: ImageReceiver,
@@ -67,6 +69,7 @@ impl LocalCopy {
             checkpointer: Checkpointer::default(),
             hard_state: HardState::default(),
             hard_state_batch: 0,
+            vote_sync_time: Timestamp::default(),
             superseding_lineage: Lineage::default(),
             receiver: ImageReceiver::default(),
             clock: PartitionClock::default(),

@@ -149,8 +149,8 @@ fn candidates_that_wait_for_a_slow_voter_do_not_cancel_each_other() {
         simulation.repair_all_faults();
         let sync_delay = to_millis(1000);
         simulation.set_sync_delay(SLOW_SERVER, sync_delay);
-        // The first election may split. Each waits for a running sync and for its own.
-        simulation.run_for(5 * sync_delay);
+        // The votes may split twice. Each election waits for a running sync and for its own.
+        simulation.run_for(7 * sync_delay);
         assert!(has_all_primaries(&mut simulation), "seed {seed}");
         simulation.audit();
     }
