@@ -7,9 +7,24 @@ That member did not rejoin after a restart, and a move to it, or between two oth
 And a move waited for a comparison that only three caught-up members could start.
 
 **Fix.** A follower is also caught up while it reaches each sampled commit index within the failure timeout. A move's comparison starts once all members follow the log, however late.
-It still waits for a member that is copying an image or a backlog. The tester's moves now take 0.2 and 3.1 s, and the restarted server is ready after 2.3 s.
+It still waits for a member that is receiving a backlog. The tester's moves now take 0.2 and 3.1 s, and the restarted server is ready after 2.3 s.
 
 **Tests**, which all failed before: `distant_backup_rejoins_and_stays_current_at_a_high_write_rate`, `move_finishes_at_a_high_write_rate_to_a_distant_target`,
 `move_finishes_at_a_high_write_rate_beside_a_distant_backup` and `move_finishes_beside_a_backup_that_is_never_caught_up`.
 
 **Cost.** A current member may be up to a failure timeout behind, so commits can wait that long when the other backup stops. A quorum still counts only acknowledged entries.
+
+## A third member without a usable copy
+
+**Found by** a model that read the code. A move waited for its comparison until the third member had copied an image, and without end if that member's disk had stalled.
+
+**Fix.** Such a member counts like a failed one, so the move needs no comparison. Once a comparison has discarded the learner, the move still waits for all three.
+
+**Tests**, which both failed before: `move_finishes_while_the_third_member_copies_an_image` and `move_finishes_while_the_disk_of_the_third_member_is_stalled`.
+
+**Cost.** Like a repair, that move duplicates a copy unchecked. If it removes the source of the third member's image, that image starts again.
+
+## A target with slow syncs
+
+A model tester saw `migrate` take 43 to over 60 s. In the simulator, under writes, a move to a server with syncs of 150 ms takes 3 s. With 300 ms the target lags by more than a cutover may pause, so
+each handover gives up, and no write is delayed. A move to a new server then fails after 5 s. One to a member had no answer after 30 s, because the planner repeats its command 20 times. That is unchanged.
