@@ -1,5 +1,7 @@
 //! What feeds and table scans show of additions that share a row (R23).
 
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::mutation::Space;
@@ -128,4 +130,27 @@ fn scan_reads_a_row_that_always_has_different_pending_additions() {
         amount > 2 && scan_balance(&mut simulation, &mut cursor).is_some()
     });
     assert!(has_ended, "the scan starves");
+}
+
+#[test]
+fn hot_rows_of_a_feed_take_5000_checkouts_of_different_amounts_a_second() {
+    let mut simulation = create_cluster(Options { partition_count: 32, ..Options::new(1, 3) });
+    let keys = Vec::from_iter((0..50).map(|index| format!("s{index}")));
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    let (mut rng, mut tickets) = (StdRng::seed_from_u64(1), Vec::new());
+    for _ in 0..500 {
+        for _ in 0..5 {
+            let mut checkout = Transaction::new();
+            for index in rand::seq::index::sample(&mut rng, keys.len(), 2) {
+                checkout.update((TABLE, &keys[index])).add(FIELD, -rng.random_range(1..=3));
+            }
+            tickets.push(simulation.start_transaction(1, &checkout));
+        }
+        simulation.run_for(to_millis(1));
+    }
+    simulation.run_for(to_millis(50));
+    for ticket in tickets {
+        assert!(simulation.has_reply(ticket), "a backlog remains");
+        simulation.wait_for_transaction(ticket).unwrap();
+    }
 }
