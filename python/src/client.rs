@@ -3,6 +3,7 @@
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
@@ -88,9 +89,11 @@ impl Client {
 
     fn execute(&self, operations: &Operations, options: &Options) -> PyResult<Request> {
         let (client, transaction) = (self.client.clone(), operations.copy_transaction()?);
-        let options = options.0.clone();
+        let (options, started_at) = (options.0.clone(), options.1);
         Ok(create_commit_request(&self.runtime, async move {
-            decode_commit(client.execute_with(&transaction, &options).await?, &transaction)
+            let request =
+                client.execute_delayed(&transaction, &options, Duration::ZERO, started_at);
+            decode_commit(request.await?, &transaction)
         }))
     }
 
@@ -119,6 +122,7 @@ impl Client {
         age: Option<f64>,
         timeout: Option<f64>,
     ) -> PyResult<Request> {
+        let started_at = Instant::now();
         let query = match (transaction_id, key, convert_seconds("age", age)?) {
             (Some(id), None, None) => StatusQuery::Id(
                 id.parse().map_err(|error| PyValueError::new_err(format!("{error}")))?,
@@ -130,7 +134,9 @@ impl Client {
             }
         };
         let (client, timeout) = (self.client.clone(), convert_seconds("timeout", timeout)?);
-        let future = async move { client.get_status_with(query, timeout).await };
+        let future = async move {
+            client.get_status_since(query, Duration::ZERO, timeout, started_at).await
+        };
         Ok(self.runtime.create_request(future, export_status))
     }
 
@@ -166,7 +172,11 @@ impl Client {
     }
 
     fn begin(&self, py: Python, options: &Options) -> PyResult<Handle> {
-        Handle::new(py, self.runtime.clone(), self.client.begin(options.0.clone()))
+        Handle::new(
+            py,
+            self.runtime.clone(),
+            self.client.begin_transaction_at(options.0.clone(), options.1),
+        )
     }
 }
 

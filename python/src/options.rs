@@ -1,5 +1,7 @@
 //! The options of one request.
 
+use std::time::Instant;
+
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use stampede_client::{Error, ErrorCode, Failure, IdempotencyKey, TransactionOptions};
@@ -30,16 +32,19 @@ impl FromPyObject<'_, '_> for KeyArgument {
     }
 }
 
-/// An idempotency key and a timeout.
+/// An idempotency key and a timeout, and the start of the call, from which the age of the key counts.
 #[pyclass(module = "stampede._native", frozen)]
-pub struct Options(pub TransactionOptions);
+pub struct Options(pub TransactionOptions, pub Instant);
 
 #[pymethods]
 impl Options {
     #[new]
     fn new(key: Option<KeyArgument>, timeout: Option<f64>) -> PyResult<Self> {
         let timeout = convert_seconds("timeout", timeout)?;
-        Ok(Self(TransactionOptions { timeout, idempotency_key: key.map(|key| key.0) }))
+        Ok(Self(
+            TransactionOptions { timeout, idempotency_key: key.map(|key| key.0) },
+            Instant::now(),
+        ))
     }
 }
 
@@ -50,7 +55,8 @@ pub struct ResendPolicy(pub stampede_client::ResendPolicy);
 #[pymethods]
 impl ResendPolicy {
     fn get_options(&self) -> Options {
-        Options(self.0.get_options())
+        let started_at = Instant::now();
+        Options(self.0.get_options(), started_at)
     }
 
     fn is_in_doubt(&self) -> bool {

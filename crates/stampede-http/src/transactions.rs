@@ -1,7 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -44,7 +44,7 @@ pub(crate) async fn execute_transaction(
     body: JsonBody,
 ) -> Result<Response, ApiError> {
     let ((transaction, options), charge) = body.parse_with(parse_transaction).await?;
-    let mut max_delay = Duration::ZERO;
+    let (started_at, mut max_delay) = (Instant::now(), Duration::ZERO);
     if transaction.can_write() {
         access.require_level(AccessLevel::ReadWrite)?;
         if options.idempotency_key.is_none() {
@@ -58,8 +58,9 @@ pub(crate) async fn execute_transaction(
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let commit = (gateway.client.execute_delayed(&transaction, &options, max_delay).await)
-            .map_err(|failure| ApiError::from_delayed_request(failure, max_delay))?;
+        let commit =
+            (gateway.client.execute_delayed(&transaction, &options, max_delay, started_at).await)
+                .map_err(|failure| ApiError::from_delayed_request(failure, max_delay))?;
         Ok(create_commit_response(commit, transaction, &account).await?)
     };
     // A task keeps the charge after the caller has disconnected, as long as the request runs.

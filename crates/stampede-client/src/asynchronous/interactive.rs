@@ -89,8 +89,18 @@ impl Client {
 
     /// Starts an interactive transaction whose attempts the caller runs itself.
     pub fn begin(&self, options: TransactionOptions) -> TransactionHandle {
+        self.begin_transaction_at(options, Instant::now())
+    }
+
+    /// Like [`Self::begin`], for a call that began at `started_at`.
+    #[doc(hidden)]
+    pub fn begin_transaction_at(
+        &self,
+        options: TransactionOptions,
+        started_at: Instant,
+    ) -> TransactionHandle {
         let (steps, receiver) = mpsc::unbounded_channel();
-        self.runtime.spawn(run_steps(self.clone(), options, Instant::now(), receiver));
+        self.runtime.spawn(run_steps(self.clone(), options, started_at, receiver));
         let state = SharedState {
             steps,
             open_attempt: Some(1),
@@ -170,7 +180,6 @@ async fn run_steps(
     let delay = started_at.elapsed();
     let mut state =
         InteractiveTransaction::new(options.with_timeout(timeout.saturating_sub(delay)));
-    state.set_start_delay(delay);
     let read_handle = state.get_read_handle();
     while let Some(QueuedStep { writes, keeps_key_open, kind, mut reply }) =
         if first_step.is_some() { first_step.take() } else { steps.recv().await }
@@ -183,11 +192,14 @@ async fn run_steps(
         if reply.is_closed() && is_read {
             continue;
         }
-        let request = client.run_command(move |machine, sender| match kind {
-            StepKind::Start => machine.start_transaction(state, sender),
-            StepKind::Read(reads) => machine.read(state, &reads, sender),
-            StepKind::Commit => machine.commit(state, sender),
-            StepKind::Abort => machine.abort(state, sender),
+        let request = client.run_command(move |machine, sender| {
+            state.set_start_delay(started_at.elapsed());
+            match kind {
+                StepKind::Start => machine.start_transaction(state, sender),
+                StepKind::Read(reads) => machine.read(state, &reads, sender),
+                StepKind::Commit => machine.commit(state, sender),
+                StepKind::Abort => machine.abort(state, sender),
+            }
         });
         let mut request = std::pin::pin!(request);
         let result = tokio::select! {

@@ -7,7 +7,7 @@ mod resend;
 mod transient;
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use stampede_protocol::Transaction;
 use stampede_protocol::client::{RequestBody, ResponseBody};
@@ -89,17 +89,18 @@ impl Client {
         transaction: &Transaction,
         options: &TransactionOptions,
     ) -> Result<Commit, Failure> {
-        self.execute_delayed(transaction, options, Duration::ZERO).await
+        self.execute_delayed(transaction, options, Duration::ZERO, Instant::now()).await
     }
 
-    /// Like [`Self::execute_with`], for a forwarded request that was sent up to `max_delay` ago. Fails with
-    /// `outcome_unknown` if a commit under its key may have expired since.
+    /// Like [`Self::execute_with`], for a request that was sent up to `max_delay` before `started_at`. Fails
+    /// with `outcome_unknown` if a commit under its key may have expired since.
     #[doc(hidden)]
     pub async fn execute_delayed(
         &self,
         transaction: &Transaction,
         options: &TransactionOptions,
         max_delay: Duration,
+        started_at: Instant,
     ) -> Result<Commit, Failure> {
         // The key of a resend that has no time left may have expired.
         if options.timeout == Some(Duration::ZERO) && transaction.can_write() {
@@ -108,7 +109,7 @@ impl Client {
         }
         let (transaction, options) = (transaction.clone(), options.clone());
         await_reply!(self, Transaction, move |machine, reply| {
-            machine.execute_delayed(&transaction, &options, max_delay, reply);
+            machine.execute_delayed(&transaction, &options, max_delay, started_at.elapsed(), reply);
         })
     }
 
@@ -146,20 +147,34 @@ impl Client {
     #[doc(hidden)]
     pub async fn get_delayed_status(
         &self,
-        mut query: StatusQuery,
+        query: StatusQuery,
         max_delay: Duration,
         timeout: Option<Duration>,
     ) -> Result<Status, Error> {
-        let now = SystemTime::now();
-        let start_unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let mut timing = QueryTiming { start_unix_time, ..QueryTiming::default() };
-        if let StatusQuery::Key { key, age: age @ None } = &mut query {
-            (*age, timing.skew_margin) = (key.compute_max_age(now), MAX_CLOCK_SKEW);
-        } else {
-            timing.max_delay = max_delay;
-        }
-        await_reply!(self, Status, move |machine, reply| machine
-            .query_status_with_timing(&query, timing, timeout, reply))
+        self.get_status_since(query, max_delay, timeout, Instant::now()).await
+    }
+
+    /// Like [`Self::get_delayed_status`], for a call that began at `started_at`.
+    #[doc(hidden)]
+    pub async fn get_status_since(
+        &self,
+        mut query: StatusQuery,
+        max_delay: Duration,
+        timeout: Option<Duration>,
+        started_at: Instant,
+    ) -> Result<Status, Error> {
+        let submit_query = move |machine: &mut Machine, reply| {
+            let now = SystemTime::now();
+            let start_unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            let mut timing = QueryTiming { start_unix_time, ..QueryTiming::default() };
+            if let StatusQuery::Key { key, age: age @ None } = &mut query {
+                (*age, timing.skew_margin) = (key.compute_max_age(now), MAX_CLOCK_SKEW);
+            } else if let StatusQuery::Key { age: Some(age), .. } = &mut query {
+                (*age, timing.max_delay) = (age.saturating_add(started_at.elapsed()), max_delay);
+            }
+            machine.query_status_with_timing(&query, timing, timeout, reply);
+        };
+        await_reply!(self, Status, submit_query)
     }
 
     /// Sends a raw request that has one response. It is resent if the response may have been lost,

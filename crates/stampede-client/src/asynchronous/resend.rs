@@ -105,8 +105,9 @@ impl Client {
         transaction: &Transaction,
         options: TransactionOptions,
     ) -> Result<Commit, Failure> {
+        let started_at = Instant::now();
         self.run_until_settled(options, |options| async move {
-            self.execute_with(transaction, &options).await
+            self.execute_delayed(transaction, &options, Duration::ZERO, started_at).await
         })
         .await
     }

@@ -139,7 +139,12 @@ impl<T> ClientMachine<T> {
             }
             let session = self.create_session(state.options.timeout);
             state.guard = (state.claim.as_ref()).and_then(|claim| {
-                ExpiryGuard::new(claim, session, state.start_delay, self.executor.now)
+                ExpiryGuard::new(
+                    claim,
+                    session,
+                    Duration::ZERO,
+                    self.executor.now - state.start_delay,
+                )
             });
             state.session = Some(Session { is_interactive: true, ..session });
         }

@@ -157,16 +157,18 @@ impl<T> ClientMachine<T> {
     /// Runs a one-shot transaction. One that cannot write ignores its idempotency key.
     #[inline]
     pub fn execute(&mut self, transaction: &Transaction, options: &TransactionOptions, token: T) {
-        self.execute_delayed(transaction, options, Duration::ZERO, token);
+        self.execute_delayed(transaction, options, Duration::ZERO, Duration::ZERO, token);
     }
 
-    /// Like [`Self::execute`], for a request that its caller sent up to `max_delay` ago.
+    /// Like [`Self::execute`], for a request that has waited `queue_delay` in this process, and up to
+    /// `max_delay` before that.
     #[inline]
     pub(crate) fn execute_delayed(
         &mut self,
         transaction: &Transaction,
         options: &TransactionOptions,
         max_delay: Duration,
+        queue_delay: Duration,
         token: T,
     ) {
         let session = self.create_session(options.timeout);
@@ -183,7 +185,7 @@ impl<T> ClientMachine<T> {
         match key.map(claim_key).transpose() {
             Ok(claim) => {
                 let guard = (claim.as_ref()).and_then(|claim| {
-                    ExpiryGuard::new(claim, session, max_delay, self.executor.now)
+                    ExpiryGuard::new(claim, session, max_delay, self.executor.now - queue_delay)
                 });
                 self.submit_one_shot(
                     token,

@@ -1,6 +1,7 @@
 //! The Rust client against real servers.
 
 mod attempts;
+mod pauses;
 
 use std::time::Duration;
 
