@@ -97,3 +97,20 @@ and `prepared_key_commits_after_its_deadline` if intents test it. On real proces
 
 **Cost.** About 15 bytes in each inspected write, and one more copy of it in the client. Inspections of unused keys log up to 20 small entries a second in a partition, and wait for their commit,
 which is a sync under disk durability. Clients of c14ded4 send no deadline and keep the bug.
+
+## Calls that waited in a paused client
+
+**Found by** a model tester of the clients, who paused a gateway, or a Python worker, for longer than a retention of 2 s. The deadline above fixed the gateway, but the worker still
+committed up to 29 of 200 payments twice.
+
+**Cause.** A request's age counted from when the client's task took it from its queue. After the pause, a queued call therefore looked like the deliberate reuse of an expired key.
+The stated age of a status query omitted the same time.
+
+**Fix.** Both count from the call, in Rust and in Python. Such a write ends with `outcome_unknown`, without executing.
+
+**Test.** `resend_that_is_queued_until_its_key_has_expired_does_not_commit_again` fails without the fix. On real processes, no call that had begun committed twice in 48 pauses.
+
+**Cost.** Two readings of the clock per call.
+
+**No fix** exists for the one task of a thread that is paused just before its call reads the clock. The client then has the same state and input as for a reuse of the key after
+its retention, which must commit. With the default retention, that takes a pause of a day.
