@@ -50,7 +50,7 @@ pub use asynchronous::{
 pub use connection::Connection;
 pub use feed::{Change, FeedConsumer, FeedPage};
 pub use key::IdempotencyKey;
-pub use loader::Loader;
+pub use loader::{BATCH_TIMEOUT, Loader};
 pub use options::{ClientOptions, CredentialFiles, Settings, TransactionOptions, validate_address};
 pub use outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
 pub use poll::{PollClient, Stream};

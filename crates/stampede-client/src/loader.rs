@@ -26,7 +26,7 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// Enough to cover the round trip when all rows go to one partition.
 const MAX_PARTITION_BATCH_COUNT: usize = 16;
 /// The time for which one batch is retried while its partition is unavailable or overloaded.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
+pub const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// Writes many rows as concurrent single-partition transactions, in bounded memory.

@@ -296,3 +296,30 @@ async fn key_that_is_sent_during_an_import_from_a_pipe_is_expired() {
         assert!(matches!(status, Status::Expired { .. }), "{table}: {status:?}");
     }
 }
+
+#[tokio::test]
+async fn import_from_a_pipe_outlasts_an_outage() {
+    use tokio::io::AsyncWriteExt;
+
+    let mut cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let row = serde_json::json!({"padding": "x".repeat(300_000)});
+    let line = format!("{{\"table\": \"t\", \"key\": \"k\", \"row\": {row}, \"version\": 1}}\n");
+    let mut command = tokio::process::Command::new(crate::harness::EXECUTABLE);
+    command.args(["import", "-", "--cluster", &cluster.get_addresses().join(",")]);
+    let mut child = command.stdin(std::process::Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut input = child.stdin.take().unwrap();
+    wait_until("the first row is imported", async || {
+        input.write_all(line.as_bytes()).await.unwrap();
+        client.get(("t", "k")).await.is_ok_and(|row| row.is_some())
+    })
+    .await;
+    (0..2).for_each(|index| cluster.pause_server(index));
+    let write_last_line = async move { input.write_all(line.as_bytes()).await };
+    let (result, ()) = tokio::join!(write_last_line, async {
+        // This exceeds the timeout of one request.
+        tokio::time::sleep(std::time::Duration::from_secs(7)).await;
+        (0..2).for_each(|index| cluster.resume_server(index));
+    });
+    assert!(child.wait().await.unwrap().success() && result.is_ok());
+}

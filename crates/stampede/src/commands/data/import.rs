@@ -3,13 +3,14 @@
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
 use stampede_backup::{BackupError, ExportFileId, ImportRecorder};
-use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
+use stampede_client::{BATCH_TIMEOUT, Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
@@ -27,6 +28,7 @@ use crate::output::{create_progress_bar, print_json, print_line};
 const CHUNK_BYTES: usize = 64 << 10;
 /// The queued chunks are compared with the stored rows together, so that they share round trips.
 const QUEUED_CHUNK_COUNT: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEY_FILE_ERROR: &str = "cannot keep the keys in a temporary file in TMPDIR";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -154,6 +156,8 @@ async fn load_rows(
         result
     });
     let mut recorder = ImportRecorder::default();
+    // Once rows are written, the import waits for a partition as long as the loader does.
+    let mut retry_period = Duration::ZERO;
     let (mut queued_chunks, mut chunk) = (Vec::new(), Transaction::new());
     while chunks.recv_many(&mut queued_chunks, QUEUED_CHUNK_COUNT).await > 0 {
         let is_export = queued_chunks.iter().any(|&(_, is_export)| is_export);
@@ -167,12 +171,17 @@ async fn load_rows(
         let is_unchanged = file_id.is_some() && file_id == read_file_id();
         let is_own_export = is_recorded == Some(true) && is_unchanged;
         let is_stream = !is_unchanged && !is_spooled;
-        if !is_own_export
+        let deadline = Instant::now() + std::mem::replace(&mut retry_period, BATCH_TIMEOUT);
+        while !is_own_export
             && let Err(error) = recorder.record_rows(client, &chunk, is_export, is_stream).await
         {
+            let is_retryable = matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
+            if is_retryable && Instant::now() < deadline {
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
             client.check_server_release("an import").await?;
-            if !matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable())
-            {
+            if !is_retryable {
                 return Err(error.into());
             }
             return Err(anyhow::Error::new(error).context(
