@@ -35,3 +35,6 @@ The zone of an unreachable server without copies no longer counts for the zone l
 The same tester's drain from one unreachable server to another left its primaries, because the target had no link to the leaving primary. That link is now required,
 and a draining primary that accepts no connection first hands its role to a backup that does (`drain_finishes_between_two_servers_that_accept_no_connection`, which failed before).
 The cost is one more handover for each of its primaries.
+
+A model tester of the operator's tools joined two such servers with `migrate`, which exited with 0 and left the partition degraded. Operator moves skipped the check of the links, and are now refused
+(`migration_does_not_join_two_servers_that_accept_no_connection`, which failed before). A target whose first address check has no result yet is still accepted, because every server of a new cluster is in that state.

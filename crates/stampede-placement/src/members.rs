@@ -104,7 +104,7 @@ impl<'a> Members<'a> {
 
     /// Returns whether `target` can have a link to the primary, and to each other member but `removed`.
     /// One end must accept it.
-    fn can_connect_target(self, removed: ServerId, target: &Server) -> bool {
+    pub fn can_connect_target(self, removed: ServerId, target: &Server) -> bool {
         let needs_link = |id| id != removed || self.partition.route.primary == Some(id);
         let mut peers = self.iterate_servers().filter(|member| needs_link(member.info.id));
         target.accepts_connections() || peers.all(Server::accepts_connections)
@@ -132,20 +132,14 @@ impl<'a> Members<'a> {
     /// if no other one can.
     pub fn choose_required_target(self, removed: ServerId) -> Option<ServerId> {
         let Cluster { now, repair_delay, .. } = *self.cluster;
-        let awaits_address_check = self.find_successor(removed).is_some_and(|server| {
-            !server.accepts_connections()
-                && !server.diagnostics.is_unreachable
-                && now - server.up_since < repair_delay
-        });
-        if awaits_address_check {
+        let successor = self.find_successor(removed);
+        if successor.is_some_and(|server| server.is_awaiting_address_check(now, repair_delay)) {
             return None;
         }
         self.choose_target(removed).or_else(|| {
             let mut candidates = (self.cluster.servers.values()).filter(|target| {
                 target.can_take_required_copy(self.cluster.now)
-                    && self.can_store_copy(target)
-                    && self.can_connect_target(removed, target)
-                    && self.is_zone_allowed(removed, target)
+                    && self.is_replacement_permitted(removed, target)
             });
             let can_start = self.iterate_others(removed).all(Server::has_copy_capacity)
                 && !candidates.clone().any(|target| self.can_add_server(target));
@@ -173,14 +167,18 @@ impl<'a> Members<'a> {
             .then_some("no server in a permitted zone has the memory and disk space for a copy")
     }
 
-    /// Returns a draining server to replace the member `lost`, if every other running server is a
-    /// member. The partition would otherwise stay at two copies.
+    /// Returns a draining server to replace the member `lost`, if no active server can take the
+    /// copy. The partition would otherwise stay at two copies.
     pub fn choose_draining_target(self, lost: ServerId) -> Option<ServerId> {
         let now = self.cluster.now;
         let mut outsiders = self.cluster.servers.values().filter(|server| {
             !server.is_down(now) && !self.partition.route.replicas.contains(&server.info.id)
         });
-        if outsiders.clone().any(|server| server.mode == ServerMode::Active)
+        // A server that has not reported yet, or is only busy, new or stopping, is worth the delay.
+        let is_candidate = |server: &Server| {
+            server.capacity.is_none() || self.is_replacement_permitted(lost, server)
+        };
+        if outsiders.clone().any(|server| server.mode == ServerMode::Active && is_candidate(server))
             || !self.iterate_others(lost).all(Server::has_copy_capacity)
         {
             return None;
@@ -188,13 +186,18 @@ impl<'a> Members<'a> {
         let target = outsiders.find(|target| {
             target.mode == ServerMode::Draining
                 && target.is_available(now)
-                && !target.is_out_of_memory()
                 && target.has_copy_capacity()
-                && self.can_connect_target(lost, target)
-                && self.can_store_copy(target)
-                && self.is_zone_allowed(lost, target)
+                && self.is_replacement_permitted(lost, target)
         })?;
         Some(target.info.id)
+    }
+
+    /// Returns whether the capacity, the links and the zone of `target` let it replace `removed`.
+    fn is_replacement_permitted(self, removed: ServerId, target: &Server) -> bool {
+        !target.is_out_of_memory()
+            && self.can_store_copy(target)
+            && self.can_connect_target(removed, target)
+            && self.is_zone_allowed(removed, target)
     }
 
     fn find_successor(self, removed: ServerId) -> Option<&'a Server> {

@@ -238,6 +238,8 @@ fn migrate_partition(
     let is_member = partition.route.replicas.contains(&target);
     let exceeded_capacity =
         server.capacity.filter(|_| !is_member && !server.has_capacity_for(partition));
+    let members = Members::new(cluster, id);
+    let removed = members.choose_removed_member(server).filter(|_| !is_member);
     let cause = match () {
         _ if server.mode == ServerMode::Draining => {
             return reject(format!("target server {target} is draining"));
@@ -253,9 +255,15 @@ fn migrate_partition(
         _ if partition.get_report(cluster.now).is_none() => {
             format!("partition {id} has no primary")
         }
+        _ if removed.is_some_and(|removed| !members.can_connect_target(removed, server))
+            && !server.is_awaiting_address_check(cluster.now, cluster.repair_delay) =>
+        {
+            format!(
+                "target server {target} and a member of partition {id} both accept no connection; \
+                 check --advertise-host and firewalls"
+            )
+        }
         _ => {
-            let removed =
-                Members::new(cluster, id).choose_removed_member(server).filter(|_| !is_member);
             moves.start_move(
                 cluster,
                 id,

@@ -138,6 +138,13 @@ impl Server {
         self.diagnostics.is_address_confirmed
     }
 
+    /// Returns whether it has been up for less than `timeout`, and its address check has no result yet.
+    pub fn is_awaiting_address_check(&self, now: Timestamp, timeout: Duration) -> bool {
+        !self.accepts_connections()
+            && !self.diagnostics.is_unreachable
+            && now - self.up_since < timeout
+    }
+
     /// Returns whether an automatic move may give it a copy.
     pub fn can_take_copy(&self, now: Timestamp) -> bool {
         self.can_take_required_copy(now)

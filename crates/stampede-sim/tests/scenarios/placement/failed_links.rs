@@ -127,3 +127,27 @@ fn drain_finishes_between_two_servers_that_accept_no_connection() {
         }
     }
 }
+
+#[test]
+fn migration_does_not_join_two_servers_that_accept_no_connection() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [backup, target] = [(); 2].map(|()| {
+        let server = simulation.add_server(1);
+        withhold_address_confirmation(&mut simulation, server);
+        server
+    });
+    let resources =
+        Resources { is_address_confirmed: false, is_unreachable: true, ..Resources::default() };
+    simulation.set_resources(target, resources);
+    simulation.run_for(Duration::from_secs(3));
+    simulation.migrate(HOME, backup);
+    simulation.migrate(HOME, simulation.get_members(HOME)[1]);
+    let request = PlannerRequest::Migrate { partition: HOME, target };
+    let error = simulation.call_planner(request).unwrap_err();
+    assert!(error.message.contains("accept no connection"), "{error}");
+    assert!(!simulation.get_members(HOME).contains(&target));
+
+    simulation.set_resources(backup, Resources::default());
+    simulation.run_for(Duration::from_secs(2));
+    simulation.migrate(HOME, target);
+}
