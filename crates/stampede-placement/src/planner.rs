@@ -96,6 +96,13 @@ impl Planner {
         self.handle_ended_moves();
     }
 
+    /// Returns the number of partitions for which no primary reports. It is 0 during the warm-up.
+    pub fn count_unreported_partitions(&self) -> u64 {
+        let Cluster { partitions, now, .. } = &self.cluster;
+        let unreported = partitions.iter().filter(|partition| partition.get_report(*now).is_none());
+        if self.requests.is_warm { unreported.count() as u64 } else { 0 }
+    }
+
     /// Handles a report of the server `sender`.
     pub fn handle_message(&mut self, sender: ServerId, message: PlannerMessage, now: Timestamp) {
         self.cluster.now = now;

@@ -177,12 +177,19 @@ fn write_workers(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::R
 fn write_partitions(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::Result {
     let sum_workers =
         |get_count: fn(&WorkerStatus) -> u64| statuses.iter().map(get_count).sum::<u64>();
+    let closed_count = sum_workers(|s| s.core.awaiting_restore_count);
+    // Only the planner knows of a partition that has no running copy.
+    let primaryless_count =
+        sum_workers(|s| s.core.primaryless_count).max(sum_workers(|s| s.core.unreported_count));
+    let healthy_count =
+        sum_workers(|s| s.core.primary_count - s.core.degraded_count) - closed_count;
     let series = [
-        (PartitionState::Healthy, sum_workers(|s| s.core.primary_count - s.core.degraded_count)),
+        (PartitionState::Healthy, healthy_count),
         (PartitionState::Degraded, sum_workers(|s| s.core.degraded_count)),
-        (PartitionState::Unavailable, sum_workers(|s| s.core.primaryless_count)),
+        (PartitionState::Unavailable, primaryless_count + closed_count),
     ];
-    let help = "Partitions, counted by the primary, or if unavailable by each running copy";
+    let help =
+        "Partitions, counted by the primary, or without one by each running copy and the planner";
     writer.write_series("partitions", "state", help, series)
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use stampede_base::TransactionTotals;
 use stampede_protocol::handshake::Durability;
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_store::Store;
@@ -22,7 +23,11 @@ pub struct WorkerMetrics {
     pub primaryless_count: u64,
     /// Whether the routing table names the primary of any data partition.
     pub has_routed_primary: bool,
-    /// The primaries with fewer than three current members.
+    /// On the planner's worker, the partitions for which no primary reports, even those without a copy.
+    pub unreported_count: u64,
+    /// The primaries that refuse requests until they are restored.
+    pub awaiting_restore_count: u64,
+    /// The other primaries with fewer than three current members.
     pub degraded_count: u64,
     /// The rows of all copies.
     pub row_count: u64,
@@ -75,6 +80,9 @@ impl Worker {
             // The first route is that of the system partition.
             has_routed_primary: (environment.view.routing.routes.iter().skip(1))
                 .any(|route| route.primary.is_some()),
+            unreported_count: (self.partitions.get(PartitionId::SYSTEM))
+                .and_then(|partition| partition.get_planner())
+                .map_or(0, |planner| planner.count_unreported_partitions()),
             events: environment.turn.marks.get_counts().clone(),
             transactions: transaction::Counters {
                 shed_count: self.engine.statistics.counters.shed_count + self.admission.shed_count,
@@ -91,7 +99,11 @@ impl Worker {
             metrics.row_count += count_records(Space::Rows);
             metrics.byte_count += replica.get_state().get_byte_count();
             if let Some(report) = environment.inspect(replica).get_report() {
-                metrics.degraded_count += u64::from(report.current_members.len() < REPLICA_COUNT);
+                if transaction::is_awaiting_restore(replica.get_state()) {
+                    metrics.awaiting_restore_count += 1;
+                } else if report.current_members.len() < REPLICA_COUNT {
+                    metrics.degraded_count += 1;
+                }
                 metrics.primary_count += 1;
                 metrics.intent_count += count_records(Space::Intents);
             }

@@ -2,6 +2,7 @@
 //! that wait for a primary.
 
 use stampede_base::ByteQueue;
+use stampede_placement::Planner;
 use stampede_protocol::client::{Request, RequestBody, ResponseBody};
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::control::PlannerMessage;
@@ -65,6 +66,10 @@ impl Partition {
     /// Starts to load the state of a primary. It reads what [`Self::prefetch_header`] loads.
     pub(super) fn prefetch_roles(&self) {
         self.replica.prefetch_role();
+    }
+
+    pub(super) fn get_planner(&self) -> Option<&Planner> {
+        self.service.get_planner()
     }
 
     #[inline]

@@ -74,6 +74,10 @@ impl PlannerService {
         self.planner.handle_message(relay.server, message, context.environment.turn.now);
     }
 
+    pub fn get_planner(&self) -> &Planner {
+        &self.planner
+    }
+
     /// Returns when to call [`Self::handle_timeout`].
     pub fn get_deadline(&self) -> Timestamp {
         self.planner.get_deadline()

@@ -1,5 +1,6 @@
 //! What runs on the primary of a partition, and its start and end with that role.
 
+use stampede_placement::Planner;
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::time::Timestamp;
 use stampede_transaction::{Departure, Engine, PartitionService, ServingPartition};
@@ -66,6 +67,14 @@ impl ServiceSlot {
     pub fn get_serving(&mut self) -> Option<&mut Service> {
         self.flushed_deadline = None;
         self.service.as_mut().filter(|_| matches!(self.role, Role::Serving(_)))
+    }
+
+    /// Returns the planner if this service runs it.
+    pub fn get_planner(&self) -> Option<&Planner> {
+        match (self.role, &self.service) {
+            (Role::Serving(_), Some(Service::Planner(service))) => Some(service.get_planner()),
+            _ => None,
+        }
     }
 
     /// Ends the service's turn.

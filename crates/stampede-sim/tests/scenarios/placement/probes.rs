@@ -75,3 +75,22 @@ fn loss_of_all_copies_meets_an_example_alert() {
     let rules = include_str!("../../../../../docs/alert-rules.yml");
     assert!(rules.contains("expr: sum(stampede_partitions) == 0"));
 }
+
+#[test]
+fn planner_counts_a_partition_without_a_running_copy() {
+    let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 6) });
+    let members = [4, 5, 6].map(ServerId);
+    simulation.move_copies(PartitionId::SYSTEM, &[3, 2, 1].map(ServerId));
+    simulation.move_copies(PartitionId(0), &members);
+    let count_unreported = |simulation: &Simulation| {
+        let workers = (1..=3).flat_map(|id| simulation.iterate_workers(ServerId(id)));
+        workers.map(|worker| worker.get_metrics().unreported_count).sum::<u64>()
+    };
+    assert_eq!(count_unreported(&simulation), 0);
+    members.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(count_unreported(&simulation), 1);
+    members.into_iter().for_each(|server| simulation.start_server(server));
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(count_unreported(&simulation), 0);
+}
