@@ -46,6 +46,17 @@ pub enum BackupError {
         /// The number of its rows.
         row_count: u64,
     },
+    /// A restore would delete a feed, or remove a table from it.
+    #[error(
+        "the cluster has the feed {name:?} of table {table:?}, which the backup lacks; delete the feed, \
+         and create it again after the restore"
+    )]
+    FeedNotInBackup {
+        /// The name of the feed.
+        name: String,
+        /// One table whose changes it would no longer hold.
+        table: String,
+    },
     /// Every partition was restored from this backup before, and may have changed since.
     #[error("the cluster is not empty: this backup has already been restored into it")]
     AlreadyRestored,

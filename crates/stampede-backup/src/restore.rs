@@ -4,6 +4,7 @@
 //! [`RestoreId`], so a repeated command recognizes the partitions that are complete.
 
 mod capacity;
+mod contents;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{ReplicaStatus, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
 
-use self::capacity::{check_capacity, measure_partitions};
+use self::capacity::check_capacity;
+use self::contents::BackupContents;
 use crate::backup::Loaded;
 use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
@@ -98,9 +100,9 @@ pub async fn restore_backup(
     }
     client.check_server_release("a restore").await?;
     // Only this settles the intents, and a backup that does not load must change nothing.
-    let partition_sizes = measure_partitions(backup, report).await?;
+    let contents = BackupContents::scan_backup(backup, report).await?;
     let (restore_id, ref restored_partitions) =
-        close_remaining_partitions(client, backup, &partition_sizes, report).await?;
+        close_remaining_partitions(client, backup, &contents, report).await?;
 
     // The outcomes of the source's ids since the cut are lost, and so are those of this cluster's own.
     let ClientGeneration(own_generation) =
@@ -146,7 +148,7 @@ pub async fn restore_backup(
 async fn close_remaining_partitions(
     client: &Client,
     backup: &Backup,
-    partition_sizes: &[u64],
+    contents: &BackupContents,
     report: ReportProgress<'_>,
 ) -> Result<(RestoreId, BTreeSet<PartitionId>), BackupError> {
     let (mut attempt_count, mut own_id) = (1, None);
@@ -163,11 +165,26 @@ async fn close_remaining_partitions(
             }
             result => *own_id.insert(result?),
         };
+        // While a partition is closed, no feed can be listed, created or deleted. The command that
+        // closed it has checked them.
+        if inspections.iter().all(|state| !state.is_awaiting_restore) {
+            match client.list_feeds().await {
+                // Another command may have closed a partition since its inspection.
+                Err(error)
+                    if error.code == ErrorCode::Unavailable
+                        && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1;
+                    continue;
+                }
+                result => contents.check_feeds(result?)?,
+            }
+        }
         report("preparing", 0, 1);
         let (restored, remaining): (Vec<_>, _) =
             inspections.iter().partition(|state| state.get_restore_id() == Some(restore_id));
         let remaining_ids = Vec::from_iter(remaining.iter().map(|state| state.partition));
-        check_capacity(client, &remaining_ids, partition_sizes).await?;
+        check_capacity(client, &remaining_ids, &contents.partition_sizes).await?;
         match set_awaiting_restore(client, remaining, Some(restore_id)).await {
             // A partition has changed since its inspection, through a client or another command.
             Err(BackupError::Partition { source, .. })

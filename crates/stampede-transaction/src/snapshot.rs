@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
+use stampede_protocol::feed::FeedStatus;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::idempotency::is_key_group;
@@ -218,6 +219,11 @@ impl Snapshot {
     pub fn get_row_count(&self) -> u64 {
         let records = self.state.get_store(Space::Rows).iterate();
         records.filter(|record| !is_key_group(record.key.group)).count() as u64
+    }
+
+    /// Returns the status of each feed.
+    pub fn list_feeds(&self) -> Vec<FeedStatus> {
+        Feeds::load(&self.state).map(|feeds| feeds.list_statuses()).unwrap_or_default()
     }
 
     /// Returns the memory that the records occupy.

@@ -4,10 +4,8 @@
 //! must then copy them whatever room they have.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::TryStreamExt;
 use futures_util::future::join_all;
 use stampede_client::{Client, Target};
 use stampede_protocol::admin::{ServerRequest, ServerResponse};
@@ -16,7 +14,7 @@ use stampede_protocol::control::ServerReport;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 
-use crate::{Backup, BackupError, ReportProgress};
+use crate::BackupError;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The capacity for rows varies with a server's buffers, so the data may take this part of the
@@ -25,22 +23,8 @@ const MEMORY_ALLOWANCE_BYTES: u64 = 256 << 20;
 /// A server refuses growth only above its disk limit, so its backup may take this part of the margin.
 const DISK_ALLOWANCE_DIVISOR: u64 = 8;
 
-/// Loads every partition, and returns the memory that a copy of each takes.
-pub(super) async fn measure_partitions(
-    backup: &Arc<Backup>,
-    report: ReportProgress<'_>,
-) -> Result<Vec<u64>, BackupError> {
-    let partition_count = backup.get_info().cluster.partition_count;
-    let loaded_sizes = backup.map_snapshots(&[], |_, snapshot| Ok(snapshot.get_byte_count()));
-    let sizes = loaded_sizes.map_ok(|loaded| {
-        report("checking", loaded.partition.0.into(), partition_count.into());
-        loaded.value
-    });
-    sizes.try_collect().await
-}
-
 /// Fails unless each server has room for its copies of `partitions`. For one that does not answer, its last
-/// report to the planner counts, if there is one. `partition_sizes` is the result of [`measure_partitions`].
+/// report to the planner counts, if there is one. `partition_sizes` has the memory of each copy.
 pub(super) async fn check_capacity(
     client: &Client,
     partitions: &[PartitionId],

@@ -19,8 +19,8 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FencingToken, MAX_FEED_COUNT, QueuedChange,
-    ReadOptions,
+    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FeedStatus, FencingToken, MAX_FEED_COUNT,
+    QueuedChange, ReadOptions,
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::TransactionId;
@@ -68,6 +68,12 @@ impl Feeds {
             feeds.get_or_insert_default().load_cursor(state, decode_record(record.value));
         }
         feeds
+    }
+
+    /// Returns the status of each feed that is not being deleted.
+    pub fn list_statuses(&self) -> Vec<FeedStatus> {
+        let cursors = self.cursors.iter().filter(|cursor| !cursor.incarnation.is_deleted);
+        cursors.map(FeedCursor::get_status).collect()
     }
 
     /// Returns whether the rows of `group` are in the table of a feed.
@@ -188,10 +194,7 @@ impl Feeds {
             FeedRequest::Delete(name, token) => {
                 encode(&mut results, &self.delete_feed(primary, &name, token)?)
             }
-            FeedRequest::List => {
-                let cursors = self.cursors.iter().filter(|cursor| !cursor.incarnation.is_deleted);
-                encode(&mut results, &Vec::from_iter(cursors.map(FeedCursor::get_status)));
-            }
+            FeedRequest::List => encode(&mut results, &self.list_statuses()),
             FeedRequest::Advance { name, receipt, needs_page, options } => {
                 let index = self.find_readable_cursor(primary, &name, options)?;
                 let cursor = &mut self.cursors[index];

@@ -358,6 +358,40 @@ async fn interrupted_restore_is_completed_by_the_same_backup_only() {
 }
 
 #[tokio::test]
+async fn restore_refuses_only_feeds_that_the_backup_lacks() {
+    let (source, directory) = (start_wide_cluster().await, tempfile::tempdir().unwrap());
+    let path = get_path(directory.path(), "backup");
+    let creation = ["feed", "create", "sales", "--table", "orders"];
+    run_on_cluster(&source, &creation).await;
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+
+    let target = start_wide_cluster().await;
+    let (client, addresses) = (target.connect().await, target.get_addresses().join(","));
+    for (name, table) in [("audit", "orders"), ("sales", "stock")] {
+        run_on_cluster(&target, &["feed", "create", name, "--table", table]).await;
+        let restore = ["restore", "--input", &path, "--cluster", &addresses];
+        assert_command_fails(&restore, &format!("feed {name:?} of table {table:?}")).await;
+        assert_eq!(client.list_feeds().await.unwrap()[0].definition.tables, [table]);
+        client.delete_feed(name).await.unwrap();
+    }
+    run_on_cluster(&target, &creation).await;
+    let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    interrupt_restore(&client, &backup).await;
+    let count_unavailable = async || {
+        let name = r#"partitions{state="unavailable"}"#;
+        let counts = (0..3).map(|index| target.read_metric(index, name));
+        futures_util::future::join_all(counts).await.into_iter().sum::<f64>()
+    };
+    wait_until("the metrics show closed partitions", async || count_unavailable().await > 0.0)
+        .await;
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    wait_until("the metrics show no closed partition", async || count_unavailable().await == 0.0)
+        .await;
+    assert_eq!(client.list_feeds().await.unwrap()[0].definition.name, "sales");
+}
+
+#[tokio::test]
 async fn nothing_is_overwritten_and_no_damaged_file_is_restored() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let (path, client) = (get_path(directory.path(), "backup"), cluster.connect().await);

@@ -1,0 +1,55 @@
+//! What a restore must know of the whole backup before it changes the cluster.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures_util::TryStreamExt;
+use stampede_protocol::feed::{FeedDefinition, FeedStatus};
+
+use crate::{Backup, BackupError, ReportProgress};
+
+/// The sizes and the feeds of a backup.
+#[derive(Default)]
+pub(super) struct BackupContents {
+    /// The memory that a copy of each partition takes.
+    pub partition_sizes: Vec<u64>,
+    /// Each pair of a feed's name and one of its tables.
+    feed_tables: BTreeSet<(String, String)>,
+}
+
+impl BackupContents {
+    /// Loads every partition of `backup`.
+    pub async fn scan_backup(
+        backup: &Arc<Backup>,
+        report: ReportProgress<'_>,
+    ) -> Result<Self, BackupError> {
+        let partition_count = backup.get_info().cluster.partition_count;
+        let partitions = backup.map_snapshots(&[], |_, snapshot| {
+            Ok((snapshot.get_byte_count(), snapshot.list_feeds()))
+        });
+        let contents = partitions.try_fold(Self::default(), |mut contents, loaded| {
+            report("checking", loaded.partition.0.into(), partition_count.into());
+            let (byte_count, feeds) = loaded.value;
+            contents.partition_sizes.push(byte_count);
+            contents.feed_tables.extend(iterate_feed_tables(feeds));
+            std::future::ready(Ok(contents))
+        });
+        contents.await
+    }
+
+    /// Fails unless the backup has each of `cluster_feeds` with all of its tables, because an image
+    /// replaces the feeds of its partition.
+    pub fn check_feeds(&self, cluster_feeds: Vec<FeedStatus>) -> Result<(), BackupError> {
+        match iterate_feed_tables(cluster_feeds).find(|pair| !self.feed_tables.contains(pair)) {
+            Some((name, table)) => Err(BackupError::FeedNotInBackup { name, table }),
+            None => Ok(()),
+        }
+    }
+}
+
+fn iterate_feed_tables(feeds: Vec<FeedStatus>) -> impl Iterator<Item = (String, String)> {
+    feeds.into_iter().flat_map(|feed| {
+        let FeedDefinition { name, tables, .. } = feed.definition;
+        tables.into_iter().map(move |table| (name.clone(), table))
+    })
+}

@@ -1,0 +1,13 @@
+# A restore deleted a feed of the new cluster
+
+**Found by** a model tester of the operator's tools, who ran `init`, `feed create` and `restore`. All exited with 0, and the feed was gone.
+
+**Cause.** An image replaces the feeds of its partition, and only rows made a cluster count as used.
+
+**Fix.** Before it closes any partition, the command refuses a feed that the backup does not have with the same name and all of its tables.
+A feed that the backup has takes the backup's definition and cursor, as before. A command that finds a closed partition skips the check:
+no feed can be listed, created or deleted then, so a refusal would leave no way forward.
+
+**Test.** `restore_refuses_only_feeds_that_the_backup_lacks`, which failed before.
+
+**Cost and limit.** One more request for each partition. A `feed create` that runs during the command, between that check and the closing of the first partition, is still replaced.
