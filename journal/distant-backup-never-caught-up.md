@@ -7,7 +7,7 @@ That member did not rejoin after a restart, and a move to it, or between two oth
 And a move waited for a comparison that only three caught-up members could start.
 
 **Fix.** A follower is also caught up while it reaches each sampled commit index within the failure timeout. A move's comparison starts once all members follow the log, however late.
-It still waits for a member that is receiving a backlog. The tester's moves now take 0.2 and 3.1 s, and the restarted server is ready after 2.3 s.
+It still waits for a member that is copying an image or a backlog. The tester's moves now take 0.2 and 3.1 s, and the restarted server is ready after 2.3 s.
 
 **Tests**, which all failed before: `distant_backup_rejoins_and_stays_current_at_a_high_write_rate`, `move_finishes_at_a_high_write_rate_to_a_distant_target`,
 `move_finishes_at_a_high_write_rate_beside_a_distant_backup` and `move_finishes_beside_a_backup_that_is_never_caught_up`.
@@ -18,11 +18,11 @@ It still waits for a member that is receiving a backlog. The tester's moves now 
 
 **Found by** a model that read the code. A move waited for its comparison until the third member had copied an image, and without end if that member's disk had stalled.
 
-**Fix.** Such a member counts like a failed one, so the move needs no comparison. Once a comparison has discarded the learner, the move still waits for all three.
+**Failed attempt.** Such a member counted like a failed one, so that the move needed no comparison. A model tester then moved a partition with one diverged backup during a stall of 2.5 s.
+The move duplicated that backup, and `verify` discarded the last correct copy, in 5 of 5 runs. That is worse than the wait, so the change was undone.
 
-**Tests**, which both failed before: `move_finishes_while_the_third_member_copies_an_image` and `move_finishes_while_the_disk_of_the_third_member_is_stalled`.
-
-**Cost.** Like a repair, that move duplicates a copy unchecked. If it removes the source of the third member's image, that image starts again.
+**Open.** The expected failures are `move_finishes_while_the_third_member_copies_an_image` and `move_finishes_while_the_disk_of_the_third_member_is_stalled`. A real server with a stalled disk
+exits after `--disk-timeout-ms`, which ends the wait.
 
 ## A target with slow syncs
 

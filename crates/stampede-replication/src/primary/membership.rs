@@ -263,16 +263,10 @@ impl MembershipChange {
 
 impl Replacement {
     /// Returns whether the members can be compared. Without three copies there is no majority to find.
-    /// A member that copies an image or stalls may never have one, so it is awaited only after a difference.
     fn can_compare(self, copy: &LocalCopy, tracker: &ProgressTracker, view: View<'_>) -> bool {
         let mut current_members = tracker.iterate_current_members(&copy.log, view);
         let mut members = copy.log.expect_configuration().iterate_members();
-        let has_copy = |follower: &Progress| {
-            follower.server == self.added
-                || follower.get_image().is_none() && follower.is_responsive(view)
-        };
         current_members.any(|member| member.server == self.removed)
-            && (self.was_learner_discarded || tracker.followers.iter().all(has_copy))
             && members.all(|member| view.peers.is_live(member))
     }
 
