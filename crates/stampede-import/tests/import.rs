@@ -136,6 +136,22 @@ fn quoted_keys_and_cells_are_kept_exactly() {
 }
 
 #[test]
+fn byte_order_mark_of_a_concatenated_file_is_not_content() {
+    let mut text = String::from("sku,n\n");
+    let mut expected = Rows::new();
+    // U+FEC0 and U+FF21 start with two bytes and one byte of the mark. Some marks span two read buffers.
+    for index in 0..10_000 {
+        text += &format!("\u{feff}a{index},1\n\u{feff}\"b,\",1\n\u{fec0},1\n\u{ff21} c,1\n");
+        text += "\"\u{feff}d\n\u{feff}\",1\n\u{feff}\r\n\u{feff}";
+        let keys = [&format!("a{index}"), "b,", "\u{fec0}", "\u{ff21} c", "\u{feff}d\n\u{feff}"];
+        expected.extend(keys.map(|key| (key.into(), Row::new().with("n", 1))));
+    }
+    let rows = read_csv("sku,n\n\u{feff}a0,1\n", CsvOptions::default()).unwrap();
+    assert_eq!(rows, expected[..1]);
+    assert!(read_csv(text, CsvOptions::default()).unwrap() == expected);
+}
+
+#[test]
 fn skipped_and_altered_content_is_named() {
     let text = "Stock\nsku,n,m\na , 1,9007199254740993\n\u{feff}sku,n,m\nb ,2,2.5\n";
     let column_types = vec![("m".into(), ColumnType::Float)];

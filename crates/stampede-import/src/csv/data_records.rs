@@ -151,7 +151,7 @@ fn is_repetition(record: &Record, original: &Record) -> bool {
         && original.iterate_filled_cells().all(|cell| is_in(record, cell))
 }
 
-/// Ignores case. The byte order mark of a concatenated file precedes the quote of its first name.
+/// Ignores case, and a byte order mark that another program has moved inside the quotes of a name.
 fn is_same_name(left: &str, right: &str) -> bool {
     let [left, right] = [left, right].map(|cell| {
         let name = cell.strip_prefix('\u{feff}').map_or(cell, |name| name.trim_matches('"'));

@@ -7,6 +7,8 @@ use csv_core::{ReadFieldResult, ReaderBuilder};
 
 use crate::{ImportError, MAX_RECORD_BYTES, READ_BUFFER_BYTES};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// One record that has a cell with content.
 pub(super) struct Record {
     pub line: u64,
@@ -108,6 +110,9 @@ impl<R: Read> RecordReader<R> {
             let mut text = Vec::with_capacity(256);
             let mut cells = Vec::with_capacity(16);
             self.source.clear();
+            if self.skip_byte_order_mark(&mut text)? {
+                continue;
+            }
             loop {
                 let (cell, is_last) = self.read_cell(&mut text, line)?;
                 cells.push(cell);
@@ -139,6 +144,24 @@ impl<R: Read> RecordReader<R> {
         }
     }
 
+    /// Consumes the byte order mark of a concatenated file, and returns whether there was one. It may span two
+    /// buffers, so this also consumes the matching first bytes of another character, and appends them to `text`.
+    fn skip_byte_order_mark(&mut self, text: &mut Vec<u8>) -> Result<bool, ImportError> {
+        for (length, byte) in BYTE_ORDER_MARK.iter().enumerate() {
+            if self.input.fill_buf()?.first() != Some(byte) {
+                // To the parser, an empty input is the end of the file.
+                if length > 0 {
+                    self.parser.read_field(&BYTE_ORDER_MARK[..length], &mut self.parser_output);
+                    text.extend_from_slice(&BYTE_ORDER_MARK[..length]);
+                }
+                return Ok(false);
+            }
+            self.lines.count_line_breaks(&[*byte]);
+            self.input.consume(1);
+        }
+        Ok(true)
+    }
+
     /// Consumes the spaces and tabs at the start of a cell, and appends them to `text` unless a quote
     /// follows. The parser would take that quote for content.
     fn read_indentation(&mut self, text: &mut Vec<u8>) -> Result<(), ImportError> {
@@ -161,7 +184,8 @@ impl<R: Read> RecordReader<R> {
 
     /// Appends the next cell to `text`. Returns it, and whether it is the last of its record.
     fn read_cell(&mut self, text: &mut Vec<u8>, line: u64) -> Result<(Cell, bool), ImportError> {
-        let text_start = text.len();
+        // The first cell includes the bytes that `skip_byte_order_mark` has appended.
+        let text_start = if self.source.is_empty() { 0 } else { text.len() };
         self.read_indentation(text)?;
         let source_start = self.source.len();
         let is_last = loop {
