@@ -48,6 +48,24 @@ fn backlog_returns_to_its_share_without_a_further_write() {
     }
 }
 
+/// An open bug: see `journal/feed-retention-restarts-with-each-primary.md`.
+#[test]
+#[should_panic(expected = "the excess was not dropped")]
+fn backlog_returns_to_its_share_under_repeated_failovers() {
+    let mut simulation = create_cluster_with_feed();
+    put_rows(&mut simulation, 0..3000, 0);
+    for _ in 0..2 {
+        simulation.run_for(to_millis(40_000));
+        let primary = simulation.get_members(HOME)[0];
+        simulation.kill_server(primary);
+        commit_deposits(&mut simulation, 1);
+        simulation.start_server(primary);
+    }
+    simulation.run_for(to_millis(20_000));
+    let record_count = simulation.count_records(HOME, Space::Metadata);
+    assert!(record_count < 30, "the excess was not dropped: record_count={record_count}");
+}
+
 /// Returns a cluster in which the backlog of `HOME`, 300 changes, has exceeded its share for two
 /// minutes. It is below the feed's `max_bytes`, and last grew within the first minute.
 fn create_cluster_with_constant_excess() -> Simulation {
