@@ -74,7 +74,7 @@ impl PartitionClock {
             context.send_message(server, partition, ReplicationMessage::Clock(reading));
         }
         self.next_share_at = context.turn.now + SHARE_INTERVAL;
-        self.handle_reading(partition, reading, context);
+        self.handle_reading(partition, reading, true, context);
     }
 
     /// Sends the estimates to `candidate`, which may have received its readings late or not at all.
@@ -89,14 +89,19 @@ impl PartitionClock {
         }
     }
 
-    /// Records and saves `reading`.
+    /// Records and saves `reading`, which is the estimate of a voter unless `is_from_primary`.
     pub fn handle_reading(
         &mut self,
         partition: PartitionId,
         reading: ClockReading,
+        is_from_primary: bool,
         context: &mut Context<'_>,
     ) {
-        self.estimates.record_reading(reading, context.turn.now);
+        if is_from_primary {
+            self.estimates.record_primary_reading(reading, context.turn.now);
+        } else {
+            self.estimates.record_reading(reading, context.turn.now);
+        }
         self.write_estimates(partition, context);
         // By then the reading is long overdue for renewal.
         context.shared.disk.uptime.extend_period(context.turn.now + 2 * SHARE_INTERVAL);

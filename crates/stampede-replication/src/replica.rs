@@ -212,7 +212,10 @@ impl Replica {
                 comparator.handle_message(sender, message, hard_state.epoch, log, state, context);
             }
             Message::Clock(reading) => {
-                copy.clock.handle_reading(copy.records.get_partition(), reading, context);
+                let is_from_primary = reading.epoch == copy.get_epoch()
+                    && consensus.get_followed_primary() == Some(sender);
+                let partition = copy.get_partition();
+                copy.clock.handle_reading(partition, reading, is_from_primary, context);
             }
             Message::QueryMembership => self.handle_membership_query(sender, context),
             Message::QueryRole(epoch) => {

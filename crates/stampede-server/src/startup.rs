@@ -28,7 +28,7 @@ use crate::options::ServerOptions;
 use crate::signals::{ServerSignals, ShutdownSignals};
 use crate::state::{ServerState, WorkerHandle};
 use crate::supervisor::Supervisor;
-use crate::system::{raise_descriptor_limit, restrict_to_cpus};
+use crate::system::{raise_descriptor_limit, read_raw_monotonic_time, restrict_to_cpus};
 use crate::thread::spawn_thread;
 use crate::worker::{Message, WorkerLoop};
 
@@ -162,6 +162,7 @@ async fn start_threads(
         workers,
         runtime: Handle::current(),
         start: Instant::now(),
+        clock_origin: read_raw_monotonic_time(),
         join: Default::default(),
         dial_limiter: Default::default(),
         callbacks: Default::default(),

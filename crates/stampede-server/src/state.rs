@@ -26,6 +26,7 @@ use crate::net::join::JoinState;
 use crate::net::proxy::ProxyDials;
 use crate::net::{Remote, Stream};
 use crate::options::ServerOptions;
+use crate::system::read_raw_monotonic_time;
 use crate::worker::{GuestQueue, Message};
 
 /// What a worker last published about itself. It does so only on request, because that visits every
@@ -83,8 +84,9 @@ pub(crate) struct ServerState {
     pub disk: DiskQueue,
     /// Runs tasks on the control thread.
     pub runtime: tokio::runtime::Handle,
-    /// The origin of every [`Timestamp`].
     pub start: Instant,
+    /// The origin of every [`Timestamp`], as [`read_raw_monotonic_time`] returned it.
+    pub clock_origin: Duration,
     /// The number of workers whose queue of forwarded requests is full.
     pub full_queue_count: AtomicUsize,
     pub guest_queue: GuestQueue,
@@ -101,7 +103,7 @@ pub(crate) struct ServerState {
 
 impl ServerState {
     pub fn read_clock(&self) -> Timestamp {
-        Timestamp(0) + self.start.elapsed()
+        Timestamp(0) + read_raw_monotonic_time().saturating_sub(self.clock_origin)
     }
 
     pub fn get_cluster(&self) -> Option<ClusterInfo> {

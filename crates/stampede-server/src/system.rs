@@ -18,6 +18,14 @@ pub(crate) fn read_process_cpu_time() -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// Reads `CLOCK_MONOTONIC_RAW`. A time daemon changes the rate of `CLOCK_MONOTONIC`, and so of
+/// `Instant`, by up to 10% while it corrects an offset, which would expire rows early.
+#[inline]
+pub(crate) fn read_raw_monotonic_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicRaw);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 /// Restricts the calling thread to `cpus`, unless the list is empty.
 pub(crate) fn restrict_to_cpus(cpus: &[usize]) -> io::Result<()> {
     use rustix::thread::{CpuSet, sched_setaffinity};

@@ -85,7 +85,7 @@ impl ReplayedClocks {
             Some((incarnation, clock)) if incarnation == saved_at.incarnation => clock,
             _ => ClockEstimates::default(),
         };
-        clock.record_reading(reading, saved_at.time);
+        clock.replace_estimate(reading, saved_at.time);
         self.clocks.insert(id, (saved_at.incarnation, clock));
         self.replay_uptime(saved_at);
     }
@@ -99,5 +99,24 @@ impl ReplayedClocks {
             }
         }
         clock
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stampede_protocol::id::Epoch;
+
+    use super::*;
+
+    #[test]
+    fn replay_keeps_an_estimate_that_was_lowered() {
+        let mut clocks = ReplayedClocks::default();
+        let create_reading = |clock_ms| ClockReading { epoch: Epoch(1), clock_ms };
+        for (clock_ms, time_us) in [(2400, 0), (5000, 5_000_000)] {
+            let saved_at = ProcessTime { incarnation: Incarnation(1), time: Timestamp(time_us) };
+            clocks.replay_reading(PartitionId(0), create_reading(clock_ms), saved_at);
+        }
+        let clock = clocks.take_clock(PartitionId(0), Timestamp(0));
+        assert_eq!(clock.iterate_estimates(Timestamp(0)).next(), Some(create_reading(5000)));
     }
 }
