@@ -39,6 +39,23 @@ fn wall_clock_step_expires_nothing() {
 }
 
 #[test]
+fn row_written_late_in_a_millisecond_does_not_expire_early() {
+    let mut options = Options::new(6, 3);
+    options.network.latency = Duration::from_micros(10);
+    options.network.jitter = Duration::from_micros(10);
+    let mut simulation = Simulation::new(options);
+    let ttl = Duration::from_millis(20);
+    for index in 0..100 {
+        simulation.run_for(Duration::from_micros(index * 37));
+        let start_time = simulation.get_time();
+        simulation.execute(0, &create_hold("hold", ttl)).unwrap();
+        while simulation.read_row(("holds", "hold")).is_some() {}
+        let lifetime = simulation.get_time() - start_time;
+        assert!(lifetime >= ttl, "lifetime={lifetime:?}");
+    }
+}
+
+#[test]
 fn client_with_a_wrong_clock_does_not_starve() {
     let mut simulation = create_cluster(2, 16);
     let options = SaleOptions {

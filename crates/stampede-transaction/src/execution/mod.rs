@@ -469,7 +469,8 @@ fn create_limit_error(use_name: &str, byte_count: usize, max_bytes: usize) -> Er
 /// Returns the lifetime that `operation`, which asks for `ttl_ms`, gives the row that is now `row`.
 fn adjust_ttl_ms(operation: &Operation, row: RowRef, ttl_ms: u64) -> u64 {
     if !is_key_group(operation.group) {
-        return ttl_ms;
+        // `clock_ms` is rounded down, so part of the current millisecond has already passed.
+        return ttl_ms + 1;
     }
     compute_key_ttl_ms(operation.get_row().unwrap_or(row), ttl_ms)
 }

@@ -270,12 +270,14 @@ impl<'a> PageReader<'a> {
 
 /// Returns the remaining lifetime of a row, which is 0 if it has expired. A row does not expire while
 /// `is_locked` holds, because the holder of the lock may renew it.
+///
+/// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write.
 pub(crate) fn compute_ttl_ms(
     expiry_ms: u64,
     clock_ms: u64,
     is_locked: impl FnOnce() -> bool,
 ) -> u64 {
-    if expiry_ms > clock_ms { expiry_ms - clock_ms } else { is_locked().into() }
+    if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_locked().into() }
 }
 
 fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) -> Vec<u8> {
