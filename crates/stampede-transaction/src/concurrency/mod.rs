@@ -115,13 +115,16 @@ impl LockManager {
         is_free
     }
 
-    /// Returns whether the row of `access` may have a value that the serial order does not contain.
-    pub fn has_mixed_additions(&self, access: &Access, requester: &Requester) -> bool {
+    /// Returns [`Verdict::Free`] unless the row of `access` may have a value that the serial order lacks.
+    pub fn test_mixed_additions(&self, access: &Access, requester: &Requester) -> Verdict {
         let (group, extent) = requester.locate_access(access);
-        let mut is_found = false;
-        self.table
-            .visit_extent(group, extent, |id| is_found |= self.table[id].has_mixed_additions());
-        is_found
+        let mut verdict = Verdict::Free;
+        self.table.visit_extent(group, extent, |id| {
+            if self.table[id].has_mixed_additions() {
+                verdict = self.table[id].test_holders(Mode::Read, requester);
+            }
+        });
+        verdict
     }
 
     /// Returns whether a reservation that is older than `requester` is held or queued for the row of

@@ -5,15 +5,18 @@ use std::time::Duration;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::time::Timestamp;
 
-/// How long the request of a scan that does not return lasts. It exceeds the retry delay of a client.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+use super::is_in_table;
 
-/// A scan's request that all additions in the partition be ordered, until it has read its page.
+/// How long the request of a scan that does not return lasts. A client retries within 200 ms.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A scan's request that the additions in its table be ordered, until it has read its page.
 #[derive(Default)]
 pub(crate) struct OrderingRequest {
     /// The `start_index` of the scan.
     owner: LogIndex,
     deadline: Timestamp,
+    table: Box<[u8]>,
 }
 
 impl OrderingRequest {
@@ -22,11 +25,18 @@ impl OrderingRequest {
         now < self.deadline
     }
 
-    /// Records whether the scan `start_index` must repeat its page. Another scan's request stays.
-    pub fn record_page(&mut self, start_index: LogIndex, is_repeated: bool, now: Timestamp) {
+    pub fn covers_group(&self, group: &[u8], now: Timestamp) -> bool {
+        self.is_active(now) && is_in_table(group, &self.table)
+    }
+
+    /// Records the `table` whose page the scan `start_index` must repeat. Another scan's request stays.
+    pub fn record_page(&mut self, start_index: LogIndex, table: Option<&[u8]>, now: Timestamp) {
         if self.owner == start_index || !self.is_active(now) {
-            self.owner = start_index;
-            self.deadline = if is_repeated { now + REQUEST_TIMEOUT } else { Timestamp::default() };
+            *self = table.map_or_else(Self::default, |table| Self {
+                owner: start_index,
+                deadline: now + REQUEST_TIMEOUT,
+                table: table.into(),
+            });
         }
     }
 }

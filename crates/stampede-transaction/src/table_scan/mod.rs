@@ -24,6 +24,7 @@ use stampede_protocol::table_scan::{
     PageRow, PartitionPage, TableScanRequest, decode_scan_check, encode_table_prefix,
 };
 use stampede_protocol::transaction::StoredRow;
+use stampede_state::Intent;
 use stampede_store::{Cursor, Key, PassOrder, Record, Store};
 
 pub(crate) use self::additions::OrderingRequest;
@@ -31,7 +32,7 @@ use self::filter::RowFilter;
 use self::orders::MAX_ORDER_COUNT;
 pub(crate) use self::orders::ScanOrders;
 use crate::claims::Mode;
-use crate::concurrency::{LockManager, Requester};
+use crate::concurrency::{LockManager, Requester, Verdict};
 use crate::context::Context;
 use crate::execution::Access;
 
@@ -126,7 +127,7 @@ pub(crate) struct PageReader<'a> {
     /// Concatenated [`PageRow`]s.
     rows: Vec<u8>,
     /// Whether a visited row has different pending additions, which makes the page void.
-    has_mixed_row: bool,
+    verdict: Verdict,
     /// The work so far.
     pub examined_bytes: usize,
 }
@@ -141,7 +142,7 @@ impl<'a> PageReader<'a> {
             cursor,
             clock_ms,
             rows: Vec::new(),
-            has_mixed_row: false,
+            verdict: Verdict::Free,
             examined_bytes: 0,
         })
     }
@@ -153,9 +154,16 @@ impl<'a> PageReader<'a> {
         let state = primary.get_state();
         // The locks do not show which additions have passed a recovered intent.
         let awaited_index = cursor.start_index.max(context.service.attach_index);
-        if state.get_intents().iterate().next().is_some_and(|(index, _)| index < awaited_index) {
+        let mut intents =
+            state.get_intents().iterate().take_while(|&(index, _)| index < awaited_index);
+        if intents.any(|(_, payload)| {
+            context.policies.budget.charge_work(payload.len());
+            Intent::iterate_written_keys(payload)
+                .any(|key| is_in_table(key.group, self.check.table))
+        }) {
             return Ok(encode_page(&[], Some(&cursor), true));
         }
+        drop(intents);
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
         let requester = Requester { partition: primary.get_partition(), ..Requester::default() };
         let locks = &RowLocks { manager: context.locks, store, requester };
@@ -168,8 +176,10 @@ impl<'a> PageReader<'a> {
         });
         let last_key = self.read_rows(store, &mut pass, &positions, locks);
         let request = &mut context.service.ordering_request;
-        request.record_page(cursor.start_index, self.has_mixed_row, context.now);
-        if self.has_mixed_row {
+        // No order of additions ends the wait for a stalled intent.
+        let ordered_table = (self.verdict == Verdict::Blocked).then_some(self.check.table);
+        request.record_page(cursor.start_index, ordered_table, context.now);
+        if self.verdict != Verdict::Free {
             return Ok(encode_page(&[], Some(&cursor), true));
         }
         let Some([group, sort_key]) = &last_key else {
@@ -224,7 +234,7 @@ impl<'a> PageReader<'a> {
             let RowLocks { manager, store, requester } = locks;
             // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
             let access = Access::new(record.key, store.hash_group(record.key.group), Mode::Guard);
-            self.has_mixed_row |= manager.has_mixed_additions(&access, requester);
+            self.verdict = self.verdict.max(manager.test_mixed_additions(&access, requester));
             self.select_row(key, record, || !manager.is_row_free(&access, requester))
                 .inspect(|row| encode(&mut self.rows, row));
         }
@@ -278,6 +288,10 @@ pub(crate) fn compute_ttl_ms(
     is_locked: impl FnOnce() -> bool,
 ) -> u64 {
     if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_locked().into() }
+}
+
+fn is_in_table(group: &[u8], table: &[u8]) -> bool {
+    split_group(group).is_some_and(|(name, _)| name == table)
 }
 
 fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) -> Vec<u8> {

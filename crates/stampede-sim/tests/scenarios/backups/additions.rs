@@ -1,5 +1,7 @@
 //! What feeds and table scans show of additions that share a row (R23).
 
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
@@ -37,6 +39,25 @@ fn scan_balance(simulation: &mut Simulation, cursor: &mut Vec<u8>) -> Option<i64
     check.check((TABLE, ""));
     try_read_page(simulation, PARTICIPANT, &check, cursor)
         .map(|rows| rows[0].1.get_integer(FIELD).unwrap())
+}
+
+/// Returns a cluster in which both balances are 2, and the cursor of a scan that has read no row yet.
+fn start_scan() -> (Simulation, Vec<u8>) {
+    let (mut simulation, mut cursor) = (create_accounts(), Vec::new());
+    intercept_commits(&mut simulation, Verdict::Drop);
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
+    simulation.clear_filter();
+    assert_eq!(read_balances(&mut simulation), [2; 2]);
+    (simulation, cursor)
+}
+
+#[track_caller]
+fn assert_runs_at_once(simulation: &mut Simulation, transaction: &Transaction) {
+    let ticket = simulation.start_transaction(1, transaction);
+    let has_reply = simulation.run_until(to_millis(100), |simulation| simulation.has_reply(ticket));
+    assert!(has_reply, "the addition waits");
+    simulation.wait_for_transaction(ticket).unwrap();
 }
 
 #[test]
@@ -83,14 +104,7 @@ fn feed_has_the_ids_of_equal_additions_in_their_order() {
 #[test]
 fn scan_returns_no_addition_without_an_earlier_acknowledged_one() {
     for has_failover in [false, true] {
-        let (mut simulation, mut cursor) = (create_accounts(), Vec::new());
-        // The scan begins, and waits for an intent.
-        intercept_commits(&mut simulation, Verdict::Drop);
-        simulation.execute(1, &create_transfer(&simulation)).unwrap();
-        assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
-        simulation.clear_filter();
-        assert_eq!(read_balances(&mut simulation), [2; 2]);
-
+        let (mut simulation, mut cursor) = start_scan();
         intercept_commits(&mut simulation, Verdict::Drop);
         simulation.execute(1, &create_transfer(&simulation)).unwrap();
         let credit = add_credit(&simulation, Transaction::new(), 100);
@@ -107,10 +121,7 @@ fn scan_returns_no_addition_without_an_earlier_acknowledged_one() {
 
         intercept_commits(&mut simulation, Verdict::Drop);
         simulation.execute(1, &create_transfer(&simulation)).unwrap();
-        let ticket = simulation.start_transaction(1, &credit);
-        let has_reply =
-            simulation.run_until(to_millis(100), |simulation| simulation.has_reply(ticket));
-        assert!(has_reply, "additions still wait after the page");
+        assert_runs_at_once(&mut simulation, &credit);
     }
 }
 
@@ -134,9 +145,31 @@ fn scan_reads_a_row_that_always_has_different_pending_additions() {
 
 #[test]
 fn hot_rows_of_a_feed_take_5000_checkouts_of_different_amounts_a_second() {
+    assert_mixed_checkouts_leave_no_backlog(TABLE, Duration::ZERO);
+    assert_mixed_checkouts_leave_no_backlog("orders", to_millis(5));
+}
+
+#[test]
+#[should_panic(expected = "a backlog remains")]
+fn hot_rows_of_a_feed_take_different_amounts_on_a_slow_network() {
+    assert_mixed_checkouts_leave_no_backlog(TABLE, to_millis(5));
+}
+
+fn assert_mixed_checkouts_leave_no_backlog(feed_table: &str, link_delay: Duration) {
     let mut simulation = create_cluster(Options { partition_count: 32, ..Options::new(1, 3) });
     let keys = Vec::from_iter((0..50).map(|index| format!("s{index}")));
-    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    create_feed(&mut simulation, "deposits", &[feed_table], u64::MAX);
+    for key in &keys {
+        let mut creation = Transaction::new();
+        creation.update((TABLE, key)).add(FIELD, 1);
+        simulation.execute(1, &creation).unwrap();
+    }
+    let servers = simulation.get_members(HOME);
+    for (from, to) in servers.into_iter().flat_map(|from| servers.map(|to| (from, to))) {
+        if from != to {
+            simulation.delay_link(from, to, link_delay);
+        }
+    }
     let (mut rng, mut tickets) = (StdRng::seed_from_u64(1), Vec::new());
     for _ in 0..500 {
         for _ in 0..5 {
@@ -148,9 +181,43 @@ fn hot_rows_of_a_feed_take_5000_checkouts_of_different_amounts_a_second() {
         }
         simulation.run_for(to_millis(1));
     }
-    simulation.run_for(to_millis(50));
+    simulation.run_for(to_millis(50) + 40 * link_delay);
     for ticket in tickets {
         assert!(simulation.has_reply(ticket), "a backlog remains");
         simulation.wait_for_transaction(ticket).unwrap();
     }
+}
+
+#[test]
+fn scan_that_waits_for_a_stalled_intent_delays_no_addition() {
+    let (mut simulation, mut cursor) = start_scan();
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_) | CommitBody::Inquire(_)))
+    });
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    let credit = add_credit(&simulation, Transaction::new(), 100);
+    simulation.execute(1, &credit).unwrap();
+    simulation.run_for(to_millis(3000));
+    assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
+    assert_runs_at_once(&mut simulation, &credit);
+}
+
+#[test]
+fn scan_and_transactions_of_another_table_do_not_wait_for_each_other() {
+    let (mut simulation, mut cursor) = start_scan();
+    let create_sale = |simulation: &Simulation, homes: &[_], amount| {
+        let mut sale = create_deposit(simulation, homes);
+        sale.update(("stock", &simulation.find_key(PARTICIPANT))).add(FIELD, amount);
+        sale
+    };
+    let local_sale = create_sale(&simulation, &[], 1);
+    simulation.execute(1, &local_sale).unwrap();
+    intercept_commits(&mut simulation, Verdict::Drop);
+    simulation.execute(1, &create_sale(&simulation, &[HOME], 2)).unwrap();
+    assert_eq!(scan_balance(&mut simulation, &mut Vec::new()), Some(2));
+
+    simulation.execute(1, &create_transfer(&simulation)).unwrap();
+    simulation.execute(1, &add_credit(&simulation, Transaction::new(), 100)).unwrap();
+    assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
+    assert_runs_at_once(&mut simulation, &local_sale);
 }
