@@ -7,7 +7,7 @@
 intents. A feed queued each row as it was applied, and a scan waited only for intents from before its start.
 
 **Fix** (R23). An addition in a feed's table waits while a different one is pending. A scan that meets a row with different overlapping additions repeats its page, and until then the same
-rule covers the partition. It also waits for recovered intents, because their locks do not show what passed them.
+rule covers its table in the partition. It also waits for recovered intents, because their locks do not show what passed them.
 
 **Tests.** `backups::additions`, and the mutations `feed-additions-pass-each-other` and `scan-reads-mixed-additions`. The tester's two scripts pass. The first test of starvation passed without its
 fix, so it now holds each `Commit` until the next intent exists.
@@ -23,9 +23,16 @@ for 500 ms. These had their answer by then, in one seed:
 
 Three real servers on three cores of an overloaded host committed 1,100 to 3,000 such checkouts a second for 256 callers, against 3,400 to 23,400 before (five runs each).
 
+A model tester of this fix offered 5,000 a second at about 30 ms per commit. With the feed, 921 a second committed and 76% failed; before the fix none failed. That misses F1, and is a known issue
+(`hot_rows_of_a_feed_take_different_amounts_on_a_slow_network`). The fix stays, because a wrong answer ranks above an overload.
+
+**The first version** ordered all tables of a scan's partition, for 2 s after an abandoned scan, and also while the scan waited for a stalled intent. That tester saw 60 of 60 checkouts on another table fail.
+A scan also waited for the intents of every table, so another tester's `archive` skipped 15 to 24 of 24 available partitions. Both are fixed, and their two tests failed before.
+
 | Rejected, without code | Reason |
 |---|---|
 | Answer the client only once the participants have applied the commit | A read of the home's rows, or a status query, also shows the commit |
+| Wait only until the homes of the pending additions confirm that they still run | It would keep the throughput, but overlapping transactions that depend on each other could still be reversed. It needs a new kind of waiter and of inquiry |
 | Order only the rows that the scan has met | With many busy rows, each repetition of the page meets other ones |
 
 **Open.** Equal additions still share a row. Their rows are right, but they can exchange their `transaction_id`s: `feed_has_the_ids_of_equal_additions_in_their_order`. Write locks for them would fix that.
