@@ -122,32 +122,38 @@ impl Deployment {
             .collect())
     }
 
-    /// Returns a running server that holds no copy of `partition`.
+    /// Returns a running server that holds no copy of `partition`. It waits for one that is down,
+    /// which may only have stalled.
     pub async fn find_server_without_copy(
         &self,
         partition: PartitionId,
     ) -> Result<ServerId, BenchError> {
         let (start, index) = (Instant::now(), usize::from(partition.0));
-        let mut status = self.client.get_cluster_status().await?;
-        // The status omits a member that lags, and a move to that one would copy nothing.
-        while status.partitions[index].replicas.len() < REPLICA_COUNT {
-            if start.elapsed() > MIGRATION_TIMEOUT {
-                let message = format!(
-                    "a copy of partition {partition} did not catch up in {MIGRATION_TIMEOUT:?}"
-                );
-                return Err(BenchError::Scenario(message));
+        loop {
+            let status = self.client.get_cluster_status().await?;
+            let replicas = &status.partitions[index].replicas;
+            let find_nonmember = |state| {
+                let mut servers = status.servers.iter();
+                servers.find(|server| server.state == state && !replicas.contains(&server.id))
+            };
+            // The status omits a member that lags, and a move to that one would copy nothing.
+            if replicas.len() < REPLICA_COUNT {
+                if start.elapsed() > MIGRATION_TIMEOUT {
+                    return Err(BenchError::Scenario(format!(
+                        "a copy of partition {partition} did not catch up in {MIGRATION_TIMEOUT:?}"
+                    )));
+                }
+            } else if let Some(server) = find_nonmember(ServerState::Up) {
+                return Ok(server.id);
+            } else if find_nonmember(ServerState::Down).is_none()
+                || start.elapsed() > CONTROL_TIMEOUT
+            {
+                return Err(BenchError::Scenario(format!(
+                    "every running server holds a copy of partition {partition}"
+                )));
             }
             tokio::time::sleep(STATUS_INTERVAL).await;
-            status = self.client.get_cluster_status().await?;
         }
-        let replicas = &status.partitions[index].replicas;
-        let running_servers =
-            status.servers.iter().filter(|server| server.state == ServerState::Up);
-        running_servers.map(|server| server.id).find(|id| !replicas.contains(id)).ok_or_else(|| {
-            BenchError::Scenario(format!(
-                "every running server holds a copy of partition {partition}"
-            ))
-        })
     }
 
     /// Makes `target` the primary of `partition`, and completes when it is. The planner gives up a

@@ -106,6 +106,15 @@ async fn failover_settles_the_commits_in_flight() {
 }
 
 #[tokio::test]
+async fn failover_moves_a_primary_to_a_server_that_has_none() {
+    let options = SMALL_RUN.replace("--partitions 16", "--partitions 3 --servers 4");
+    let stdout =
+        run_successfully(&format!("bench failover --rate 100 --duration 1 {options}")).await;
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(report["audit_passed"], true, "{report}");
+}
+
+#[tokio::test]
 async fn restart_keeps_every_order_and_reports_its_time() {
     let report = run_audited_scenario("restart --rate 1000 --duration 0.5").await;
     assert!(report["data_bytes_per_server"].as_u64() > Some(2_000_000), "{report}");

@@ -9,7 +9,7 @@ mod burst;
 
 use std::time::{Duration, Instant};
 
-use stampede_client::{Client, Target};
+use stampede_client::{Client, ErrorCode, Target};
 use stampede_protocol::admin::status::{ClusterStatus, MovePhase, PartitionStatus};
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -34,6 +34,8 @@ const MAX_STALL_TIME: Duration = Duration::from_millis(120);
 /// A busy machine may need several bursts until one accumulates enough commits in that time.
 const MAX_STALL_COUNT: u32 = 5;
 const ROLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After an election, the planner returns primary roles within this time.
+const ROLE_MIGRATION_DELAY: Duration = Duration::from_secs(3);
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(2);
 const DEFAULT_PARTITION_MB: u32 = 200;
 /// The shortest time under load after the fault has settled.
@@ -138,38 +140,68 @@ fn get_index(server: ServerId) -> usize {
     server.0 as usize - 1
 }
 
-/// Waits until each of three servers has primaries. An election may have moved them for a moment.
+/// Waits until each of three servers has primaries. An election moves them for a moment, but a demotion
+/// for minutes, so a server that has none after [`ROLE_MIGRATION_DELAY`] is given one.
 async fn wait_for_roles(deployment: &Deployment) -> Result<Roles, BenchError> {
     let start = Instant::now();
-    while start.elapsed() < ROLE_TIMEOUT {
-        if let Some(roles) = assign_roles(&deployment.client.get_cluster_status().await?) {
-            return Ok(roles);
+    loop {
+        let status = deployment.client.get_cluster_status().await?;
+        let migration = match assign_roles(&status) {
+            Some(primaries) if primaries.iter().all(|primary| !primary.partitions.is_empty()) => {
+                let [failing, stalled, surviving] = primaries;
+                return Ok(Roles { failing, stalled, surviving });
+            }
+            primaries => primaries.and_then(|primaries| choose_role_migration(&status, &primaries)),
+        };
+        if start.elapsed() >= ROLE_TIMEOUT {
+            return Err(BenchError::Scenario(
+                "failover needs primaries on three servers: raise --partitions".to_owned(),
+            ));
+        }
+        if let Some((partition, target)) = migration
+            && start.elapsed() >= ROLE_MIGRATION_DELAY
+            && let Err(error) =
+                deployment.client.migrate_partition(partition, target, ROLE_TIMEOUT).await
+            && error.code != ErrorCode::Unavailable
+        {
+            return Err(error.into());
         }
         tokio::time::sleep(INTERVAL).await;
     }
-    Err(BenchError::Scenario(
-        "failover needs primaries on three servers: raise --partitions".to_owned(),
-    ))
 }
 
-/// Lets the planner's server fail, which is the hardest case.
-fn assign_roles(status: &ClusterStatus) -> Option<Roles> {
+/// Returns the failing, the stalled and the surviving server. The planner's fails, which is the hardest case.
+fn assign_roles(status: &ClusterStatus) -> Option<[Primary; 3]> {
     let select_partitions = |server, is_suitable: &dyn Fn(&PartitionStatus) -> bool| {
         let partitions = status.partitions.iter();
         let partitions =
             partitions.filter(|status| status.primary == Some(server) && is_suitable(status));
-        let partitions: Vec<_> =
-            partitions.take(BURST_PARTITION_COUNT).map(|status| status.id).collect();
-        (!partitions.is_empty()).then_some(Primary { server, partitions })
+        let partitions = partitions.take(BURST_PARTITION_COUNT).map(|status| status.id).collect();
+        Primary { server, partitions }
     };
     let failing = status.planner?;
     let mut backups = status.system_partition.replicas.iter().filter(|&&id| id != failing);
     let (stalled, surviving) = (*backups.next()?, *backups.next()?);
-    Some(Roles {
-        failing: select_partitions(failing, &|status| status.replicas.contains(&stalled))?,
-        stalled: select_partitions(stalled, &|_| true)?,
-        surviving: select_partitions(surviving, &|_| true)?,
-    })
+    Some([
+        select_partitions(failing, &|status| status.replicas.contains(&stalled)),
+        select_partitions(stalled, &|_| true),
+        select_partitions(surviving, &|_| true),
+    ])
+}
+
+/// Returns a move to the first of `primaries` that has no partition. The earlier ones each keep one.
+fn choose_role_migration(
+    status: &ClusterStatus,
+    primaries: &[Primary; 3],
+) -> Option<(PartitionId, ServerId)> {
+    let index = primaries.iter().position(|primary| primary.partitions.is_empty())?;
+    let (target, [failing, stalled, _]) = (primaries[index].server, primaries);
+    let candidates = status.partitions.iter().filter(|partition| {
+        primaries[..index].iter().all(|primary| primary.partitions[0] != partition.id)
+            && (target != failing.server || partition.replicas.contains(&stalled.server))
+    });
+    let partition = candidates.max_by_key(|partition| partition.replicas.contains(&target))?;
+    Some((partition.id, target))
 }
 
 async fn inspect_replica(
