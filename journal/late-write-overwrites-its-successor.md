@@ -109,6 +109,10 @@ The stated age of a status query omitted the same time.
 **Fix.** Both count from the call, in Rust and in Python. Such a write ends with `outcome_unknown`, without executing.
 
 **Test.** `resend_that_is_queued_until_its_key_has_expired_does_not_commit_again` fails without the fix. On real processes, no call that had begun committed twice in 48 pauses.
+`status_query_adds_its_queue_delay_to_the_stated_age` also fails without it.
+
+The subtraction of the queue delay saturates at the origin of the client's clock, which never makes a call look younger. That origin is read in `Client::new`,
+and Rust, the gateway and Python all read a call's start after they have the client, also after a `fork`.
 
 **Cost.** Two readings of the clock per call.
 

@@ -1,8 +1,8 @@
 //! A client whose process pauses between a call and its first request.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use stampede_client::{IdempotencyKey, TransactionOptions};
+use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
 
 use crate::harness::{TestCluster, create_increment, read_counter, wait_until};
 
@@ -30,4 +30,22 @@ async fn resend_that_is_queued_until_its_key_has_expired_does_not_commit_again()
     let pause_runtime = async { std::thread::sleep(retention + Duration::from_millis(1200)) };
     let (results, ()) = tokio::join!(biased; send_requests(), pause_runtime);
     assert_eq!(read_counter(&client, "charged").await.unwrap(), expected_count, "{results:?}");
+}
+
+#[tokio::test]
+async fn status_query_adds_its_queue_delay_to_the_stated_age() {
+    let started_at = Instant::now();
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    let get_status = async || {
+        let key = IdempotencyKey::new(IdempotencyKey::generate_name());
+        client.get_status(StatusQuery::Key { key, age: Some(Duration::ZERO) }).await
+    };
+    let is_aborted = async || matches!(get_status().await, Ok(Status::Aborted { .. }));
+    wait_until("an unused key is aborted", is_aborted).await;
+
+    // The call began before the cluster existed, so no period that a partition covers includes it.
+    let query = StatusQuery::Key { key: IdempotencyKey::new("queued"), age: Some(Duration::ZERO) };
+    let status = client.get_status_since(query, Duration::ZERO, None, started_at).await.unwrap();
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }
