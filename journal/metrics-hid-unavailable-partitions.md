@@ -12,3 +12,5 @@ if that exceeds the number of its own copies without one. The alert rules are un
 
 **Cost and limit.** `StampedePartitionsUnavailable` also fires during a restore that takes over 15 s. If the system partition has no running copy either,
 there is no planner, and only `ready` shows partitions without one.
+That is what the manual states: running copies and the planner count a partition without a primary. `ready` is 0 on each remaining server
+(`no_server_is_ready_without_a_running_copy_of_the_system_partition`), which meets `StampedeNotReady`, and the stopped servers meet `StampedeServerDown`.

@@ -11,3 +11,5 @@ no feed can be listed, created or deleted then, so a refusal would leave no way 
 **Test.** `restore_refuses_only_feeds_that_the_backup_lacks`, which failed before.
 
 **Cost and limit.** One more request for each partition. A `feed create` that runs during the command, between that check and the closing of the first partition, is still replaced.
+`restore_keeps_or_refuses_a_feed_that_is_created_after_its_check` shows it, as an expected failure. A second check cannot fix it, because a closed partition lists no feeds.
+The request that closes a partition would have to check them, which changes the protocol and was not tried.

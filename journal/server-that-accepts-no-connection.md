@@ -38,3 +38,4 @@ The cost is one more handover for each of its primaries.
 
 A model tester of the operator's tools joined two such servers with `migrate`, which exited with 0 and left the partition degraded. Operator moves skipped the check of the links, and are now refused
 (`migration_does_not_join_two_servers_that_accept_no_connection`, which failed before). A target whose first address check has no result yet is still accepted, because every server of a new cluster is in that state.
+`migration_does_not_join_two_servers_before_their_first_address_check` shows it, as an expected failure. The planner would have to postpone the request until the check has a result, which was not tried.

@@ -391,6 +391,35 @@ async fn restore_refuses_only_feeds_that_the_backup_lacks() {
     assert_eq!(client.list_feeds().await.unwrap()[0].definition.name, "sales");
 }
 
+/// An open bug: see `journal/restore-deleted-a-feed.md`.
+#[tokio::test]
+#[should_panic(expected = "the restore deleted the feed")]
+async fn restore_keeps_or_refuses_a_feed_that_is_created_after_its_check() {
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = get_path(directory.path(), "backup");
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+
+    let target = TestCluster::start().await;
+    let (client, feed_check) = (target.connect().await, Notify::new());
+    let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    let report = |stage, _, _| {
+        if stage == "preparing" {
+            feed_check.notify_one();
+        }
+    };
+    let mut restore = std::pin::pin!(restore_backup(&client, &backup, &report));
+    tokio::select! {
+        biased;
+        () = feed_check.notified() => {}
+        result = &mut restore => panic!("{result:?}"),
+    }
+    run_on_cluster(&target, &["feed", "create", "audit", "--table", "orders"]).await;
+    let result = restore.await;
+    let feeds = client.list_feeds().await.unwrap();
+    assert!(!feeds.is_empty(), "the restore deleted the feed, and returned {result:?}");
+}
+
 #[tokio::test]
 async fn nothing_is_overwritten_and_no_damaged_file_is_restored() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());

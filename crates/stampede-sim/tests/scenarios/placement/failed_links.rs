@@ -151,3 +151,24 @@ fn migration_does_not_join_two_servers_that_accept_no_connection() {
     simulation.run_for(Duration::from_secs(2));
     simulation.migrate(HOME, target);
 }
+
+/// An open bug: see `journal/server-that-accepts-no-connection.md`.
+#[test]
+#[should_panic(expected = "both unconfirmed servers are members")]
+fn migration_does_not_join_two_servers_before_their_first_address_check() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let [backup, target] = [(); 2].map(|()| {
+        let server = simulation.add_server(1);
+        withhold_address_confirmation(&mut simulation, server);
+        server
+    });
+    simulation.run_for(Duration::from_secs(3));
+    simulation.migrate(HOME, backup);
+    simulation.migrate(HOME, simulation.get_members(HOME)[1]);
+    let result = simulation.call_planner(PlannerRequest::Migrate { partition: HOME, target });
+    let members = simulation.get_members(HOME);
+    assert!(
+        !(members.contains(&backup) && members.contains(&target)),
+        "both unconfirmed servers are members after {result:?}"
+    );
+}

@@ -94,3 +94,22 @@ fn planner_counts_a_partition_without_a_running_copy() {
     simulation.run_for(Duration::from_secs(10));
     assert_eq!(count_unreported(&simulation), 0);
 }
+
+#[test]
+fn no_server_is_ready_without_a_running_copy_of_the_system_partition() {
+    let mut simulation = create_cluster(Options { partition_count: 2, ..Options::new(1, 6) });
+    let (survivors, lost_servers) = ([1, 2, 3].map(ServerId), [4, 5, 6].map(ServerId));
+    simulation.move_copies(PartitionId::SYSTEM, &lost_servers);
+    simulation.move_copies(PartitionId(0), &lost_servers);
+    simulation.move_copies(PartitionId(1), &survivors);
+    let count_ready_servers = |simulation: &Simulation| {
+        let is_ready = |&server: &ServerId| {
+            simulation.iterate_workers(server).all(|worker| worker.check_readiness().is_ok())
+        };
+        survivors.into_iter().filter(is_ready).count()
+    };
+    simulation.wait_until("all are ready", |simulation| count_ready_servers(simulation) == 3);
+    lost_servers.into_iter().for_each(|server| simulation.kill_server(server));
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!(count_ready_servers(&simulation), 0);
+}
