@@ -59,6 +59,13 @@ struct Peer {
     is_stopping: bool,
     /// The end of the last suspicion. Earlier pings measure the outage, not the link.
     recovered_at: Timestamp,
+    /// The start of the last suspicion for late pongs. Pongs for earlier pings do not end it, so the
+    /// suspicions of a primary's backups overlap, as an election requires.
+    lagging_since: Timestamp,
+    /// When the last pong arrived whose delay was at least [`SLOW_PING_DELAY`].
+    last_late_pong: Timestamp,
+    /// The send time and the round trip of the last ping that was answered since the previous check.
+    answered_ping: Option<(Timestamp, Duration)>,
     round_trips: RoundTrips,
 }
 
@@ -76,6 +83,8 @@ pub struct FailureDetector {
     next_check: Timestamp,
     /// The CPU time of the worker's long turns since the last check.
     long_turn_time: Duration,
+    /// The last check that a stall of this worker delayed. Earlier pings measure that stall.
+    last_stall_end: Timestamp,
     has_changed: bool,
     ping_delay: Duration,
     queueing_delay: Duration,
@@ -95,6 +104,7 @@ impl FailureDetector {
             peers,
             next_check: now,
             long_turn_time: Duration::ZERO,
+            last_stall_end: now,
             has_changed: false,
             ping_delay,
             queueing_delay: Duration::ZERO,
@@ -260,15 +270,27 @@ impl FailureDetector {
         }
     }
 
-    /// Records that `server` has answered the ping from `sent_at`.
-    pub fn record_round_trip(&mut self, server: ServerId, sent_at: Timestamp, now: Timestamp) {
+    /// Records that `member` has answered the ping from `sent_at`.
+    pub fn handle_pong(&mut self, member: Member, sent_at: Timestamp, now: Timestamp) {
+        if self.peers.get(&member.server).is_some_and(|peer| sent_at < peer.lagging_since) {
+            return self.record_frame(member, now);
+        }
+        self.record_pong(member, now);
+        self.record_round_trip(member.server, sent_at, now);
+    }
+
+    /// Samples the round trip of the ping from `sent_at`.
+    fn record_round_trip(&mut self, server: ServerId, sent_at: Timestamp, now: Timestamp) {
         if let Some(peer) = self.peers.get_mut(&server).filter(|peer| sent_at >= peer.recovered_at)
         {
             if now - sent_at < peer.round_trips.get_minimum().unwrap_or_default() + SLOW_PING_DELAY
             {
                 self.awaiting_pong_since = Timestamp::NEVER;
+            } else {
+                peer.last_late_pong = now;
             }
             peer.round_trips.record_sample(now - sent_at);
+            peer.answered_ping = Some((sent_at, now - sent_at));
         }
     }
 
@@ -304,6 +326,19 @@ impl FailureDetector {
         self.ping_delay >= SLOW_PING_DELAY
             || now - self.awaiting_pong_since >= PROMPT_PONG_TIMEOUT
                 && self.iterate_responsive(now).nth(1).is_some()
+    }
+
+    /// Returns whether a watched server has had no late pong for seconds. An overload of the whole
+    /// network delays every server at first, even if only one queue remains later.
+    fn has_prompt_peer(&self, now: Timestamp, settings: &Settings) -> bool {
+        self.peers.values().any(|peer| {
+            now < peer.watched_until
+                && !peer.is_suspected
+                && peer.round_trips.get_minimum().is_some()
+                && now - peer.last_pong < settings.failure_timeout * 2
+                && now - peer.last_late_pong.max(peer.recovered_at)
+                    >= settings.failure_timeout * QUEUED_PONG_TIMEOUT_FACTOR
+        })
     }
 
     /// Pings `server`, behind all that this turn has sent to it.
@@ -342,7 +377,12 @@ impl FailureDetector {
         let busy_time = long_turn_time.min(check_delay).min(settings.failure_timeout / 2);
         self.next_check = now + settings.ping_interval / 2;
         let is_worker_slow = self.is_worker_slow(now);
+        if check_delay >= settings.ping_interval {
+            self.last_stall_end = now;
+        }
+        let is_peer_delay = !is_worker_slow && self.has_prompt_peer(now, settings);
         self.peers.retain(|&server, peer| {
+            let answered_ping = peer.answered_ping.take();
             if !peer.is_monitored(now) {
                 return now < peer.known_until;
             }
@@ -359,8 +399,19 @@ impl FailureDetector {
                 if is_pong_queued { QUEUED_PONG_TIMEOUT_FACTOR } else { PONG_TIMEOUT_FACTOR };
             let is_silent = silence >= settings.failure_timeout
                 || pong_age >= settings.failure_timeout * factor;
-            if is_silent && !peer.is_suspected {
-                tracing::info!(%server, ?silence, ?pong_age, "suspecting server");
+            let pong_delay = answered_ping
+                .filter(|&(sent_at, _)| sent_at >= self.last_stall_end)
+                .zip(peer.round_trips.get_minimum())
+                .map_or(Duration::ZERO, |((_, round_trip), minimum)| round_trip - minimum);
+            // A growing queue delivers a stream of old pongs, so `pong_age` alone can stay low.
+            let is_lagging = is_peer_delay
+                && now < peer.watched_until
+                && pong_age.max(pong_delay) >= settings.failure_timeout * PONG_TIMEOUT_FACTOR;
+            if (is_silent || is_lagging) && !peer.is_suspected {
+                tracing::info!(%server, ?silence, ?pong_age, ?pong_delay, "suspecting server");
+                if is_lagging {
+                    peer.lagging_since = now;
+                }
                 peer.is_suspected = true;
                 self.has_changed = true;
             }
@@ -495,6 +546,46 @@ mod tests {
         assert_eq!(measure_suspicion_delay_ms(1000, false), Some(1200));
         assert_eq!(measure_suspicion_delay_ms(0, false), Some(600));
         assert_eq!(measure_suspicion_delay_ms(5000, true), Some(600));
+    }
+
+    const LAGGING: Member = Member { server: ServerId(1), incarnation: Incarnation(1) };
+    const LATE_PONG_TIME: Timestamp = Timestamp(13_000_000);
+
+    /// Returns a detector to which [`LAGGING`] has just answered a ping after 700 ms. A second earlier,
+    /// another server took `other_delay_ms`. The last check is late by `stall_ms`.
+    fn receive_late_pong(other_delay_ms: u64, stall_ms: u64) -> FailureDetector {
+        let [member, other] = [0, 2].map(|id| Member { server: ServerId(id), ..LAGGING });
+        let to_time = |remaining_ms: u64| Timestamp(LATE_PONG_TIME.0 - remaining_ms * 1000);
+        let mut detector = FailureDetector::new(member, 0, to_time(3000));
+        let mut outbox = Outbox::new(member, 0, 1);
+        for remaining_ms in (stall_ms + 1..3000).rev().chain([0]) {
+            let now = to_time(remaining_ms);
+            for (peer, late_at_ms, delay_ms) in [(LAGGING, 0, 700), (other, 1000, other_delay_ms)] {
+                let delay_ms = if remaining_ms == late_at_ms { delay_ms } else { 0 };
+                detector.watch_peer(peer.server, now);
+                detector.handle_pong(peer, to_time(remaining_ms + delay_ms), now);
+            }
+            if remaining_ms % 25 == 0 {
+                detector.check_peers(now, &Settings::default(), &mut outbox);
+            }
+        }
+        detector
+    }
+
+    #[test]
+    fn suspicion_for_a_late_pong_lasts_until_a_later_ping_is_answered() {
+        let mut detector = receive_late_pong(0, 0);
+        let now = LATE_PONG_TIME + Duration::from_secs(1);
+        detector.handle_pong(LAGGING, Timestamp(LATE_PONG_TIME.0 - 1), now);
+        assert!(detector.is_suspected(LAGGING.server));
+        detector.handle_pong(LAGGING, LATE_PONG_TIME, now);
+        assert!(!detector.is_suspected(LAGGING.server));
+    }
+
+    #[test]
+    fn late_pong_causes_no_suspicion_after_a_shared_delay_or_a_stall() {
+        assert!(!receive_late_pong(50, 0).is_suspected(LAGGING.server));
+        assert!(!receive_late_pong(0, 700).is_suspected(LAGGING.server));
     }
 
     #[test]

@@ -231,8 +231,7 @@ impl Worker {
     /// Handles the answer to this worker's ping from `sent_at`.
     fn handle_pong(&mut self, sender: Member, sent_at: Timestamp) {
         let environment = &mut self.environment;
-        environment.peers.record_pong(sender, environment.turn.now);
-        environment.peers.record_round_trip(sender.server, sent_at, environment.turn.now);
+        environment.peers.handle_pong(sender, sent_at, environment.turn.now);
         environment.replication.catch_up.record_pong(sender.server, sent_at);
         while let Some(id) = environment.replication.catch_up.pop_waiting(sender.server) {
             if let Some(partition) = self.partitions.get_and_mark_dirty(id) {

@@ -1,6 +1,8 @@
 //! A slow network causes no resends, and a slow server loses its primary roles and delays a
 //! failover as little as possible.
 
+mod inbound_link;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
