@@ -8,7 +8,7 @@ A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vot
 |---|---|---|---|
 | `commits_resume_in_time_after_a_failure_beside_a_newly_slow_server` | 19, and also 47 and 57 | 1.00 to 1.16 s | The gap starts 95 to 451 ms before the crash, because the slow server is still the probe's home or participant. Those probes commit at most 0.91 s after the crash |
 | `move_finishes_at_a_high_write_rate_when_syncs_are_slow` | 3 at 45a6646 | A write takes 481 ms instead of at most 400 | Not traced |
-| `busy_worker_allows_for_the_network_delay_in_its_limit` | 7, 19, 32, 52 and 55 of 60 at 66087e0; 4 of 60 at 45a6646 | At offset 7, a gain of 8.4% instead of over 10% | Not traced. [Half of the run precedes the steady state](clients-misjudged-delays.md#a-path-counted-as-a-queue) |
+| `busy_worker_allows_for_the_network_delay_in_its_limit` | 7, 19, 32, 52 and 55 of 60 at 66087e0; 4 of 60 at 45a6646 | At offset 7, a gain of 8.4% instead of over 10% | Probably variance. At those five offsets the gain is 7 to 9%, the primaries end where they do at passing ones, and no 250 ms of requests has under 430 commits. [Half of the run precedes the steady state](clients-misjudged-delays.md#a-path-counted-as-a-queue) |
 
 ## Failovers on a degraded cluster
 
