@@ -33,6 +33,10 @@ pub(super) struct PendingReservation<T> {
     is_probing: bool,
     /// When the `Reserve`s were sent.
     reserve_time: Timestamp,
+    /// When the current `Schedule` times out.
+    schedule_cutoff: Timestamp,
+    /// Until this time, a `Schedule` that times out is repeated. `None` before the first `conflict`.
+    schedule_retry_deadline: Option<Timestamp>,
 }
 
 impl<T> ClientMachine<T> {
@@ -62,32 +66,59 @@ impl<T> ClientMachine<T> {
         };
         let partition_count = self.get_partition_count();
         let locate_key = |key| PartitionId::from_key(key, partition_count);
-        let is_local =
-            reads.iterate().all(|read| locate_key(read.key) == locate_key(first_read.key));
         // The transactions that conflict in one table share a scheduler.
         let outdated_read = check_index.and_then(|index| reads.iterate().nth(index as usize));
-        let scheduler = (!is_local).then(|| locate_key(outdated_read.unwrap_or(first_read).table));
+        let scheduler = locate_key(outdated_read.unwrap_or(first_read).table);
+        let first_partition = locate_key(first_read.key);
+        let is_local = reads.iterate().all(|read| locate_key(read.key) == first_partition);
+        // Keys that share a partition by chance are scheduled too, or their `Reserve` would block
+        // granted transactions. They do not wait for an unreachable scheduler.
+        let is_scheduled = !is_local
+            || partition_count > 1
+                && reads.iterate().any(|read| read.key != first_read.key)
+                && (self.is_reachable(scheduler) || !self.is_reachable(first_partition));
 
         let reservation = self.rng.random();
         let session = Session { reservation: Some(reservation), ..session };
-        (transaction.0.session, transaction.0.scheduler) = (Some(session), scheduler);
-        // The transaction would hold its other rows while it waits for these partitions.
-        let mut unreachable = BTreeSet::from_iter(reads.iterate().map(|read| locate_key(read.key)));
-        unreachable.retain(|&partition| {
-            !is_local && self.executor.router.find_primary(partition, self.executor.now).is_none()
-        });
+        transaction.0.session = Some(session);
+        transaction.0.scheduler = is_scheduled.then_some(scheduler);
         let pending = PendingReservation {
             token,
             transaction,
             session,
             reads,
-            remaining_count: unreachable.len(),
-            is_probing: !unreachable.is_empty(),
+            remaining_count: 0,
+            is_probing: false,
             reserve_time: Timestamp::default(),
+            schedule_cutoff: Timestamp::default(),
+            schedule_retry_deadline: None,
         };
+        self.probe_partitions(reservation, pending, Self::request_rows);
+    }
+
+    fn is_reachable(&mut self, partition: PartitionId) -> bool {
+        self.executor.router.find_primary(partition, self.executor.now).is_some()
+    }
+
+    /// Waits for the partitions of `pending` that have no reachable primary, because the transaction
+    /// would hold its other rows meanwhile. Calls `on_reachable` instead if there is none.
+    fn probe_partitions(
+        &mut self,
+        reservation: u64,
+        mut pending: PendingReservation<T>,
+        on_reachable: fn(&mut Self, u64, PendingReservation<T>),
+    ) {
+        let partition_count = self.get_partition_count();
+        let mut unreachable = BTreeSet::from_iter(
+            pending.reads.iterate().map(|read| PartitionId::from_key(read.key, partition_count)),
+        );
+        let is_scheduled = pending.transaction.0.scheduler.is_some();
+        unreachable.retain(|&partition| is_scheduled && !self.is_reachable(partition));
         if unreachable.is_empty() {
-            return self.request_rows(reservation, pending);
+            return on_reachable(self, reservation, pending);
         }
+        (pending.remaining_count, pending.is_probing) = (unreachable.len(), true);
+        let session = pending.session;
         for partition in unreachable {
             let submission = Submission::new(Kind::Reserve, session, &[]).with_partition(partition);
             let continuation = Continuation::Reservation(reservation, Box::default());
@@ -106,10 +137,11 @@ impl<T> ClientMachine<T> {
     fn submit_schedule(
         &mut self,
         reservation: u64,
-        pending: PendingReservation<T>,
+        mut pending: PendingReservation<T>,
         scheduler: PartitionId,
     ) {
         let cutoff = pending.session.cutoff.min(self.executor.now + SCHEDULE_TIMEOUT);
+        pending.schedule_cutoff = cutoff;
         let session = Session { cutoff, deadline: cutoff, ..pending.session };
         let submission = Submission::new(Kind::Schedule, session, pending.reads.as_bytes());
         let continuation = Continuation::Schedule(reservation, scheduler);
@@ -117,7 +149,9 @@ impl<T> ClientMachine<T> {
         self.reservations.insert(reservation, pending);
     }
 
-    /// Waits again after `conflict`. After any other failure the rows are reserved without a grant.
+    /// Waits again after `conflict`, and then tolerates timeouts for half of the remaining time, so that
+    /// a short stall does not move the scheduler's whole queue to the rows. After any other failure the
+    /// rows are reserved without a grant, if their partitions are reachable.
     pub(super) fn continue_schedule(
         &mut self,
         reservation: u64,
@@ -125,9 +159,20 @@ impl<T> ClientMachine<T> {
         answer: Answer,
     ) {
         let Some(mut pending) = self.reservations.remove(&reservation) else { return };
-        if !matches!(answer, Answer::Failed(error) if error.code == ErrorCode::Conflict) {
-            self.submit_reserves(reservation, pending);
-        } else if pending.session.cutoff - self.executor.now >= MIN_REMAINING_TIME {
+        let Answer::Failed(error) = answer else {
+            return self.submit_reserves(reservation, pending);
+        };
+        let now = self.executor.now;
+        let remaining_time = pending.session.cutoff - now;
+        let is_expiring = remaining_time < MIN_REMAINING_TIME;
+        let skips_fallback = (pending.schedule_retry_deadline)
+            .is_some_and(|end| is_expiring || (pending.schedule_cutoff..end).contains(&now));
+        if error.code == ErrorCode::Conflict {
+            pending.schedule_retry_deadline = Some(now + remaining_time / 2);
+        } else if !skips_fallback {
+            return self.probe_partitions(reservation, pending, Self::submit_reserves);
+        }
+        if !is_expiring {
             self.submit_schedule(reservation, pending, scheduler);
         } else {
             let step = pending.transaction.0.finish_with_conflict();

@@ -1,6 +1,7 @@
 //! Contention on a few rows: everyone makes progress, and a sell-out is exact.
 
 mod passive_reads;
+mod recovery;
 mod starvation;
 mod unconfirmed_reads;
 

@@ -130,6 +130,10 @@ impl Sale {
         self.skus.iter().map(String::as_str).collect()
     }
 
+    pub fn get_report(&self) -> &SaleReport {
+        &self.report
+    }
+
     /// Offers load from clients 0 and 1 for `duration`.
     pub fn run_for(&mut self, simulation: &mut Simulation, duration: Duration) {
         let end = simulation.get_time() + duration;
