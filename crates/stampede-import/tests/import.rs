@@ -152,6 +152,23 @@ fn byte_order_mark_of_a_concatenated_file_is_not_content() {
 }
 
 #[test]
+fn quoted_header_after_a_byte_order_mark_is_not_a_row() {
+    let read_keys = |text| {
+        let rows = read_csv(text, CsvOptions::default()).unwrap();
+        Vec::from_iter(rows.into_iter().map(|(key, _)| key))
+    };
+    let text = "sku\r\na\r\n\u{feff}\"sku\"\r\n\"b\"\r\n";
+    assert_eq!(read_keys(text), ["a", "b"]);
+    let notices = get_notices(text, CsvOptions::default());
+    assert_eq!(notices, ["line 3: skipped, because it repeats the header"]);
+    // The quotes are an escape unless they directly follow the mark.
+    assert_eq!(read_keys("sku\n\u{feff}a\n\"sku\"\n"), ["a", "sku"]);
+    assert_eq!(read_keys("sku\na\n\u{feff}\n\"sku\"\n"), ["a", "sku"]);
+    let error = read_csv("sku,n\na,x\n\u{feff}\"sku\",m\n", CsvOptions::default()).unwrap_err();
+    assert!(error.contains("header"), "{error}");
+}
+
+#[test]
 fn skipped_and_altered_content_is_named() {
     let text = "Stock\nsku,n,m\na , 1,9007199254740993\n\u{feff}sku,n,m\nb ,2,2.5\n";
     let column_types = vec![("m".into(), ColumnType::Float)];

@@ -86,11 +86,13 @@ impl<R: Read> DataRecordReader<R> {
     }
 
     /// Returns whether the cell at `index` is marked as content, by quotes that the header lacks. A record
-    /// with several cells that are all quoted may be the header of another program.
+    /// with several cells that are all quoted may be the header of another program, and so may a quoted cell
+    /// that starts a concatenated file.
     fn is_escaped(&self, record: &Record, index: usize) -> bool {
         let mut other_cells =
             record.iterate_filled_cells().filter(|(other, _)| *other != index).peekable();
         record.is_quoted(index)
+            && !(index == 0 && record.has_byte_order_mark)
             && !self.header.is_quoted(self.key_index)
             && (other_cells.peek().is_none()
                 || other_cells.any(|(other, _)| !record.is_quoted(other)))

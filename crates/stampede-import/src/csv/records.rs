@@ -12,6 +12,8 @@ const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// One record that has a cell with content.
 pub(super) struct Record {
     pub line: u64,
+    /// Whether a byte order mark directly precedes the first cell, as at the start of a concatenated file.
+    pub has_byte_order_mark: bool,
     text: String,
     cells: Vec<Cell>,
 }
@@ -105,12 +107,14 @@ impl<R: Read> RecordReader<R> {
 
     /// Returns the next record that has content.
     pub fn read_record(&mut self) -> Result<Option<Record>, ImportError> {
+        let mut byte_order_mark_line = None;
         while self.skip_line_breaks()? {
             let line = self.lines.line_break_count + 1;
             let mut text = Vec::with_capacity(256);
             let mut cells = Vec::with_capacity(16);
             self.source.clear();
             if self.skip_byte_order_mark(&mut text)? {
+                byte_order_mark_line = Some(line);
                 continue;
             }
             loop {
@@ -123,7 +127,8 @@ impl<R: Read> RecordReader<R> {
                 text.push(b',');
             }
             let text = String::from_utf8(text).map_err(|_| ImportError::from_invalid_text(line))?;
-            let record = Record { line, text, cells };
+            let has_byte_order_mark = byte_order_mark_line == Some(line);
+            let record = Record { line, has_byte_order_mark, text, cells };
             if record.iterate_trimmed_cells().any(|cell| !cell.is_empty()) {
                 return Ok(Some(record));
             }
