@@ -27,6 +27,7 @@ use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
+use stampede_protocol::transaction::TransactionRequest;
 use tokio::net::TcpListener;
 use tokio::process::{Child, Command};
 use tokio::runtime::Handle;
@@ -418,6 +419,34 @@ async fn restore_keeps_or_refuses_a_feed_that_is_created_after_its_check() {
     let result = restore.await;
     let feeds = client.list_feeds().await.unwrap();
     assert!(!feeds.is_empty(), "the restore deleted the feed, and returned {result:?}");
+}
+
+/// An open bug: see `journal/restore-deleted-a-feed.md`.
+#[tokio::test]
+#[should_panic(expected = "the restore deleted the feed")]
+async fn restore_keeps_or_refuses_a_feed_after_an_interrupted_restore_of_another_backup() {
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = get_path(directory.path(), "backup");
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+
+    let target = TestCluster::start().await;
+    let client = target.connect().await;
+    run_on_cluster(&target, &["feed", "create", "sales", "--table", "orders"]).await;
+    // The interrupted restore has closed one partition, and loaded none.
+    let request = RequestBody::Transaction(TransactionRequest::SetAwaitingRestore {
+        restore_id: Some(1),
+        last_stream_id: None,
+    });
+    let is_closed = async || client.call(Target::Primary(PartitionId(0)), &request).await.is_ok();
+    wait_until("the partition awaits its restore", is_closed).await;
+    let backup = Backup::open(File::open(&path).unwrap(), &|_, _, _| ()).unwrap();
+    match restore_backup(&client, &backup, &|_, _, _| ()).await {
+        Ok(_) => {
+            assert!(!client.list_feeds().await.unwrap().is_empty(), "the restore deleted the feed");
+        }
+        Err(error) => assert!(error.to_string().contains("sales"), "{error}"),
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use stampede_protocol::admin::status::ServerState;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
 
-use crate::support::{create_cluster, to_millis};
+use crate::support::{create_cluster, create_deposit, to_millis};
 
 #[test]
 fn new_planner_knows_that_a_server_is_down() {
@@ -112,4 +112,23 @@ fn no_server_is_ready_without_a_running_copy_of_the_system_partition() {
     lost_servers.into_iter().for_each(|server| simulation.kill_server(server));
     simulation.run_for(Duration::from_secs(10));
     assert_eq!(count_ready_servers(&simulation), 0);
+}
+
+/// An open bug: see `journal/failed-link-fires-the-unavailable-alert.md`.
+#[test]
+#[should_panic(expected = "partitions that commit count as unavailable")]
+fn one_failed_link_leaves_the_unavailable_metric_at_zero() {
+    let mut simulation = create_cluster(Options { partition_count: 12, ..Options::new(1, 3) });
+    // The server computes `partitions{state="unavailable"}` from these two counts.
+    let count_unavailable = |simulation: &Simulation| {
+        let workers = (1..=3).flat_map(|id| simulation.iterate_workers(ServerId(id)));
+        let metrics = workers.map(|worker| worker.get_metrics());
+        metrics.map(|metrics| metrics.primaryless_count.max(metrics.unreported_count)).sum::<u64>()
+    };
+    assert_eq!(count_unavailable(&simulation), 0);
+    simulation.disconnect(ServerId(1), ServerId(2));
+    simulation.run_for(Duration::from_secs(20));
+    let deposit = create_deposit(&simulation, &Vec::from_iter((0..12).map(PartitionId)));
+    simulation.execute(0, &deposit).unwrap();
+    assert_eq!(count_unavailable(&simulation), 0, "partitions that commit count as unavailable");
 }

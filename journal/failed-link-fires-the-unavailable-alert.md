@@ -1,0 +1,15 @@
+# One failed link fires the alert for unavailable partitions (open)
+
+**Found by** a model tester of the operator's tools.
+
+**How it showed.** With three servers, 12 partitions and no packets between servers 1 and 2, `sum(stampede_partitions{state="unavailable"})` was 9 in all
+8 samples over 40 s, which meets the condition of `StampedePartitionsUnavailable`. At each sample a transaction over all partitions committed, and the status
+had no unavailable partition.
+
+**Cause.** The metric counts each copy that does not hear its primary, although that primary commits with its other backup.
+
+**Why it is open.** Using only the planner's count while a planner answers was considered, and not implemented. A new planner counts 0 until it is warm, so a server
+would have to know that the planner's count is valid, and the alert would depend on the scrape of one server. Either could hide a partition that is unavailable,
+which is worse than a false alert during a real network fault. `stampede status` distinguishes the two cases.
+
+**Test.** `one_failed_link_leaves_the_unavailable_metric_at_zero`, an expected failure. It reads the workers' counts from which the server computes the metric.
