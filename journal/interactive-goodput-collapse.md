@@ -1,7 +1,7 @@
 # The goodput of interactive checkouts collapsed under a backlog
 
 A model tester of the core ran interactive checkouts of 2 among 50 rows on 16 partitions, and paused all servers for 3 s. Of 1,500
-checkouts a second, 450 to 880 committed from then on. This is partly fixed: see [what remains](#what-remains).
+checkouts a second, 450 to 880 committed from then on.
 
 ## Causes
 
@@ -13,8 +13,10 @@ A granted transaction waited behind the older ones, and kept its other row idle 
 | One checkout in 16 had both rows in one partition, and skipped the scheduler. Any backlog then lowered the goodput, without a fault | Rows of several partition keys are scheduled. Those of one partition still skip an unreachable scheduler |
 | A `Schedule` that timed out was followed by `Reserve`s. So a stall of 100 ms moved the scheduler's whole queue to the rows | A waiter that has received `conflict` repeats the request for half of its remaining time. With under 50 ms left, it fails with `conflict` |
 | It did so even if the partitions of its rows were unreachable too | It waits for them, and schedules again |
+| After an outage, the backlog resumed before the scheduler answered | A transaction that has waited for its partitions waits as long again for the scheduler, up to half of its remaining time |
 
-Leases are unchanged, and so is the time for which a frozen client holds a row.
+`LeaseExtension` also took a pause for a slow replication round, so for the next 10 s each deadlock or unused grant lasted 2 s.
+A worker now omits its own pauses of 200 ms or more from the latency. No lease became longer.
 
 ## Results
 
@@ -24,10 +26,10 @@ Commits in one second, in the simulator's `hot_rows::recovery`. The rows carry a
 |---|--:|---|
 | `checkouts_within_one_partition_do_not_block_scheduled_ones` | 633 | passes with 7 of 7 seeds |
 | `queued_transactions_wait_for_a_briefly_stalled_scheduler` | 190 | passes with 7 of 7 seeds |
-| `interactive_goodput_returns_after_a_pause_of_all_servers` | 79 | passes with 6 of 7 seeds |
+| `interactive_goodput_returns_after_a_pause_of_all_servers` | 79 | passes with 24 of 24 seeds |
 
 The tester's script gave no verdict, because the overloaded machine did not carry its rate before the pause. These are means of one run
-each, side by side, pause included. The build lacked the rule for the last 50 ms.
+each, side by side, pause included. The build lacked the rules for the last 50 ms, for a resumed backlog and for `LeaseExtension`.
 
 | Offered | Checkouts/s before | After | Wait of a `Reserve` before | After |
 |--:|--:|--:|--:|--:|
@@ -43,10 +45,9 @@ One that is queued when its scheduler fails for good loses half of its remaining
 
 A grant that lasts 4 s, and waiters that give up with 500 ms left, changed nothing after a pause.
 
-## What remains
+The first three fixes left 5 of 12 seeds with a low goodput for seconds after a pause of 2 s. Adding only the fourth left 3, and adding
+only that of `LeaseExtension` left 5, for a shorter time. With both, no checkout failed in any of the 12.
 
-After a pause of all servers for 2 s, 5 of 12 seeds of a similar simulation still had a low goodput, four of them for over 5 s.
-The third test runs several seeds and is expected to fail. The likely cause is `LeaseExtension`: it takes the pause for a slow
-replication round, and extends leases, grants and grace periods by 2 s for the next 10 s. Each deadlock or unused grant then lasts 2 s.
+## What remains
 
 Transactions on a single partition key still skip the scheduler. With 40% of them, the simulated goodput stayed level under overload.

@@ -35,7 +35,7 @@ pub(super) struct PendingReservation<T> {
     reserve_time: Timestamp,
     /// When the current `Schedule` times out.
     schedule_cutoff: Timestamp,
-    /// Until this time, a `Schedule` that times out is repeated. `None` before the first `conflict`.
+    /// Until this time, a `Schedule` that times out is repeated. `None` before a `conflict` or a probe.
     schedule_retry_deadline: Option<Timestamp>,
 }
 
@@ -118,6 +118,7 @@ impl<T> ClientMachine<T> {
             return on_reachable(self, reservation, pending);
         }
         (pending.remaining_count, pending.is_probing) = (unreachable.len(), true);
+        pending.reserve_time = self.executor.now;
         let session = pending.session;
         for partition in unreachable {
             let submission = Submission::new(Kind::Reserve, session, &[]).with_partition(partition);
@@ -218,6 +219,10 @@ impl<T> ClientMachine<T> {
         if pending.remaining_count > 0 {
             self.reservations.insert(reservation, pending);
         } else if std::mem::take(&mut pending.is_probing) {
+            // The backlog of an outage resumes at once, and its scheduler may still be in an election.
+            let now = self.executor.now;
+            let delay = (now - pending.reserve_time).min((pending.session.cutoff - now) / 2);
+            pending.schedule_retry_deadline = Some(now + delay);
             self.request_rows(reservation, pending);
         } else {
             self.contended_rows.record_reserve_latency(self.executor.now - pending.reserve_time);

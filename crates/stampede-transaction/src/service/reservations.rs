@@ -80,6 +80,9 @@ pub(crate) struct Reservation {
     grant_time: Timestamp,
     /// The entry whose commit releases the response to the client (R2).
     awaited_index: LogIndex,
+    /// How long the response had waited at `sample_time`, excluding pauses of the worker.
+    round_latency: Duration,
+    sample_time: Timestamp,
     held: HeldLocks,
     /// The size of the request, which counts toward the load of the partition.
     request_bytes: usize,
@@ -103,6 +106,8 @@ impl Reservation {
             owner,
             grant_time: now,
             awaited_index: primary.get_next_index() - 1,
+            round_latency: Duration::ZERO,
+            sample_time: now,
             held,
             request_bytes,
         }
@@ -151,16 +156,21 @@ impl Reservations {
         }
     }
 
-    /// Records how long the responses that `commit_index` has not released have waited.
+    /// Records how long the responses that `commit_index` has not released have waited. An interval
+    /// of [`LEASE`] or more between two calls is a pause of the worker, which predicts no slow round.
     pub fn record_round_latencies(
-        &self,
+        &mut self,
         extension: &mut LeaseExtension,
         commit_index: LogIndex,
         now: Timestamp,
     ) {
-        for reservation in self.0.values() {
+        for reservation in self.0.values_mut() {
             if reservation.awaited_index > commit_index {
-                extension.record_round_latency(now - reservation.grant_time, now);
+                let interval = now - std::mem::replace(&mut reservation.sample_time, now);
+                if interval < LEASE {
+                    reservation.round_latency += interval;
+                }
+                extension.record_round_latency(reservation.round_latency, now);
             }
         }
     }
