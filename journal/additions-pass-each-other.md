@@ -28,6 +28,7 @@ A model tester of this fix offered 5,000 a second at about 30 ms per commit. Wit
 
 **The first version** ordered all tables of a scan's partition, for 2 s after an abandoned scan, and also while the scan waited for a stalled intent. That tester saw 60 of 60 checkouts on another table fail.
 A scan also waited for the intents of every table, so another tester's `archive` skipped 15 to 24 of 24 available partitions. Both are fixed, and their two tests failed before.
+The shorter timeout of 500 ms then starved a scan over a round trip of 560 ms, so it doubles whenever a scan returns too late.
 
 | Rejected, without code | Reason |
 |---|---|
