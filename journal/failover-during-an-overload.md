@@ -52,3 +52,10 @@ Three real one-worker servers, at a load average of 100, committed 83,000 a seco
 They then counted as stalls, which the failure detector discounts and for which the planner demotes a server. The simulator has its own driver.
 
 **Fix.** The measurement includes the finished period if the turn belongs to it. **Test:** `cpu_time_includes_the_turn_that_has_finished_a_period`.
+
+## The budget starved small requests
+
+A model tester ran three clients with transactions of 40 ms beside 3,000 small ones a second, of which 9 to 26% then failed. Every turn was long, so the budget fell to 16 requests.
+A turn that has used the budget for large executions no longer lowers it. `expensive_transactions_do_not_starve_small_ones` failed before.
+In nine simulated loads, the backlog now equals that without the budget. In one of them, with transactions of 40 ms, small ones still starve, as they did before the budget: such turns are just too
+short for the pause after a long one. That is open, and no fix was tried (`transactions_of_40_ms_do_not_starve_small_ones`).

@@ -125,6 +125,11 @@ impl Engine {
         self.coordinator.list_tokens()
     }
 
+    /// Returns whether large executions have used the budget of the latest turn.
+    pub fn is_budget_exhausted(&self) -> bool {
+        self.policies.budget.is_exhausted()
+    }
+
     /// Returns whether this turn has budget left to attach a partition with `state`.
     pub fn can_attach_partition(&self, state: &PartitionState) -> bool {
         state.get_intents().is_empty() || !self.policies.budget.is_exhausted()

@@ -98,7 +98,10 @@ impl Worker {
     pub fn record_turn_cpu_time(&mut self, cpu_time: Duration) {
         if cpu_time >= MIN_LONG_TURN_TIME {
             self.environment.peers.record_long_turn(cpu_time);
-            self.admission.turn_budget.record_long_turn(cpu_time);
+            // Large executions have their own bound, and fewer requests would not shorten their turn.
+            if !self.engine.is_budget_exhausted() {
+                self.admission.turn_budget.record_long_turn(cpu_time);
+            }
         }
     }
 

@@ -228,3 +228,47 @@ fn rows_that_expire_together_are_deleted_in_several_turns() {
     assert!(max_turn_count <= 10_000, "one turn deleted {max_turn_count} rows");
     assert!(is_complete, "only {expired_count} rows are deleted");
 }
+
+#[test]
+fn expensive_transactions_do_not_starve_small_ones() {
+    assert_small_transactions_commit(to_millis(25));
+}
+
+#[test]
+#[should_panic(expected = "small transactions wait")]
+fn transactions_of_40_ms_do_not_starve_small_ones() {
+    assert_small_transactions_commit(to_millis(40));
+}
+
+/// Sends 1,000 small transactions a second, while three clients repeat one that takes `cpu_time`.
+fn assert_small_transactions_commit(cpu_time: std::time::Duration) {
+    let mut options = Options { worker_counts: vec![1; 3], client_count: 4, ..Options::new(1, 3) };
+    options.cpu.examined_megabyte_cost = cpu_time / 16;
+    let mut simulation = create_cluster(options);
+    let (key, mut write) = (simulation.find_key(HOME), Transaction::new());
+    write.put((TABLE, &key), &Row::new().with(FIELD, 0).with("padding", vec![0_u8; 32_000]));
+    simulation.execute(0, &write).unwrap();
+    let [mut expensive, mut small] = [Transaction::new(), Transaction::new()];
+    let mut check = expensive.check((TABLE, &key));
+    for _ in 0..500 {
+        check.if_field(FIELD, Comparison::Gte, 0);
+    }
+    small.update(("carts", &key)).add(FIELD, 1);
+    let mut expensive_tickets =
+        [1, 2, 3].map(|client| (client, simulation.start_transaction(client, &expensive)));
+    let mut tickets = Vec::new();
+    for _ in 0..3000 {
+        for (client, ticket) in &mut expensive_tickets {
+            if simulation.has_reply(*ticket) {
+                *ticket = simulation.start_transaction(*client, &expensive);
+            }
+        }
+        tickets.push(simulation.start_transaction(0, &small));
+        simulation.run_for(to_millis(1));
+    }
+    let backlog = tickets.iter().filter(|&&ticket| !simulation.has_reply(ticket)).count();
+    assert!(backlog < 500, "{backlog} small transactions wait");
+    for ticket in tickets {
+        simulation.wait_for_transaction(ticket).unwrap();
+    }
+}
