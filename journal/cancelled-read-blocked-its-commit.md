@@ -11,5 +11,8 @@ as it does after a read that exceeds a limit. This is safe because the function 
 **Tests.** `test_cancelled_read_of_an_unavailable_partition_does_not_block_the_commit`, which failed before, `commit_neither_awaits_nor_validates_an_abandoned_read` and
 `read_is_abandoned_while_it_waits_for_a_reservation`.
 
-**Cost.** One small allocation per interactive transaction, and one pass over the client's requests in a turn that abandons reads. A reservation that is granted after its transaction has ended
-lasts until it expires.
+**Cost.** One small allocation per interactive transaction, and one pass over the client's requests in a turn that abandons reads.
+
+**A regression.** In the first version, a reservation that was granted after its read had been abandoned lasted until it expired. A model tester found that ten
+cancelled calls a second cut a contended row from 75 to 21 commits a second. The client now releases each late reservation or scheduler grant.
+The end of `read_is_abandoned_while_it_waits_for_a_reservation` failed before.

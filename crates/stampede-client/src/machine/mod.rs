@@ -117,6 +117,8 @@ pub struct ClientMachine<T> {
     executor: Executor<Continuation<T>>,
     replies: VecDeque<(T, Reply)>,
     reservations: BTreeMap<u64, PendingReservation<T>>,
+    /// The session and the number of unanswered requests of each reservation whose read was abandoned.
+    abandoned_reservations: BTreeMap<u64, (Session, usize)>,
     /// Whether [`Self::abandon_read`] was called in this turn.
     has_abandoned_reads: bool,
     contended_rows: ContendedRows,
@@ -138,6 +140,7 @@ impl<T> ClientMachine<T> {
             executor: Executor::new(addresses, settings, &mut rng, now),
             replies: VecDeque::new(),
             reservations: BTreeMap::new(),
+            abandoned_reservations: BTreeMap::new(),
             has_abandoned_reads: false,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),

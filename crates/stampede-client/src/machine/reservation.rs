@@ -48,8 +48,29 @@ impl<T> ClientMachine<T> {
     /// Ends the waits of abandoned reads. Their transactions still release the reservations.
     pub(super) fn remove_abandoned_reservations(&mut self) -> Vec<(T, InteractiveTransaction)> {
         (self.reservations.extract_if(.., |_, pending| pending.transaction.0.has_abandoned_read()))
-            .map(|(_, pending)| (pending.token, pending.transaction))
+            .map(|(reservation, pending)| {
+                // `remaining_count` omits a `Schedule`.
+                let request_count = pending.remaining_count.max(1);
+                self.abandoned_reservations.insert(reservation, (pending.session, request_count));
+                (pending.token, pending.transaction)
+            })
             .collect()
+    }
+
+    /// Handles an answer for an abandoned read. The release of its transaction may have preceded the
+    /// grant of `partition`, so this releases it again.
+    fn release_late_grant(&mut self, reservation: u64, kind: Kind, partition: Option<PartitionId>) {
+        let Some((session, request_count)) = self.abandoned_reservations.remove(&reservation)
+        else {
+            return;
+        };
+        if request_count > 1 {
+            self.abandoned_reservations.insert(reservation, (session, request_count - 1));
+        }
+        if let Some(partition) = partition {
+            let submission = Submission::new(kind, session, &[]).with_partition(partition);
+            self.executor.submit_request(submission, Continuation::Release);
+        }
     }
 
     /// Starts to reserve the rows of `reads`. `check_index` is the position of one that was outdated.
@@ -159,7 +180,10 @@ impl<T> ClientMachine<T> {
         scheduler: PartitionId,
         answer: Answer,
     ) {
-        let Some(mut pending) = self.reservations.remove(&reservation) else { return };
+        let Some(mut pending) = self.reservations.remove(&reservation) else {
+            let partition = matches!(answer, Answer::Success(_)).then_some(scheduler);
+            return self.release_late_grant(reservation, Kind::Schedule, partition);
+        };
         let Answer::Failed(error) = answer else {
             return self.submit_reserves(reservation, pending);
         };
@@ -209,7 +233,12 @@ impl<T> ClientMachine<T> {
         reads: &Transaction,
         answer: Answer,
     ) {
-        let Some(mut pending) = self.reservations.remove(&reservation) else { return };
+        let Some(mut pending) = self.reservations.remove(&reservation) else {
+            let read = reads.iterate().next().filter(|_| matches!(answer, Answer::Success(_)));
+            let partition =
+                read.map(|read| PartitionId::from_key(read.key, self.get_partition_count()));
+            return self.release_late_grant(reservation, Kind::Reserve, partition);
+        };
         match answer {
             Answer::Success(_) if reads.get_operation_count() == 0 => {}
             Answer::Success(results) => pending.transaction.0.handle_reservation(reads, &results),

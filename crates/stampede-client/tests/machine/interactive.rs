@@ -306,8 +306,18 @@ fn read_is_abandoned_while_it_waits_for_a_reservation() {
     let transaction = create_transaction();
     let handle = transaction.get_read_handle();
     harness.machine.read(transaction, &reads, ());
-    assert!(matches!(harness.take_request().get_body(), TransactionRequest::Reserve(_)));
+    let reserve = harness.take_request();
+    let TransactionRequest::Reserve(abandoned) = reserve.get_body() else {
+        panic!("expected Reserve")
+    };
     harness.machine.abandon_read(&handle);
     let (transaction, _) = take_event(&mut harness);
     assert_eq!(send_commit(&mut harness, transaction).list_operations(), "check put");
+
+    harness.commit(&reserve, &execute_reads(&Rows::new(), reads.as_bytes()));
+    let request = harness.take_request();
+    let TransactionRequest::Reserve(release) = request.get_body() else {
+        panic!("expected Reserve")
+    };
+    assert_eq!((release.reservation, release.operations), (abandoned.reservation, &[][..]));
 }
