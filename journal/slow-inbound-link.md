@@ -21,6 +21,10 @@ With a queue of 60 KB, four runs had 0.7 to 1.3 s. All processes were debug buil
 
 **Cost.** A server with late pongs stays suspected for up to one round trip longer.
 
+**Regression.** A model tester raised the round trip between two sites to 700 ms and killed a primary. The suspicion recurred after every recovery, so a quorum that needed the distant server paused for
+41 to 48 s of 50, and was never repaired. Such a suspicion now recurs only once the delay has grown by the failure timeout (`constant_delay_causes_only_one_suspicion_for_a_late_pong`, which failed before).
+In three runs each, the tester's script then paused for 5.9 to 6.5 s in all, as it did before the first fix, and the longest gap at 1 Mbit/s was 1.3 to 1.5 s.
+
 ## Failed attempts
 
 | The rules apply | Result |

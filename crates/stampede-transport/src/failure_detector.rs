@@ -62,6 +62,9 @@ struct Peer {
     /// The start of the last suspicion for late pongs. Pongs for earlier pings do not end it, so the
     /// suspicions of a primary's backups overlap, as an election requires.
     lagging_since: Timestamp,
+    /// The delay at `lagging_since`, until a pong is prompt. Only a larger one repeats such a suspicion,
+    /// because a quorum may need a peer whose delay is constant.
+    lagging_delay: Duration,
     /// When the last pong arrived whose delay was at least [`SLOW_PING_DELAY`].
     last_late_pong: Timestamp,
     /// The send time and the round trip of the last ping that was answered since the previous check.
@@ -286,6 +289,7 @@ impl FailureDetector {
             if now - sent_at < peer.round_trips.get_minimum().unwrap_or_default() + SLOW_PING_DELAY
             {
                 self.awaiting_pong_since = Timestamp::NEVER;
+                peer.lagging_delay = Duration::ZERO;
             } else {
                 peer.last_late_pong = now;
             }
@@ -404,13 +408,15 @@ impl FailureDetector {
                 .zip(peer.round_trips.get_minimum())
                 .map_or(Duration::ZERO, |((_, round_trip), minimum)| round_trip - minimum);
             // A growing queue delivers a stream of old pongs, so `pong_age` alone can stay low.
+            let delay = pong_age.max(pong_delay);
             let is_lagging = is_peer_delay
                 && now < peer.watched_until
-                && pong_age.max(pong_delay) >= settings.failure_timeout * PONG_TIMEOUT_FACTOR;
+                && delay >= peer.lagging_delay + settings.failure_timeout
+                && delay >= settings.failure_timeout * PONG_TIMEOUT_FACTOR;
             if (is_silent || is_lagging) && !peer.is_suspected {
                 tracing::info!(%server, ?silence, ?pong_age, ?pong_delay, "suspecting server");
                 if is_lagging {
-                    peer.lagging_since = now;
+                    (peer.lagging_since, peer.lagging_delay) = (now, delay);
                 }
                 peer.is_suspected = true;
                 self.has_changed = true;
@@ -580,6 +586,21 @@ mod tests {
         assert!(detector.is_suspected(LAGGING.server));
         detector.handle_pong(LAGGING, LATE_PONG_TIME, now);
         assert!(!detector.is_suspected(LAGGING.server));
+    }
+
+    #[test]
+    fn constant_delay_causes_only_one_suspicion_for_a_late_pong() {
+        let [member, other] = [0, 2].map(|id| Member { server: ServerId(id), ..LAGGING });
+        let (mut detector, mut outbox) = (receive_late_pong(0, 0), Outbox::new(member, 0, 1));
+        for elapsed_ms in (25..5000).step_by(25) {
+            let now = LATE_PONG_TIME + Duration::from_millis(elapsed_ms);
+            for (peer, delay_us) in [(LAGGING, 700_000), (other, 0)] {
+                detector.watch_peer(peer.server, now);
+                detector.handle_pong(peer, Timestamp(now.0 - delay_us), now);
+            }
+            detector.check_peers(now, &Settings::default(), &mut outbox);
+            assert_eq!(detector.is_suspected(LAGGING.server), elapsed_ms < 700, "{elapsed_ms} ms");
+        }
     }
 
     #[test]
