@@ -17,8 +17,8 @@ lived 2.7 s, and a payment committed twice under one idempotency key.
 
 **Tests.** `estimate_that_is_ahead_falls_to_later_readings`, `error_of_a_fast_local_clock_does_not_accumulate`,
 `replay_keeps_an_estimate_that_was_lowered`, and as a guard `readings_that_a_pause_delays_do_not_lower_the_estimate`.
-With only the second change, the tester's script gave 5.02 s and one commit. The first change has no test: rustix bypasses
-libfaketime, and a real slew would change the clock of the whole machine.
+With only the second change, the tester's script gave 5.02 s and one commit. The first change has no test, because
+a real slew would change the clock of the whole machine. It first used rustix, which bypasses libfaketime, so servers under `faketime` had two different clocks and never became ready.
 
 **Cost.** Lifetimes have the error of the primary's oscillator. If every reading of 10 s is equally late at the successor and its voters, a failover
 adds that delay to lifetimes.

@@ -22,8 +22,9 @@ pub(crate) fn read_process_cpu_time() -> Duration {
 /// `Instant`, by up to 10% while it corrects an offset, which would expire rows early.
 #[inline]
 pub(crate) fn read_raw_monotonic_time() -> Duration {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::MonotonicRaw);
-    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    // Unlike rustix, this calls libc as `Instant` does, so `faketime` changes both clocks.
+    let time = nix::time::ClockId::CLOCK_MONOTONIC_RAW.now();
+    time.expect("Linux has CLOCK_MONOTONIC_RAW").into()
 }
 
 /// Restricts the calling thread to `cpus`, unless the list is empty.
