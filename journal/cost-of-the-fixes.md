@@ -2,6 +2,35 @@
 
 Each cell lists three runs of `stampede bench`, alternating with the other commit, on one virtual machine of 32 AMD EPYC threads. Latencies are those of checkouts.
 
+| `stampede bench ...` | Figure | c14ded4 | dab62c0 |
+|---|---|---|---|
+| `flash-sale --durability memory --servers 4 --workers 5 --rate 1900000 --duration 20 --warm-up 3 --send-interval-us 1000` | p99, ms | 241, 194, 5.9 | 356, 5.7, 53 |
+| | Failed, % | 17, 4.2, 0 | 30, 0, 0.3 |
+| `flash-sale --workers 2 --rate 400000 --duration 10` | CPU per transaction, us | 11.8, 12.1, 11.1 | 12.2, 11.4, 11.3 |
+| | p99, ms | 14.4, 6.8, 6.0 | 11.9, 5.6, 5.7 |
+| `hot-rows --style interactive --workers 1 --rate 25000 --duration 8` | p99, ms | 28.5, 17.0, 12.9 | 19.6, 12.7, 13.6 |
+| `failover --workers 2 --rate 480000 --duration 6 --fault kill` | Failover gap, ms | 103, 119, 84 | 138, 79, 136 |
+| | Failed, % | 0, 0, 0 | 1.2, 0, 0 |
+| The same with `--fault pause` | Failover gap, ms | 310, 324, 265 | 356, 311, 342 |
+| | Failed, % | 0, 0.7, 0 | 3.5, 0, 1.0 |
+
+Other tenants took CPU time from the first two runs of c14ded4 and the first of dab62c0, and from the third of 45a6646 below.
+The cost of a feed on hot rows is in [its entry](additions-pass-each-other.md).
+
+| `stampede bench ...` | Figure | c14ded4 | 45a6646 |
+|---|---|---|---|
+| The first command above | p99, ms | 5.0, 4.9, 7.5 | 8.0, 7.0, 31 |
+| | CPU per transaction, us | 9.2, 8.8, 9.2 | 9.7, 9.5, 9.6 |
+| `flash-sale --workers 2 --rate 600000 --duration 20` | p99, ms | 6.4, 7.0, 7.2 | 8.7, 8.2, 10.6 |
+| | CPU per transaction, us | 8.1, 8.2, 8.3 | 8.7, 8.6, 8.9 |
+| `flash-sale --workers 3 --tls --idempotency-keys --rate 400000 --duration 10` | p99, ms | 6.2, 6.7, 6.6 | 6.3, 27, 6.3 |
+| | CPU per transaction, us | 16.1, 16.3, 16.2 | 17.4, 17.0, 17.2 |
+| `flash-sale --workers 6 --http --checkouts-only --rate 100000 --duration 10` | p99, ms | 7.7, 7.0, 10.2 | 7.1, 6.7, 6.7 |
+| | CPU per transaction, us | 172, 171, 173 | 175, 174, 174 |
+| `hot-rows --style interactive --workers 1 --rate 25000 --duration 8` | p99, ms | 14.9, 13.4, 12.1 | 16.5, 12.7, 13.2 |
+| `migration --moves 1 --rate 30000` | The move, s | 1.6, 1.8, 1.8 | 4.1, 4.0, 4.0 |
+| | Longest commit gap, ms | 2.7, 2.5, 5.3 | 3.2, 5.4, 3.1 |
+
 | `stampede bench ... --workers 2` | Figure | c14ded4 | f09a241 |
 |---|---|---|---|
 | `flash-sale --rate 400000 --duration 8`, at af0c2b5 | CPU per transaction, us | 12.0, 12.2, 11.6 | 12.5, 12.3, 12.3 |
@@ -37,4 +66,4 @@ An earlier series, on a busier host, lacks the last fixes of overload, waits and
 | `hot-rows --rate 25000 --duration 4` | p99, ms | 5.6, 5.3, 3.0 | 5.3, 3.4, 3.3 |
 | `failover --rate 300000 --duration 5` | p99, ms | 115, 90, 87 | 86, 94, 78 |
 
-HTTP and short key retentions were not measured.
+Short key retentions were not measured.
