@@ -99,12 +99,13 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [failed-status-query-said-aborted](failed-status-query-said-aborted.md), [long-key-counted-as-operation](long-key-counted-as-operation.md),
   [refused-writes-drained-the-key-reserve](refused-writes-drained-the-key-reserve.md), [resend-reports-another-error](resend-reports-another-error.md),
   [short-retention-expired-other-keys](short-retention-expired-other-keys.md), [status-queries-without-a-budget](status-queries-without-a-budget.md),
-  [stored-answer-preceded-a-key-loss](stored-answer-preceded-a-key-loss.md)
+  [stored-answer-preceded-a-key-loss](stored-answer-preceded-a-key-loss.md), [streamed-import-reported-a-key-aborted](streamed-import-reported-a-key-aborted.md)
 - **Commits, waits and expiry:** [client-clock-behind](client-clock-behind.md), [deferred-commit-lost-in-handover](deferred-commit-lost-in-handover.md),
   [direct-prepare-during-an-outage](direct-prepare-during-an-outage.md), [intent-conditions-tested-again](intent-conditions-tested-again.md),
   [passive-read-behind-a-guard](passive-read-behind-a-guard.md), [pause-inside-a-turn](pause-inside-a-turn.md),
   [reads-above-the-reservation-limit](reads-above-the-reservation-limit.md), [rejection-of-a-mismatched-prepare](rejection-of-a-mismatched-prepare.md),
-  [reservation-above-the-result-limit](reservation-above-the-result-limit.md), [unused-reservations](unused-reservations.md),
+  [reservation-above-the-result-limit](reservation-above-the-result-limit.md), [slewed-clock-expired-rows-early](slewed-clock-expired-rows-early.md),
+  [truncated-clock-expired-rows-early](truncated-clock-expired-rows-early.md), [unused-reservations](unused-reservations.md),
   [version-check-among-reservations](version-check-among-reservations.md), [wide-transaction-after-a-failover](wide-transaction-after-a-failover.md),
   [window-full-of-unanswered-prepares](window-full-of-unanswered-prepares.md)
 - **Elections and recovery:** [concurrent-recoveries](concurrent-recoveries.md), [deposed-primary-did-not-vote](deposed-primary-did-not-vote.md),
@@ -121,29 +122,32 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [moves-behind-a-failed-link](moves-behind-a-failed-link.md), [new-planner-forgets-outages](new-planner-forgets-outages.md),
   [rebuild-never-finishes](rebuild-never-finishes.md), [relay-over-failed-link](relay-over-failed-link.md), [removed-server-rejoined](removed-server-rejoined.md),
   [sale-starts-never-settled](sale-starts-never-settled.md), [server-that-accepts-no-connection](server-that-accepts-no-connection.md),
-  [share-of-a-small-zone](share-of-a-small-zone.md), [small-clusters-demoted-no-server](small-clusters-demoted-no-server.md),
+  [share-of-a-small-zone](share-of-a-small-zone.md), [slow-inbound-link](slow-inbound-link.md), [small-clusters-demoted-no-server](small-clusters-demoted-no-server.md),
   [smallest-server-blocks-inserts](smallest-server-blocks-inserts.md), [vote-took-a-failed-link](vote-took-a-failed-link.md),
   [writes-outpace-move](writes-outpace-move.md)
 - **Starting, stopping and monitoring:** [capture-through-a-retired-seed](capture-through-a-retired-seed.md),
-  [dashboard-without-a-planner](dashboard-without-a-planner.md), [failed-local-start-lost-rows](failed-local-start-lost-rows.md),
-  [failed-start-deleted-the-checkpoint](failed-start-deleted-the-checkpoint.md), [failed-write-at-start-lost-checkpoint](failed-write-at-start-lost-checkpoint.md),
-  [foreign-data-directory](foreign-data-directory.md), [graceful-stop-ends-early](graceful-stop-ends-early.md),
-  [graceful-stop-ignores-lagging-copy](graceful-stop-ignores-lagging-copy.md), [reload-of-an-unusable-certificate](reload-of-an-unusable-certificate.md),
+  [dashboard-without-a-planner](dashboard-without-a-planner.md), [failed-link-fires-the-unavailable-alert](failed-link-fires-the-unavailable-alert.md),
+  [failed-local-start-lost-rows](failed-local-start-lost-rows.md), [failed-start-deleted-the-checkpoint](failed-start-deleted-the-checkpoint.md),
+  [failed-write-at-start-lost-checkpoint](failed-write-at-start-lost-checkpoint.md), [foreign-data-directory](foreign-data-directory.md),
+  [graceful-stop-ends-early](graceful-stop-ends-early.md), [graceful-stop-ignores-lagging-copy](graceful-stop-ignores-lagging-copy.md),
+  [metrics-hid-unavailable-partitions](metrics-hid-unavailable-partitions.md), [reload-of-an-unusable-certificate](reload-of-an-unusable-certificate.md),
   [reused-port-blocked-a-moved-server](reused-port-blocked-a-moved-server.md), [status-hid-failures](status-hid-failures.md),
   [total-loss-raises-no-alert](total-loss-raises-no-alert.md), [two-servers-with-one-id](two-servers-with-one-id.md),
   [wrong-advice-to-recover](wrong-advice-to-recover.md), [wrong-probe-results](wrong-probe-results.md)
-- **The log and the disk:** [disk-outage-discarded-memory-rows](disk-outage-discarded-memory-rows.md),
-  [fetch-without-space-never-paused](fetch-without-space-never-paused.md), [final-checkpoint-without-space](final-checkpoint-without-space.md),
-  [full-disk-copy-never-catches-up](full-disk-copy-never-catches-up.md), [growing-file-takes-the-log-reserve](growing-file-takes-the-log-reserve.md),
+- **The log and the disk:** [compaction-blocks-primaries](compaction-blocks-primaries.md), [disk-outage-discarded-memory-rows](disk-outage-discarded-memory-rows.md),
+  [failed-allocation-ignores-freed-files](failed-allocation-ignores-freed-files.md), [fetch-without-space-never-paused](fetch-without-space-never-paused.md),
+  [final-checkpoint-without-space](final-checkpoint-without-space.md), [full-disk-copy-never-catches-up](full-disk-copy-never-catches-up.md),
+  [full-disk-fetch-starves-under-writes](full-disk-fetch-starves-under-writes.md), [growing-file-takes-the-log-reserve](growing-file-takes-the-log-reserve.md),
   [hung-file-system-stops-the-control-thread](hung-file-system-stops-the-control-thread.md),
   [interrupted-checkpoints-fill-the-log](interrupted-checkpoints-fill-the-log.md), [io-uring-enter-errors](io-uring-enter-errors.md),
   [missing-open-segment](missing-open-segment.md), [overload-fills-the-disk](overload-fills-the-disk.md),
   [repairable-damage-prevented-a-start](repairable-damage-prevented-a-start.md), [replay-keeps-removed-copies](replay-keeps-removed-copies.md),
   [retained-log-fills-memory](retained-log-fills-memory.md), [slow-disk-delays-commits](slow-disk-delays-commits.md),
   [unreadable-watermark-prevented-start](unreadable-watermark-prevented-start.md)
-- **Overload:** [intents-of-large-rows-outrun-replication](intents-of-large-rows-outrun-replication.md), [network-overload-collapse](network-overload-collapse.md),
-  [refusals-outlast-an-overload](refusals-outlast-an-overload.md), [saturated-disk-causes-timeouts](saturated-disk-causes-timeouts.md),
-  [slow-rounds-collapse-baskets](slow-rounds-collapse-baskets.md), [stalled-partition-blocks-worker](stalled-partition-blocks-worker.md)
+- **Overload:** [intents-of-large-rows-outrun-replication](intents-of-large-rows-outrun-replication.md), [interactive-goodput-collapse](interactive-goodput-collapse.md),
+  [network-overload-collapse](network-overload-collapse.md), [refusals-outlast-an-overload](refusals-outlast-an-overload.md),
+  [saturated-disk-causes-timeouts](saturated-disk-causes-timeouts.md), [slow-rounds-collapse-baskets](slow-rounds-collapse-baskets.md),
+  [stalled-partition-blocks-worker](stalled-partition-blocks-worker.md)
 - **Budgets and stalls:** [additions-traversed-rows-repeatedly](additions-traversed-rows-repeatedly.md),
   [default-limit-ignored-memory-high](default-limit-ignored-memory-high.md), [freed-memory-served-one-size](freed-memory-served-one-size.md),
   [idle-buffers-kept-memory](idle-buffers-kept-memory.md), [idle-connections-took-the-descriptors](idle-connections-took-the-descriptors.md),
@@ -152,38 +156,44 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [requests-that-bypassed-admission](requests-that-bypassed-admission.md), [scheduler-tested-too-many-rows](scheduler-tested-too-many-rows.md),
   [simultaneous-expiry](simultaneous-expiry.md)
 - **Clients and HTTP:** [abandoned-writes-blocked-other-partitions](abandoned-writes-blocked-other-partitions.md),
-  [blocking-client-between-calls](blocking-client-between-calls.md), [choice-of-proxies](choice-of-proxies.md),
-  [client-left-a-live-cluster](client-left-a-live-cluster.md), [client-never-connects](client-never-connects.md), [clients-misjudged-delays](clients-misjudged-delays.md),
-  [close-loses-the-transaction-id](close-loses-the-transaction-id.md), [commit-after-the-timeout](commit-after-the-timeout.md),
-  [committed-call-reported-as-failed](committed-call-reported-as-failed.md), [fork-with-a-reused-process-id](fork-with-a-reused-process-id.md),
-  [http-half-close](http-half-close.md), [index-of-an-invalid-write](index-of-an-invalid-write.md), [json-parser-defects](json-parser-defects.md),
-  [label-diagnosis-work](label-diagnosis-work.md), [label-of-a-later-operation](label-of-a-later-operation.md),
+  [blocking-client-between-calls](blocking-client-between-calls.md), [cancelled-read-blocked-its-commit](cancelled-read-blocked-its-commit.md),
+  [choice-of-proxies](choice-of-proxies.md), [client-left-a-live-cluster](client-left-a-live-cluster.md), [client-never-connects](client-never-connects.md),
+  [clients-misjudged-delays](clients-misjudged-delays.md), [close-loses-the-transaction-id](close-loses-the-transaction-id.md),
+  [commit-after-the-timeout](commit-after-the-timeout.md), [committed-call-reported-as-failed](committed-call-reported-as-failed.md),
+  [fork-with-a-reused-process-id](fork-with-a-reused-process-id.md), [http-half-close](http-half-close.md), [index-of-an-invalid-write](index-of-an-invalid-write.md),
+  [json-parser-defects](json-parser-defects.md), [label-diagnosis-work](label-diagnosis-work.md), [label-of-a-later-operation](label-of-a-later-operation.md),
   [late-write-overwrites-its-successor](late-write-overwrites-its-successor.md), [reservation-of-a-cancelled-call](reservation-of-a-cancelled-call.md),
-  [revoked-token-behind-a-cut](revoked-token-behind-a-cut.md), [tls-gateway-proxy](tls-gateway-proxy.md), [writes-lost-with-a-read](writes-lost-with-a-read.md),
-  [writes-of-an-ended-attempt](writes-of-an-ended-attempt.md)
-- **Change feeds:** [feed-catch-up-order](feed-catch-up-order.md), [feed-deletions-at-the-memory-limit](feed-deletions-at-the-memory-limit.md),
-  [feed-empty-page-after-commit](feed-empty-page-after-commit.md), [feed-foreign-cursor](feed-foreign-cursor.md),
-  [feed-hot-partition-starved](feed-hot-partition-starved.md), [feed-interrupted-deletion](feed-interrupted-deletion.md), [feed-late-deletion](feed-late-deletion.md),
-  [feed-page-size](feed-page-size.md), [feed-retention-timer](feed-retention-timer.md), [feed-rows-of-large-transactions](feed-rows-of-large-transactions.md),
-  [feed-throughput-of-one-partition](feed-throughput-of-one-partition.md), [feed-timer-dropped-a-constant-backlog](feed-timer-dropped-a-constant-backlog.md),
-  [feed-torn-line](feed-torn-line.md), [feed-unavailable-partition](feed-unavailable-partition.md), [paced-consumer-lost-changes](paced-consumer-lost-changes.md),
+  [revoked-token-behind-a-cut](revoked-token-behind-a-cut.md), [slow-server-stalls-other-partitions](slow-server-stalls-other-partitions.md),
+  [tls-gateway-proxy](tls-gateway-proxy.md), [writes-lost-with-a-read](writes-lost-with-a-read.md), [writes-of-an-ended-attempt](writes-of-an-ended-attempt.md)
+- **Change feeds:** [additions-pass-each-other](additions-pass-each-other.md), [feed-catch-up-order](feed-catch-up-order.md),
+  [feed-deletions-at-the-memory-limit](feed-deletions-at-the-memory-limit.md), [feed-empty-page-after-commit](feed-empty-page-after-commit.md),
+  [feed-foreign-cursor](feed-foreign-cursor.md), [feed-hot-partition-starved](feed-hot-partition-starved.md), [feed-interrupted-deletion](feed-interrupted-deletion.md),
+  [feed-late-deletion](feed-late-deletion.md), [feed-page-size](feed-page-size.md),
+  [feed-retention-restarts-with-each-primary](feed-retention-restarts-with-each-primary.md), [feed-retention-timer](feed-retention-timer.md),
+  [feed-rows-of-large-transactions](feed-rows-of-large-transactions.md), [feed-throughput-of-one-partition](feed-throughput-of-one-partition.md),
+  [feed-timer-dropped-a-constant-backlog](feed-timer-dropped-a-constant-backlog.md), [feed-torn-line](feed-torn-line.md),
+  [feed-unavailable-partition](feed-unavailable-partition.md), [paced-consumer-lost-changes](paced-consumer-lost-changes.md),
   [restored-feed-hides-a-loss](restored-feed-hides-a-loss.md), [restored-feed-repeats-a-change](restored-feed-repeats-a-change.md)
 - **Scans, export and archive:** [archive-directory-renamed](archive-directory-renamed.md), [archive-file-size](archive-file-size.md),
-  [archive-names-after-clock-step](archive-names-after-clock-step.md), [export-after-restart](export-after-restart.md),
+  [archive-names-after-clock-step](archive-names-after-clock-step.md),
+  [archive-stalled-beside-an-unavailable-partition](archive-stalled-beside-an-unavailable-partition.md), [export-after-restart](export-after-restart.md),
   [export-ended-at-stale-marker](export-ended-at-stale-marker.md), [reader-exhausted-markers](reader-exhausted-markers.md),
   [scan-conditions-stall](scan-conditions-stall.md), [scan-cursor-evicted-early](scan-cursor-evicted-early.md), [scan-omits-renewed-row](scan-omits-renewed-row.md)
 - **Backup and restore:** [backup-changed-after-verification](backup-changed-after-verification.md),
   [backup-commands-exceeded-their-memory](backup-commands-exceeded-their-memory.md), [backup-counted-keys-as-rows](backup-counted-keys-as-rows.md),
   [backup-mixed-two-clusters](backup-mixed-two-clusters.md), [backup-used-no-proxy](backup-used-no-proxy.md), [bulk-reads-on-slow-links](bulk-reads-on-slow-links.md),
   [output-replaced-without-overwrite](output-replaced-without-overwrite.md), [refused-restore-left-partitions-closed](refused-restore-left-partitions-closed.md),
-  [repeated-restore-undid-deletes](repeated-restore-undid-deletes.md), [restore-of-a-large-reply](restore-of-a-large-reply.md),
-  [restore-skipped-a-silent-server](restore-skipped-a-silent-server.md), [stalled-restore-overwrote-commits](stalled-restore-overwrote-commits.md)
+  [repeated-restore-undid-deletes](repeated-restore-undid-deletes.md), [restore-deleted-a-feed](restore-deleted-a-feed.md),
+  [restore-of-a-large-reply](restore-of-a-large-reply.md), [restore-skipped-a-silent-server](restore-skipped-a-silent-server.md),
+  [stalled-restore-overwrote-commits](stalled-restore-overwrote-commits.md)
 - **Import and the command line:** [closed-output-hid-failures](closed-output-hid-failures.md), [commands-of-another-release](commands-of-another-release.md),
-  [csv-headers-and-cells](csv-headers-and-cells.md), [csv-tabs-footers-and-exponents](csv-tabs-footers-and-exponents.md),
+  [csv-byte-order-mark-in-a-key](csv-byte-order-mark-in-a-key.md), [csv-headers-and-cells](csv-headers-and-cells.md),
+  [csv-tabs-footers-and-exponents](csv-tabs-footers-and-exponents.md), [ignored-flags-and-missing-json-errors](ignored-flags-and-missing-json-errors.md),
   [import-over-large-rows](import-over-large-rows.md)
-- **The manual and the tests:** [bench-faults-refused-read-only-transactions](bench-faults-refused-read-only-transactions.md),
-  [bounds-on-the-log-size](bounds-on-the-log-size.md), [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md),
-  [contradictions-in-the-manual](contradictions-in-the-manual.md), [mutations-can-lose-their-effect](mutations-can-lose-their-effect.md),
+- **The manual and the tests:** [bench-failover-after-a-demotion](bench-failover-after-a-demotion.md),
+  [bench-faults-refused-read-only-transactions](bench-faults-refused-read-only-transactions.md), [bounds-on-the-log-size](bounds-on-the-log-size.md),
+  [checker-conditions-on-two-keys](checker-conditions-on-two-keys.md), [contradictions-in-the-manual](contradictions-in-the-manual.md),
+  [examples-resent-without-a-key](examples-resent-without-a-key.md), [mutations-can-lose-their-effect](mutations-can-lose-their-effect.md),
   [scenarios-that-fail-under-other-seeds](scenarios-that-fail-under-other-seeds.md), [sweep-of-all-scenarios](sweep-of-all-scenarios.md),
   [undecodable-request](undecodable-request.md), [unsafe-recipes](unsafe-recipes.md), [unseeded-order-ids](unseeded-order-ids.md)
 

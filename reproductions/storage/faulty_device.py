@@ -4,12 +4,9 @@ import mmap
 import os
 import struct
 import subprocess
-import time
 from pathlib import Path
 
 from storage_support import MIB, require_condition, set_parent_death_signal, wait_until
-
-NORMAL, STALL_WRITES, FAIL_WRITES, POWER_OFF, STALL_ALL = range(5)
 
 
 class FaultyDevices:
@@ -79,31 +76,6 @@ class FaultyDevices:
             check=True,
         )
 
-    def set_mode(self, indexes, mode):
-        for index in indexes:
-            self.controls[index][0] = mode
-
     def set_sync_delay(self, indexes, delay_ms):
         for index in indexes:
             self.controls[index][4:8] = struct.pack("i", int(delay_ms * 1000))
-
-    def cut_power(self, indexes):
-        """Kills the servers, drops or tears the writes that their devices have not flushed, and mounts the volumes again."""
-        self.set_mode(indexes, STALL_WRITES)
-        time.sleep(0.02)
-        for index in indexes:
-            self.cluster.processes[index].kill()
-        self.set_mode(indexes, POWER_OFF)
-        for index in indexes:
-            self.cluster.processes[index].wait()
-            command = ["umount", self.cluster.get_volume(index)]
-            require_condition(
-                wait_until(
-                    lambda: subprocess.run(command, capture_output=True).returncode == 0, 10
-                ),
-                f"volume {index} is busy",
-            )
-        time.sleep(0.1)
-        self.set_mode(indexes, NORMAL)
-        for index in indexes:
-            self.mount_volume(index)
