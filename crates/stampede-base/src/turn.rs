@@ -8,7 +8,7 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::time::Timestamp;
 
-use crate::{CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
+use crate::{CommitClock, CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {
@@ -17,6 +17,11 @@ pub struct Turn {
     pub now: Timestamp,
     /// The start of the current turn. Input that arrived after it may still be unread.
     pub start_time: Timestamp,
+    /// The wall clock at the start of the current turn, as the time since 1970. It may be wrong by any
+    /// amount, and may jump in either direction.
+    pub unix_time: Duration,
+    /// The source of votes and commit timestamps.
+    pub commit_clock: CommitClock,
     /// This server process.
     pub member: Member,
     /// The index of this worker.
@@ -49,6 +54,8 @@ impl Turn {
         Self {
             now,
             start_time: now,
+            unix_time: Duration::ZERO,
+            commit_clock: CommitClock::default(),
             member,
             worker_index,
             settings,

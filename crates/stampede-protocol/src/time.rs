@@ -1,4 +1,4 @@
-//! Monotonic time as a plain value, so that a simulator can supply it.
+//! Monotonic time and commit timestamps as plain values, so that a simulator can supply them.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
@@ -52,5 +52,44 @@ impl Sub for Timestamp {
     #[inline]
     fn sub(self, earlier: Self) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// A position in the serial order of commits (R24): nanoseconds since 1970 on a hybrid logical clock.
+///
+/// It is at least the wall clock of the server that issued it, and at most slightly above the fastest wall
+/// clock of the cluster.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct CommitTimestamp(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl CommitTimestamp {
+    /// Precedes every commit. It is also the vote of an intent from a format without timestamps.
+    pub const ZERO: Self = Self(0);
+    /// The timestamp of every decision from a format without timestamps.
+    pub const UNDATED: Self = Self(1);
+    /// No timestamp from outside the cluster may exceed this one, so no clock overflows.
+    pub const MAX: Self = Self(i64::MAX as u64);
+
+    /// Converts a time since 1970.
+    #[inline]
+    pub fn from_unix_time(unix_time: Duration) -> Self {
+        Self(unix_time.as_nanos().min(Self::MAX.0.into()) as u64)
+    }
+
+    /// Returns the microseconds since 1970.
+    #[inline]
+    pub fn to_unix_us(self) -> u64 {
+        self.0 / 1000
+    }
+}
+
+impl Add<Duration> for CommitTimestamp {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(Self::from_unix_time(duration).0))
     }
 }

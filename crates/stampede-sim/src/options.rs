@@ -63,6 +63,8 @@ pub struct Options {
     pub network_delay: Duration,
     /// The speed of every worker.
     pub cpu: CpuOptions,
+    /// How far the wall clock of a worker is ahead or behind at most. Each start of a process draws anew.
+    pub max_wall_clock_skew: Duration,
 }
 
 impl Options {
@@ -98,6 +100,7 @@ impl Options {
                 examined_megabyte_cost: Duration::ZERO,
                 worker_clock_skew: Duration::ZERO,
             },
+            max_wall_clock_skew: Duration::ZERO,
         }
     }
 

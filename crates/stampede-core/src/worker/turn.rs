@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use stampede_base::{DiskBatch, Pressure};
 use stampede_protocol::id::ServerId;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use super::{LocalBatch, LocalEvent, Worker};
 use crate::Environment;
@@ -85,6 +85,14 @@ impl Worker {
         self.persist_records(io);
         let output_deadline = self.transmit_output(io).min(receipt_deadline);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
+    }
+
+    /// Reports the wall clock as the time since 1970. The driver calls it before each turn.
+    #[inline]
+    pub fn set_unix_time(&mut self, unix_time: Duration) {
+        let turn = &mut self.environment.turn;
+        turn.unix_time = unix_time;
+        turn.commit_clock.raise_to(CommitTimestamp::from_unix_time(unix_time));
     }
 
     /// Records that the next turn starts late by `duration`, in which the worker's thread did not run.

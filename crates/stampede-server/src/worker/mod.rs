@@ -185,6 +185,7 @@ impl WorkerLoop {
             self.core.record_turn_cpu_time(cpu_time);
         }
         self.io.now = now;
+        self.core.set_unix_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let deadline = self.core.run_turn(now, &mut self.io);
         self.io.finish_turn(&self.core);
         while let Some((requester, id)) = self.core.pop_callback_request() {

@@ -7,7 +7,8 @@ mod worker;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use stampede_core::{Durability, Resources, Settings, Worker, WorkerOptions};
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::mutation::VersionedMutation;
@@ -33,6 +34,8 @@ pub(crate) struct Server {
     pub info: ServerInfo,
     pub file_system: MemoryFileSystem,
     pub disk_condition: DiskCondition,
+    /// How far the wall clock is ahead. With `None`, each worker draws a skew.
+    pub wall_clock_offset_us: Option<i64>,
     pub process: Option<Process>,
 }
 
@@ -81,7 +84,13 @@ impl Server {
             worker_count,
         };
         let file_system = MemoryFileSystem::new(io.scheduler.rng.random());
-        Self { info, file_system, disk_condition: DiskCondition::Healthy, process: None }
+        Self {
+            info,
+            file_system,
+            disk_condition: DiskCondition::Healthy,
+            wall_clock_offset_us: None,
+            process: None,
+        }
     }
 
     pub fn iterate_workers(&self) -> impl Iterator<Item = &Worker> {
@@ -100,6 +109,12 @@ impl Server {
     pub fn set_disk_condition(&mut self, condition: DiskCondition) {
         self.disk_condition = condition;
         self.file_system.set_failing(condition == DiskCondition::Full);
+    }
+
+    pub fn set_wall_clock_offset(&mut self, offset_us: i64) {
+        self.wall_clock_offset_us = Some(offset_us);
+        let threads = self.process.iter_mut().flat_map(|process| &mut process.threads);
+        threads.for_each(|thread| thread.wall_clock_offset_us = offset_us);
     }
 
     /// Replays the data directory and starts a new process.
@@ -126,9 +141,13 @@ impl Server {
             (0..self.info.worker_count).map(create_worker).collect()
         };
         let (log, workers) = recover_workers(&self.file_system, log_options, create_workers);
+        let mut skew_rng = SmallRng::seed_from_u64(incarnation.0);
+        let max_skew_us = options.max_wall_clock_skew.as_micros() as i64;
         let create_thread = |(worker, index)| {
             let mut thread = WorkerThread::new(worker, id, index, now);
             thread.network_delay = options.network_delay;
+            let skew_us = skew_rng.random_range(-max_skew_us..=max_skew_us);
+            thread.wall_clock_offset_us = self.wall_clock_offset_us.unwrap_or(skew_us);
             thread
         };
         let process = self.process.insert(Process {

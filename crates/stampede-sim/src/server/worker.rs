@@ -10,6 +10,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_wal::{DiskBatch, LogPressure, SyncReport};
 
 use super::connections::Connections;
+use crate::client::WALL_CLOCK_ORIGIN_US;
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
 use crate::options::CpuOptions;
@@ -38,6 +39,8 @@ pub(super) struct WorkerThread {
     pub log_pressure: LogPressure,
     pub network_delay: Duration,
     pub connections: Connections,
+    /// How far the wall clock of the worker is ahead.
+    pub wall_clock_offset_us: i64,
     /// The time that the next turn has read already, if a pause has interrupted it.
     pub interrupted_turn_start: Option<Timestamp>,
     server: ServerId,
@@ -62,6 +65,7 @@ impl WorkerThread {
             log_pressure: LogPressure::default(),
             network_delay: Duration::ZERO,
             connections: Connections::new(server, worker_index),
+            wall_clock_offset_us: 0,
             interrupted_turn_start: None,
             server,
             worker_index,
@@ -105,7 +109,11 @@ impl WorkerThread {
         let initial_execution_cost = self.compute_execution_cost(cpu);
         let skew = cpu.worker_clock_skew * u32::from(self.worker_index);
         let to_process_time = |time: Timestamp| Timestamp(time.0 - origin.0) + skew;
-        let start_time = to_process_time(self.interrupted_turn_start.take().unwrap_or(now));
+        let start = self.interrupted_turn_start.take().unwrap_or(now);
+        let start_time = to_process_time(start);
+        let unix_us =
+            (WALL_CLOCK_ORIGIN_US + start.0).saturating_add_signed(self.wall_clock_offset_us);
+        self.worker.set_unix_time(Duration::from_micros(unix_us));
         if let Some(stalled_since) = self.stalled_since.take() {
             self.worker.record_stall(now - stalled_since);
         }

@@ -195,6 +195,12 @@ impl Simulation {
         }
     }
 
+    /// Sets the wall clock of `server` ahead by `offset_us`, also for its later processes.
+    pub fn set_wall_clock_offset(&mut self, server: ServerId, offset_us: i64) {
+        info!(time_us = self.get_time().0, offset_us, "set the wall clock of server {server}");
+        self.servers[get_index(server)].set_wall_clock_offset(offset_us);
+    }
+
     /// Replaces a client's process by one whose wall clock is ahead by `clock_offset_us`. The
     /// requests of the old process get no reply.
     pub fn restart_client(&mut self, client_index: usize, clock_offset_us: i64) {

@@ -1,0 +1,54 @@
+//! The hybrid logical clock from which a worker draws votes and commit timestamps (R24, R27, R28).
+
+use stampede_protocol::time::CommitTimestamp;
+
+/// The clock of one worker. It never falls. The wall clock only raises it, so safety does not depend on
+/// that clock.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommitClock {
+    latest: CommitTimestamp,
+    /// The highest timestamp at or below which a primary has promised to admit no write. The log does not
+    /// hold that promise, so rounds and election votes carry it. It is at most `latest`.
+    closed: CommitTimestamp,
+}
+
+impl CommitClock {
+    /// Returns the highest timestamp that the worker has issued or seen.
+    #[inline]
+    pub fn get_latest(&self) -> CommitTimestamp {
+        self.latest
+    }
+
+    /// Returns the highest argument of [`Self::close_through`].
+    #[inline]
+    pub fn get_closed(&self) -> CommitTimestamp {
+        self.closed
+    }
+
+    /// Advances the clock, and returns its new value.
+    #[inline]
+    pub fn issue_timestamp(&mut self) -> CommitTimestamp {
+        self.latest.0 += 1;
+        self.latest
+    }
+
+    /// Makes every timestamp that this worker issues later exceed `timestamp`.
+    #[inline]
+    pub fn raise_to(&mut self, timestamp: CommitTimestamp) {
+        self.latest = self.latest.max(timestamp);
+    }
+
+    /// Like [`Self::raise_to`]. Once a quorum has acknowledged a later round of a partition, that also
+    /// holds for the partition's later primaries (R28).
+    #[inline]
+    pub fn close_through(&mut self, timestamp: CommitTimestamp) {
+        self.closed = self.closed.max(timestamp);
+        self.raise_to(timestamp);
+    }
+
+    /// Catches up with `other`, the clock of a worker from which a replica has moved here.
+    pub fn merge_clock(&mut self, other: Self) {
+        self.raise_to(other.latest);
+        self.close_through(other.closed);
+    }
+}
