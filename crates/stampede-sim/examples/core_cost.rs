@@ -79,7 +79,7 @@ enum TransactionType {
 
 fn get_type(request: &SaleRequest) -> TransactionType {
     match request {
-        SaleRequest::ReadStock(_) => TransactionType::Read,
+        SaleRequest::ReadStock(_) | SaleRequest::ViewCart(..) => TransactionType::Read,
         SaleRequest::WriteCart(_) => TransactionType::Cart,
         SaleRequest::Checkout(..) => TransactionType::Checkout,
     }

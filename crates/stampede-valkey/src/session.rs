@@ -155,6 +155,7 @@ impl Session for ValkeySession {
                 self.connections[index].batch.push(ticket, &[b"HGETALL", &key]);
                 1
             }
+            SaleRequest::ViewCart(..) => unreachable!("the flash mix has no cart views"),
             SaleRequest::WriteCart(cart) => {
                 let key = format_shopper_key(cart.shopper);
                 let row = self.rows.build_cart(cart.shopper).to_ref().as_bytes();

@@ -103,7 +103,7 @@ async fn run_sale(
         SaleWorkload::new(&data_set, CheckoutStyle::OneShot, source)
     };
     // The first partition is the one that migrates, and whose primary then crashes.
-    let run = bench.start_sale(BASE_RATE, &partitions[..1], create_workload).await?;
+    let run = bench.start_sale(&data_set, BASE_RATE, &partitions[..1], create_workload).await?;
     let run_phases = async {
         tokio::time::sleep(OBSERVATION_TIME).await;
         display.show_finding(&describe_sample(take_sample(&run)));

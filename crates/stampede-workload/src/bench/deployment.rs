@@ -11,6 +11,7 @@ use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
 use tempfile::TempDir;
+use tokio::task::JoinHandle;
 
 use super::options::LocalClusterOptions;
 use crate::error::{BenchError, attribute_to};
@@ -198,6 +199,19 @@ impl Deployment {
         }
     }
 
+    /// Runs `job` on a new thread on the generator's CPUs, with a new client.
+    pub(super) fn spawn_job<T: Send + 'static>(
+        &self,
+        job: impl AsyncFnOnce(&Client) -> Result<T, BenchError> + Send + 'static,
+    ) -> JoinHandle<Result<T, BenchError>> {
+        let mut options = self.client_options.clone();
+        options.settings.timeout = CONTROL_TIMEOUT;
+        spawn_pinned(self.generator_cpus.clone(), move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(async { job(&Client::new(options)?).await })
+        })
+    }
+
     /// Splits `shard` among generator threads, and runs `job` on each part with a new client.
     pub async fn run_in_parallel<T: Send + 'static>(
         &self,
@@ -207,12 +221,8 @@ impl Deployment {
         let cpus = &self.generator_cpus;
         let cpu_count = if cpus.is_empty() { count_cpus().div_ceil(4) } else { cpus.len() };
         let spawn_job = |part| {
-            let (mut options, job) = (self.client_options.clone(), job.clone());
-            options.settings.timeout = CONTROL_TIMEOUT;
-            spawn_pinned(cpus.clone(), move || {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-                runtime.block_on(async { job(&Client::new(options)?, part).await })
-            })
+            let job = job.clone();
+            self.spawn_job(async move |client: &Client| job(client, part).await)
         };
         let parts = shard.split(cpu_count.min(MAX_BULK_THREAD_COUNT) as u32);
         let mut results = Vec::new();

@@ -1,7 +1,9 @@
 //! The benchmarks: scenarios on a real cluster, each of which ends with an audit.
 
+mod bound;
 pub mod demo;
 mod deployment;
+mod feeds;
 pub mod options;
 mod probe;
 mod recording;
@@ -14,6 +16,7 @@ mod usage;
 
 use std::time::Duration;
 
+pub use bound::Bound;
 pub use deployment::{ClusterSource, Deployment};
 use options::{BenchOptions, Scenario, SharingOptions};
 pub use report::Report;
@@ -45,6 +48,7 @@ pub async fn run_benchmark(
     source: &ClusterSource,
     progress: Progress<'_>,
 ) -> Result<RunResult, BenchError> {
+    let options = &options.clone().add_implied_options(scenario);
     validate_options(scenario, options, source).map_err(BenchError::InvalidOptions)?;
     let run_once = async |scenario, rate, duration| {
         let mut bench = Bench::start(scenario, options, source, progress).await?;
@@ -80,7 +84,9 @@ fn validate_options(
     source: &ClusterSource,
 ) -> Result<(), String> {
     let SharingOptions { step, generator_count, generator_index, .. } = options.sharing;
-    let is_steady = matches!(scenario, Scenario::FlashSale | Scenario::HotRows);
+    let is_steady =
+        matches!(scenario, Scenario::FlashSale | Scenario::ProductionSale | Scenario::HotRows);
+    let features = &options.generator.features;
     let find_max = options.generator.find_max;
     let BasketMix { min_basket_size, max_basket_size, .. } = options.scenario.baskets;
     Err(if generator_index >= generator_count {
@@ -92,7 +98,8 @@ fn validate_options(
     } else if step.is_some()
         && (find_max || !is_steady || matches!(source, ClusterSource::Executable(_)))
     {
-        "--step needs flash-sale or hot-rows, --cluster, and a fixed rate".to_owned()
+        "--step needs flash-sale, production-sale or hot-rows, --cluster, and a fixed rate"
+            .to_owned()
     } else if generator_count > 1
         && step == Some(options::Step::Run)
         && options.sharing.start_at.is_none()
@@ -103,6 +110,14 @@ fn validate_options(
         && !matches!(scenario, Scenario::OrderLifecycle | Scenario::Overload | Scenario::Failover)
     {
         format!("--find-max does not apply to {scenario}")
+    } else if !features.is_production() && !features.without.is_empty() {
+        "--without needs production-sale or --mix production".to_owned()
+    } else if features.is_production()
+        && matches!(scenario, Scenario::OrderLifecycle | Scenario::Baskets | Scenario::Faults)
+    {
+        format!("--mix production does not apply to {scenario}, which has its own transactions")
+    } else if features.is_production() && options.scenario.http {
+        "--http does not apply to the production mix".to_owned()
     } else if min_basket_size > max_basket_size {
         format!("--min-basket-size {min_basket_size} exceeds --max-basket-size {max_basket_size}")
     } else {
@@ -155,6 +170,7 @@ impl<'a> Bench<'a> {
             scenario: self.scenario.to_string(),
             generator_count: self.options.sharing.generator_count,
             start_time_s: self.options.sharing.start_at,
+            bound: self.options.generator.get_bound(),
             ..RunResult::default()
         }
     }

@@ -8,12 +8,16 @@ use stampede_protocol::handshake::Durability;
 use stampede_protocol::limits::{DEFAULT_PARTITION_COUNT, MAX_PARTITION_COUNT};
 use stampede_protocol::time::Timestamp;
 
+use super::Bound;
 use crate::load::cpu::{CpuPlan, count_cpus};
 use crate::load::{Clock, INTERVAL, LoadOptions};
-use crate::sale::{BasketMix, CheckoutStyle};
+use crate::sale::{BasketMix, CheckoutStyle, Feature, Mix, SaleFeatures, Shard};
 
 /// A thread sends about twice this many transactions per second before it lags.
 const RATE_PER_THREAD: u64 = 150_000;
+/// The same with the production mix, in which each request has its own TLS records and packets.
+const PRODUCTION_RATE_PER_THREAD: u64 = 12_500;
+const PRODUCTION_CLIENT_COUNT: u32 = 320;
 const MAX_RATE: u64 = 1_000_000_000;
 const MAX_DURATION_S: f64 = 86_400.0;
 
@@ -22,7 +26,10 @@ const MAX_DURATION_S: f64 = 86_400.0;
 pub enum Scenario {
     /// 40% stock reads, 40% cart writes and 20% checkouts, with Zipf-distributed items
     FlashSale,
-    /// The same mix on a few stock rows
+    /// A shop's full load: baskets, quantities, cart views, keys, expiring carts, two feeds, TLS and
+    /// 320 clients
+    ProductionSale,
+    /// The mix of flash-sale on a few stock rows
     HotRows,
     /// Interactive pricing and reserving, then paying, cancelling or expiring; listing orders
     OrderLifecycle,
@@ -62,9 +69,9 @@ pub struct GeneratorOptions {
     /// The measured time
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_duration)]
     pub duration: Duration,
-    /// The time under load before the measurement
-    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = parse_duration)]
-    pub warm_up: Duration,
+    /// The time under load before the measurement [default: 1, production mix: 3]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_duration)]
+    pub warm_up: Option<Duration>,
     /// Determines the arrivals, the transactions and the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -75,8 +82,11 @@ pub struct GeneratorOptions {
     #[arg(long, value_parser = value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,
     /// The clients of each thread; with many, a write holds one request, as without pipelining
-    #[arg(long, default_value_t = 1, value_parser = value_parser!(u16).range(1..=4096))]
-    pub clients_per_thread: u16,
+    #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
+    pub clients_per_thread: Option<u32>,
+    /// The clients of all threads of this process [default: one per thread, production mix: 320]
+    #[arg(long, conflicts_with = "clients_per_thread", value_parser = value_parser!(u32).range(1..=100_000))]
+    pub clients: Option<u32>,
     /// How often a thread passes new arrivals to its client; the wait counts as latency
     #[arg(long, default_value_t = 150, value_parser = value_parser!(u64).range(..=100_000))]
     pub send_interval_us: u64,
@@ -93,6 +103,12 @@ pub struct GeneratorOptions {
     #[arg(long, value_name = "EXPONENT", num_args = 0..=1, default_missing_value = "0.99",
           value_parser = parse_zipf_exponent)]
     pub zipf: Option<f64>,
+    /// The production mix's bound on the p99 of each feed's lag
+    #[arg(long, default_value_t = 1000)]
+    pub max_feed_lag_ms: u32,
+    /// The mix.
+    #[command(flatten)]
+    pub features: SaleFeatures,
 }
 
 impl GeneratorOptions {
@@ -102,7 +118,45 @@ impl GeneratorOptions {
     /// Returns the number of threads for `rate` on `cpus`, where an empty list means unpinned.
     pub fn choose_thread_count(&self, rate: u64, cpus: &[usize]) -> u32 {
         let cpu_count = if cpus.is_empty() { count_cpus() / 2 } else { cpus.len() };
-        self.threads.unwrap_or(rate.div_ceil(RATE_PER_THREAD).min(cpu_count as u64).max(1) as u32)
+        let default_count = match self.features.is_production() {
+            // The other CPUs are for the consumers of the feeds.
+            true => {
+                rate.div_ceil(PRODUCTION_RATE_PER_THREAD).min((cpu_count - cpu_count / 4) as u64)
+            }
+            false => rate.div_ceil(RATE_PER_THREAD).min(cpu_count as u64),
+        };
+        let thread_count = self.threads.unwrap_or(default_count.max(1) as u32);
+        thread_count.min(self.get_total_client_count().unwrap_or(u32::MAX))
+    }
+
+    fn get_total_client_count(&self) -> Option<u32> {
+        let has_default = self.features.is_production() && self.clients_per_thread.is_none();
+        self.clients.or(has_default.then_some(PRODUCTION_CLIENT_COUNT))
+    }
+
+    /// Returns the number of clients of each thread, for `rate` on `cpus`.
+    pub fn list_client_counts(&self, rate: u64, cpus: &[usize]) -> Vec<usize> {
+        let count = self.choose_thread_count(rate, cpus);
+        let client_count =
+            self.get_total_client_count().unwrap_or(count * self.clients_per_thread.unwrap_or(1));
+        (0..count).map(|index| Shard { index, count }.select_range(client_count).len()).collect()
+    }
+
+    /// Returns the time under load before the measurement.
+    pub fn get_warm_up(&self) -> Duration {
+        self.warm_up.unwrap_or(Duration::from_secs(if self.features.is_production() {
+            3
+        } else {
+            1
+        }))
+    }
+
+    /// Returns the latency bound of the mix.
+    pub fn get_bound(&self) -> Bound {
+        match self.features.mix {
+            Mix::Flash => Bound::Checkouts,
+            Mix::Production => Bound::Production { max_feed_lag_ms: self.max_feed_lag_ms },
+        }
     }
 
     /// Returns the options of Poisson arrivals at `rate`.
@@ -112,7 +166,7 @@ impl GeneratorOptions {
             start_time: Timestamp(0),
             rate,
             is_periodic: false,
-            measurement_start: Timestamp(0) + self.warm_up,
+            measurement_start: Timestamp(0) + self.get_warm_up(),
             send_interval: Duration::from_micros(self.send_interval_us),
             seed: self.seed,
             cpus: cpus.to_vec(),
@@ -197,7 +251,9 @@ pub enum Step {
 
 /// How several generator processes share a run.
 #[derive(Args, Clone, Debug)]
-#[command(next_help_heading = "Several generators (flash-sale and hot-rows, with --cluster)")]
+#[command(
+    next_help_heading = "Several generators (flash-sale, production-sale and hot-rows, with --cluster)"
+)]
 pub struct SharingOptions {
     /// Do only this step; finish it on every generator before the next one
     #[arg(long, value_enum)]
@@ -337,6 +393,23 @@ pub struct BenchOptions {
 }
 
 impl BenchOptions {
+    /// Returns these options with those that `scenario` and the mix imply.
+    pub fn add_implied_options(mut self, scenario: Scenario) -> Self {
+        let features = &mut self.generator.features;
+        if scenario == Scenario::ProductionSale {
+            features.mix = Mix::Production;
+        }
+        self.local.tls |= features.has_feature(Feature::Tls);
+        if self.scenario.idempotency_keys {
+            self.scenario.style = CheckoutStyle::Keyed;
+        } else if features.has_feature(Feature::Keys)
+            && self.scenario.style == CheckoutStyle::OneShot
+        {
+            self.scenario.style = CheckoutStyle::Scoped;
+        }
+        self
+    }
+
     /// Parses constant flags that are separated by spaces.
     pub(super) fn parse_flags(flags: &str) -> Self {
         let command = Self::augment_args(clap::Command::default().no_binary_name(true));

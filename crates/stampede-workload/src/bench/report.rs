@@ -8,29 +8,35 @@ use serde::Serialize;
 
 use super::RunResult;
 use super::usage::compute_io_per_transaction;
-use crate::load::{Interval, Outcomes, Quantiles, TransactionType};
+use crate::load::{FeedKind, Quantiles, TransactionType};
+use crate::sale::FeedContents;
 
-/// The latency bound on the 99th percentile of checkouts.
-pub const MAX_CHECKOUT_P99_MS: f64 = 10.0;
-/// The latency bound on the 99.9th percentile of checkouts.
-pub const MAX_CHECKOUT_P999_MS: f64 = 100.0;
-/// The largest share of failed transactions within the bound.
-pub const MAX_FAILED_FRACTION: f64 = 0.0001;
 /// A run is void if the generator sent more than 1% of its transactions this late.
 const MAX_LAG_P99_MS: f64 = 5.0;
-
-/// Returns whether these transactions are within the latency bound.
-pub fn is_within_bound(interval: &Interval) -> bool {
-    let latency = interval.checkouts.latency.compute_quantiles_ms();
-    interval.checkouts.get_count() > 0
-        && latency.p99 <= MAX_CHECKOUT_P99_MS
-        && latency.p999 <= MAX_CHECKOUT_P999_MS
-        && interval.compute_total().compute_failed_fraction() <= MAX_FAILED_FRACTION
-}
 
 /// Converts a duration to the unit of reports.
 pub fn convert_to_ms(duration: Duration) -> f64 {
     duration.as_micros() as f64 / 1000.0
+}
+
+/// The figures of one change feed.
+#[derive(Clone, Debug, Serialize)]
+pub struct FeedReport {
+    change_count: u64,
+    lost_count: u64,
+    error_count: u64,
+    /// `None` if no sampled change was delivered.
+    lag_ms: Option<Quantiles>,
+}
+
+fn summarize_feeds(result: &RunResult) -> BTreeMap<FeedKind, FeedReport> {
+    let summarize_feed = |(&feed, contents): (&FeedKind, &FeedContents)| {
+        let FeedContents { change_count, lost_count, error_count, .. } = *contents;
+        let lag = &result.statistics.feed_lags[feed as usize];
+        let lag_ms = (!lag.is_empty()).then(|| lag.compute_quantiles_ms());
+        (feed, FeedReport { change_count, lost_count, error_count, lag_ms })
+    };
+    result.feeds.iter().map(summarize_feed).collect()
 }
 
 /// The summary of a [`RunResult`].
@@ -54,8 +60,16 @@ pub struct Report {
     pub errors: BTreeMap<String, u64>,
     /// From the intended send time to the final outcome.
     pub latency_ms: BTreeMap<TransactionType, Quantiles>,
-    /// Whether checkout latency and `failed_fraction` are within the bound.
+    /// From a checkout's acknowledgement to the delivery of its changes, in the feed with the higher p99.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub feed_lag_ms: Option<Quantiles>,
+    /// The figures of each feed.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub feeds: BTreeMap<FeedKind, FeedReport>,
+    /// Whether `bound_misses` is empty.
     pub within_bound: bool,
+    /// The conditions of the bound that the run has missed.
+    pub bound_misses: Vec<String>,
     /// The CPU time of all servers per committed transaction.
     pub server_cpu_us_per_transaction: Option<f64>,
     /// The longest time between two committed probes of one partition.
@@ -87,11 +101,14 @@ impl Report {
         let ended = statistics.sum_timeline(result.window.clone());
         let committed_count = ended.compute_total().committed_count;
         let types = TransactionType::ALL.into_iter().zip(&statistics.types);
-        let other_types = types.clone().filter(|&(name, _)| name != TransactionType::Checkout);
-        let arrived = Interval {
-            checkouts: statistics.types[TransactionType::Checkout as usize].clone(),
-            others: Outcomes::sum(other_types.map(|(_, outcomes)| outcomes)),
-        };
+        let arrived = statistics.sum_arrivals();
+        let (feeds, mut bound_misses) =
+            (summarize_feeds(result), result.bound.list_misses(&arrived));
+        for (name, feed) in &feeds {
+            bound_misses.extend((feed.lost_count > 0).then(|| format!("{name}_feed_lost_changes")));
+            bound_misses.extend(feed.lag_ms.is_none().then(|| format!("{name}_feed_lag_unknown")));
+        }
+        let feed_lags = feeds.values().filter_map(|feed| feed.lag_ms);
         let generator_lag_ms = statistics.lag.compute_quantiles_ms();
         let violations = result.find_violations();
         let mut details = result.details.clone();
@@ -115,7 +132,10 @@ impl Report {
             latency_ms: (types.filter(|(_, outcomes)| outcomes.get_count() > 0))
                 .map(|(name, outcomes)| (name, outcomes.latency.compute_quantiles_ms()))
                 .collect(),
-            within_bound: is_within_bound(&arrived),
+            feed_lag_ms: feed_lags.max_by(|first, second| first.p99.total_cmp(&second.p99)),
+            feeds,
+            within_bound: bound_misses.is_empty(),
+            bound_misses,
             server_cpu_us_per_transaction: (result.server_cpu_time)
                 .map(|time| (time.as_nanos() / u128::from(committed_count.max(1))) as f64 / 1000.0),
             max_commit_gap_ms: convert_to_ms(result.max_commit_gap),
@@ -144,11 +164,11 @@ impl Report {
         )
     }
 
-    fn get_verdict(&self) -> &'static str {
+    fn get_verdict(&self) -> String {
         match (self.void, self.within_bound) {
-            (true, _) => "void (the generator lagged or is incomplete)",
-            (false, true) => "within the bound",
-            (false, false) => "outside the bound",
+            (true, _) => "void (the generator lagged or is incomplete)".to_owned(),
+            (false, true) => "within the bound".to_owned(),
+            (false, false) => format!("outside the bound ({})", self.bound_misses.join(", ")),
         }
     }
 }
@@ -171,6 +191,11 @@ impl fmt::Display for Report {
             "latency (ms)", "p50", "p99", "p99.9", "max"
         )?;
         let latencies = self.latency_ms.iter().map(|(name, latency)| (name.to_string(), latency));
+        let feed_lags = self
+            .feeds
+            .iter()
+            .filter_map(|(name, feed)| Some((format!("{name} feed"), feed.lag_ms.as_ref()?)));
+        let latencies = latencies.chain(feed_lags);
         for (name, latency) in latencies.chain([("generator lag".into(), &self.generator_lag_ms)]) {
             let Quantiles { p50, p99, p999, max } = latency;
             writeln!(formatter, "{name:<14}{p50:>10.2}{p99:>10.2}{p999:>10.2}{max:>10.2}")?;
@@ -194,7 +219,7 @@ impl fmt::Display for Report {
             rows.extend(labels.zip(format_detail(value)));
         }
         if self.void || self.latency_ms.contains_key(&TransactionType::Checkout) {
-            rows.push(("verdict", self.get_verdict().to_owned()));
+            rows.push(("verdict", self.get_verdict()));
         }
         rows.push(match self.audit_passed {
             Some(true) => ("audit", "passed".to_owned()),

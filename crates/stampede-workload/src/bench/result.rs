@@ -1,6 +1,6 @@
 //! The raw result of a run, which generator processes save and merge.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write};
 use std::ops::Range;
@@ -10,9 +10,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stampede_protocol::time::Timestamp;
 
+use super::Bound;
 use crate::error::{BenchError, attribute_to};
-use crate::load::{INTERVAL, Statistics};
-use crate::sale::{Inventory, Ledger};
+use crate::load::{FeedKind, INTERVAL, Statistics};
+use crate::sale::{FeedContents, Inventory, Ledger};
 
 /// What one generator process, or several, measured and audited.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub struct RunResult {
     pub offered_rate: u64,
     /// The measured part of the run.
     pub window: Range<Timestamp>,
+    /// The conditions that the run must meet.
+    pub bound: Bound,
     /// The generator's measurements.
     pub statistics: Statistics,
     /// The CPU time of all servers during `window`, if it could be read.
@@ -41,6 +44,8 @@ pub struct RunResult {
     pub ledger: Ledger,
     /// What the database holds.
     pub inventory: Inventory,
+    /// What each change feed has delivered.
+    pub feeds: BTreeMap<FeedKind, FeedContents>,
     /// What the scenario's own checks found.
     pub violations: Vec<String>,
     /// The scenario's own fields of the report.
@@ -93,6 +98,7 @@ impl RunResult {
         }
         if let Some(run) = get_run(&other) {
             (self.start_time_s, self.offered_rate, self.window) = run;
+            self.bound = other.bound;
         }
         self.load_shards.extend(other.load_shards);
         self.audit_shards.extend(other.audit_shards);
@@ -101,6 +107,9 @@ impl RunResult {
         self.max_commit_gap = self.max_commit_gap.max(other.max_commit_gap);
         self.ledger.merge(&other.ledger);
         self.inventory.merge(&other.inventory);
+        for (&feed, contents) in &other.feeds {
+            self.feeds.entry(feed).or_default().merge(contents);
+        }
         self.violations.extend(other.violations);
         self.details.extend(other.details);
         Ok(())
@@ -108,9 +117,18 @@ impl RunResult {
 
     /// Returns what the audit found, or `None` unless every generator process has audited its rows.
     pub fn find_violations(&self) -> Option<Vec<String>> {
-        let is_complete = self.audit_shards.len() == self.generator_count as usize;
-        let violations = || [self.violations.clone(), self.ledger.find_violations(&self.inventory)];
-        is_complete.then(|| violations().concat())
+        if self.audit_shards.len() != self.generator_count as usize {
+            return None;
+        }
+        let mut violations = self.violations.clone();
+        violations.extend(self.ledger.find_violations(&self.inventory));
+        // Each generator process reads a part of each feed.
+        if self.load_shards.len() == self.generator_count as usize {
+            for (&feed, contents) in &self.feeds {
+                violations.extend(contents.find_violations(feed, &self.ledger, &self.inventory));
+            }
+        }
+        Some(violations)
     }
 
     /// Writes the throughput and the latency of each interval as CSV.

@@ -7,6 +7,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 
 use super::deployment::Deployment;
+use super::feeds::FeedConsumers;
 use super::options::GeneratorOptions;
 use super::probe::Probes;
 use super::recording::{HistoryLoad, save_history};
@@ -19,7 +20,7 @@ use crate::http::HttpSession;
 use crate::load::{Clock, INTERVAL, Load, LoadOptions};
 use crate::sale::rows::{CART_ROW_BYTES, STOCK_ROW_BYTES, Tables, format_item_key};
 use crate::sale::{
-    CheckoutStyle, DataSet, LargePartitions, OrderLog, Population, SaleMix, SaleWorkload,
+    DataSet, LargePartitions, OrderLog, Population, SaleMix, SaleWorkload, TimeSamples,
     UNLIMITED_STOCK, find_ids,
 };
 use crate::session::{ClientSession, Workload};
@@ -32,6 +33,8 @@ const HTTP_COST_FACTOR: u64 = 10;
 const CLIENT_DESCRIPTOR_COUNT: usize = 3;
 /// Covers the time that the generator threads need to start.
 const START_DELAY: Duration = Duration::from_millis(20);
+/// Covers the lag and the clock offset of the other generator processes.
+const SHARED_STOP_MARGIN: Duration = Duration::from_secs(2);
 
 /// A sale in progress, after its warm-up.
 pub struct SaleRun {
@@ -39,9 +42,12 @@ pub struct SaleRun {
     pub options: LoadOptions,
     /// The shoppers.
     pub load: Load<OrderLog>,
+    /// Further shoppers, who have their own stop time.
+    pub extra_load: Option<Load<OrderLog>>,
     /// The write probes.
     pub probes: Probes,
     history: Option<HistoryLoad>,
+    consumers: FeedConsumers,
     start_usage: Usage,
 }
 
@@ -71,6 +77,7 @@ impl Bench<'_> {
         let shoppers = Population::First(data_set.shopper_count);
         let mut mix = SaleMix::new(Population::First(data_set.item_count), exponent, shoppers);
         mix.basket_size = self.options.scenario.rows_per_checkout.into();
+        mix.features = self.options.generator.features.clone();
         if self.options.scenario.checkouts_only {
             mix.checkout_percent = 100;
         }
@@ -110,6 +117,7 @@ impl Bench<'_> {
         let mut mix =
             SaleMix::new(items, self.options.generator.zipf.unwrap_or(0.0), Population::First(1));
         mix.basket_size = self.options.scenario.rows_per_checkout.into();
+        mix.features = self.options.generator.features.clone();
         mix.select_shoppers(self.enlarge_partitions(data_set, partitions, default_mb));
         Ok(mix)
     }
@@ -120,10 +128,8 @@ impl Bench<'_> {
         data_set: &DataSet,
         mix: SaleMix,
     ) -> impl Fn() -> SaleWorkload<SaleMix> + use<> {
-        let scenario = &self.options.scenario;
-        let style = if scenario.idempotency_keys { CheckoutStyle::Keyed } else { scenario.style };
-        let data_set = data_set.clone();
-        move || SaleWorkload::new(&data_set, style, mix.clone())
+        let (data_set, style) = (data_set.clone(), self.options.scenario.style);
+        move || SaleWorkload::with_features(&data_set, style, mix.clone(), &mix.features)
     }
 
     /// Writes this process's share of `data_set`.
@@ -135,12 +141,13 @@ impl Bench<'_> {
         Ok(())
     }
 
-    /// Reads this process's share of the stock and the orders into `result`.
+    /// Reads this process's share of the stock and the orders into `result`, and deletes the feeds.
     pub async fn audit_rows(
         &self,
         data_set: &DataSet,
         result: &mut RunResult,
     ) -> Result<(), BenchError> {
+        self.delete_feeds(&self.list_feeds(&data_set.tables)).await?;
         let (start, data_set) = (Instant::now(), data_set.clone());
         let read_part = async move |client: &_, part| data_set.read_inventory(client, part).await;
         for inventory in self.deployment.run_in_parallel(self.get_shard(), read_part).await? {
@@ -197,35 +204,39 @@ impl Bench<'_> {
         create_workload: impl Fn() -> W,
     ) -> Result<Load<W::Output>, BenchError> {
         let Deployment { client_options, http_addresses, .. } = &self.deployment;
-        let list_threads =
-            |rate| 0..self.options.generator.choose_thread_count(rate, &options.cpus);
+        let generator = &self.options.generator;
         if self.options.scenario.http {
-            let sessions = list_threads(options.rate * HTTP_COST_FACTOR)
+            let sessions = (0..generator
+                .choose_thread_count(options.rate * HTTP_COST_FACTOR, &options.cpus))
                 .map(|_| HttpSession::new(http_addresses, client_options, create_workload()));
             return Ok(Load::start(options, sessions.collect::<Result<_, _>>()?));
         }
-        let client_count = usize::from(self.options.generator.clients_per_thread);
-        if client_count > 1 {
+        let client_counts = generator.list_client_counts(options.rate, &options.cpus);
+        if client_counts.iter().any(|&count| count > 1) {
             check_descriptor_limit(
-                client_count * list_threads(options.rate).len(),
+                client_counts.iter().sum(),
                 client_options.addresses.len() + http_addresses.len(),
                 getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
             )?;
         }
-        let sessions = list_threads(options.rate).map(|_| {
+        let sessions = client_counts.into_iter().map(|client_count| {
             ClientSession::with_client_count(client_options, client_count, create_workload())
         });
         Ok(Load::start(options, sessions.collect::<Result<_, _>>()?))
     }
 
-    /// Starts the shoppers and the probes, and waits for the end of the warm-up.
+    /// Starts the shoppers, the probes and the feeds, and waits for the end of the warm-up.
     pub async fn start_sale<W: Workload<Output = OrderLog>>(
         &self,
+        data_set: &DataSet,
         rate: u64,
         probed_partitions: &[PartitionId],
         create_workload: impl Fn() -> W,
     ) -> Result<SaleRun, BenchError> {
+        let feeds = self.list_feeds(&data_set.tables);
+        self.create_feeds(&feeds).await?;
         let options = self.create_load_options(rate)?;
+        let consumers = FeedConsumers::start(self, &feeds, options.clock);
         let probes = Probes::start(&self.deployment, &options, probed_partitions)?;
         let start_history = |_| {
             let options = LoadOptions { rate: HISTORY_RATE, ..options.clone() };
@@ -235,7 +246,7 @@ impl Bench<'_> {
         let load = self.start_load(&options, create_workload)?;
         options.clock.sleep_until(options.measurement_start).await;
         let start_usage = self.read_usage().await;
-        Ok(SaleRun { options, load, probes, history, start_usage })
+        Ok(SaleRun { options, load, extra_load: None, probes, history, consumers, start_usage })
     }
 
     /// Ends the arrivals at `stop_time`, or at once if that has passed, and collects the outcomes.
@@ -244,7 +255,7 @@ impl Bench<'_> {
         run: SaleRun,
         stop_time: Timestamp,
     ) -> Result<RunResult, BenchError> {
-        let SaleRun { options, load, probes, history, start_usage } = run;
+        let SaleRun { options, load, extra_load, probes, history, consumers, start_usage } = run;
         let window =
             options.measurement_start..stop_time.max(options.clock.get_time()).round_up(INTERVAL);
         load.stop_at(window.end);
@@ -259,7 +270,15 @@ impl Bench<'_> {
         };
         drop(probes);
         self.read_usage().await.report_growth(&start_usage, &mut result);
-        self.collect_load(load, &mut result).await?;
+        let mut commit_times = TimeSamples::default();
+        for load in std::iter::once(load).chain(extra_load) {
+            commit_times.merge(self.collect_load(load, &mut result).await?);
+        }
+        if self.get_shard().count > 1 && !consumers.is_empty() {
+            let timeout = self.deployment.client_options.settings.timeout;
+            options.clock.sleep_until(result.window.end + timeout + SHARED_STOP_MARGIN).await;
+        }
+        consumers.finish(&commit_times, &mut result).await?;
         if let Some((history, path)) = history.zip(self.options.scenario.history.as_ref()) {
             let history = history.finish(&self.deployment, &mut result).await?;
             save_history(&history, path)?;
@@ -270,17 +289,20 @@ impl Bench<'_> {
     }
 
     /// Waits for `load`, which has a stop time, and adds its statistics and orders to `result`.
+    /// Returns the times of its commits.
     pub async fn collect_load(
         &self,
         load: Load<OrderLog>,
         result: &mut RunResult,
-    ) -> Result<(), BenchError> {
+    ) -> Result<TimeSamples, BenchError> {
         let (statistics, logs) = load.finish().await?;
         result.statistics.merge(&statistics);
-        for log in logs {
+        let mut commit_times = TimeSamples::default();
+        for mut log in logs {
+            commit_times.merge(std::mem::take(&mut log.commit_times));
             result.ledger.merge(&log.settle_outcomes(&self.deployment.client).await);
         }
-        Ok(())
+        Ok(commit_times)
     }
 
     /// One generator process reads the usage of all servers.
@@ -306,7 +328,7 @@ fn check_descriptor_limit(
     }
     Err(BenchError::InvalidOptions(format!(
         "{client_count} clients need up to {descriptor_count} file descriptors, and the limit is {limit}: \
-         lower --clients-per-thread or raise `ulimit -n`"
+         use fewer clients or raise `ulimit -n`"
     )))
 }
 

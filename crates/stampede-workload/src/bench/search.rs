@@ -48,6 +48,7 @@ pub async fn find_max_rate(
             "committed_per_s": report.committed_per_s,
             "checkout_latency_ms": report.latency_ms.get(&TransactionType::Checkout),
             "server_cpu_us_per_transaction": report.server_cpu_us_per_transaction,
+            "bound_misses": report.bound_misses,
             "within_bound": report.within_bound && !report.void,
         }));
         if report.audit_passed == Some(false) {

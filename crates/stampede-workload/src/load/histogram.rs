@@ -34,6 +34,11 @@ impl Histogram {
         self.0.record_n(sample.into(), count).expect("the histogram resizes itself");
     }
 
+    /// Returns whether there is no sample.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Adds all the samples of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.0.add(&other.0).expect("the histogram resizes itself");

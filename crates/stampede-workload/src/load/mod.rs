@@ -19,7 +19,8 @@ use rand::{Rng, SeedableRng};
 pub use recorder::Recorder;
 use stampede_protocol::time::Timestamp;
 pub use statistics::{
-    Completion, INTERVAL, Interval, Outcomes, Statistics, TransactionType, get_interval_index,
+    Completion, FeedKind, INTERVAL, Interval, Outcomes, Statistics, TransactionType,
+    get_interval_index,
 };
 use tokio::task::JoinHandle;
 

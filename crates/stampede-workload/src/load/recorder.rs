@@ -47,8 +47,13 @@ impl<'a> Recorder<'a> {
         let now = self.get_time();
         let latency_us = compute_delay_us(arrival, now);
         let is_checkout = transaction_type == TransactionType::Checkout;
-        let Interval { checkouts, others } = &mut self.interval;
+        let Interval { checkouts, others, read_latencies, .. } = &mut self.interval;
         (if is_checkout { checkouts } else { others }).record_result(result, latency_us);
+        if let Some(index) =
+            TransactionType::READS.iter().position(|&read| read == transaction_type)
+        {
+            read_latencies[index].record_sample(latency_us);
+        }
         if arrival < self.measurement_start {
             return now;
         }
@@ -80,6 +85,6 @@ impl<'a> Recorder<'a> {
 }
 
 #[inline]
-fn compute_delay_us(start: Timestamp, end: Timestamp) -> u32 {
+pub(super) fn compute_delay_us(start: Timestamp, end: Timestamp) -> u32 {
     u32::try_from(end.0.saturating_sub(start.0)).unwrap_or(u32::MAX)
 }

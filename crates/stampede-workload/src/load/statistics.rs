@@ -9,6 +9,7 @@ use stampede_protocol::error::ErrorCode;
 use stampede_protocol::time::Timestamp;
 
 use super::Histogram;
+use super::recorder::compute_delay_us;
 
 /// The resolution of the timeline.
 pub const INTERVAL: Duration = Duration::from_millis(100);
@@ -35,17 +36,42 @@ pub enum TransactionType {
     List,
     /// A transaction of a counter history.
     Counter,
+    /// Reads a cart and the stock rows of its items.
+    ViewCart,
 }
 
 impl TransactionType {
     /// Every type, in the order of the discriminants.
-    pub const ALL: [Self; 9] = {
+    pub const ALL: [Self; 10] = {
         use TransactionType::*;
-        [ReadStock, WriteCart, Checkout, Pay, Cancel, Expire, ListOrders, List, Counter]
+        [ReadStock, WriteCart, Checkout, Pay, Cancel, Expire, ListOrders, List, Counter, ViewCart]
     };
+    /// The reads of a sale.
+    pub const READS: [Self; 2] = [Self::ReadStock, Self::ViewCart];
 }
 
 impl std::fmt::Display for TransactionType {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The change feeds of a sale, as reports name them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FeedKind {
+    /// Has one change for each checkout.
+    Orders,
+    /// Has one change for each item of a checkout.
+    Stock,
+}
+
+impl FeedKind {
+    /// Every feed, in the order of the discriminants.
+    pub const ALL: [Self; 2] = [Self::Orders, Self::Stock];
+}
+
+impl std::fmt::Display for FeedKind {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(formatter)
     }
@@ -120,6 +146,10 @@ pub struct Interval {
     pub checkouts: Outcomes,
     /// The transactions of all other types.
     pub others: Outcomes,
+    /// The latencies of each of [`TransactionType::READS`], which `others` includes.
+    pub read_latencies: [Histogram; TransactionType::READS.len()],
+    /// The lag of the changes that each feed delivered, in microseconds.
+    pub feed_lags: [Histogram; FeedKind::ALL.len()],
 }
 
 impl Interval {
@@ -131,7 +161,13 @@ impl Interval {
     pub(super) fn merge(&mut self, other: &Self) {
         self.checkouts.merge(&other.checkouts);
         self.others.merge(&other.others);
+        merge_histograms(&mut self.read_latencies, &other.read_latencies);
+        merge_histograms(&mut self.feed_lags, &other.feed_lags);
     }
+}
+
+fn merge_histograms(sums: &mut [Histogram], parts: &[Histogram]) {
+    sums.iter_mut().zip(parts).for_each(|(sum, part)| sum.merge(part));
 }
 
 /// The measurements of a run.
@@ -147,6 +183,8 @@ pub struct Statistics {
     pub max_attempt_count: u32,
     /// How long after its arrival the generator sent each of them, in microseconds.
     pub lag: Histogram,
+    /// For each feed, the time from a commit after the warm-up to the delivery of its changes.
+    pub feed_lags: [Histogram; FeedKind::ALL.len()],
     /// All transactions by the [`INTERVAL`] in which they ended, from the start of the clock.
     pub timeline: Vec<Interval>,
 }
@@ -161,8 +199,37 @@ impl Statistics {
         self.checkout_attempts.merge(&other.checkout_attempts);
         self.max_attempt_count = self.max_attempt_count.max(other.max_attempt_count);
         self.lag.merge(&other.lag);
+        merge_histograms(&mut self.feed_lags, &other.feed_lags);
         for (index, interval) in other.timeline.iter().enumerate() {
             self.get_interval_mut(index).merge(interval);
+        }
+    }
+
+    /// Records a change of `feed` that was acknowledged at the start of `span` and delivered at its end.
+    pub fn record_feed_lag(
+        &mut self,
+        feed: FeedKind,
+        span: Range<Timestamp>,
+        measurement_start: Timestamp,
+    ) {
+        let lag_us = compute_delay_us(span.start, span.end);
+        self.get_interval_mut(get_interval_index(span.end)).feed_lags[feed as usize]
+            .record_sample(lag_us);
+        if span.start >= measurement_start {
+            self.feed_lags[feed as usize].record_sample(lag_us);
+        }
+    }
+
+    /// Returns the transactions that arrived after the warm-up.
+    pub fn sum_arrivals(&self) -> Interval {
+        let types = TransactionType::ALL.into_iter().zip(&self.types);
+        let other_types = types.filter(|&(name, _)| name != TransactionType::Checkout);
+        Interval {
+            checkouts: self.types[TransactionType::Checkout as usize].clone(),
+            others: Outcomes::sum(other_types.map(|(_, outcomes)| outcomes)),
+            read_latencies: TransactionType::READS
+                .map(|read| self.types[read as usize].latency.clone()),
+            feed_lags: self.feed_lags.clone(),
         }
     }
 

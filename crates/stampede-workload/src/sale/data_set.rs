@@ -7,8 +7,8 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::{OperationResult, Row, Scan, Transaction};
 
 use super::rows::{
-    AVAILABLE_FIELD, CART_ROW_BYTES, KeyBytes, PRICE_FIELD, RowBuilder, Tables, decode_order_items,
-    format_cart_sort_key, format_item_key, format_shopper_key,
+    AVAILABLE_FIELD, CART_ROW_BYTES, KeyBytes, PRICE_FIELD, RowBuilder, Tables, compute_price,
+    decode_order_items, format_cart_sort_key, format_item_key, format_shopper_key,
 };
 use super::{BulkReader, CartId, Inventory, OrderId, Population, ShopperId};
 use crate::error::BenchError;
@@ -121,7 +121,7 @@ impl DataSet {
                 rows.build_stock(item, self.initial_stock),
             );
             if self.has_prices {
-                let price = Row::new().with(PRICE_FIELD, i64::from(item % 10_000) + 99);
+                let price = Row::new().with(PRICE_FIELD, compute_price(item));
                 puts.put((self.tables.prices.as_str(), &key), &price);
             }
             loader.add(&puts).await?;

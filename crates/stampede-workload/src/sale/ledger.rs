@@ -52,7 +52,7 @@ impl OrderId {
 /// The size and the hash of a multiset.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
-    count: i64,
+    pub(super) count: i64,
     hash: u64,
 }
 
@@ -70,7 +70,7 @@ impl Digest {
         Self { count: self.count.wrapping_mul(factor), hash: self.hash.wrapping_mul(factor as u64) }
     }
 
-    fn from_unit(item: ItemId) -> Self {
+    pub(super) fn from_unit(item: ItemId) -> Self {
         Self { count: 1, hash: hash_item(item, 0) }
     }
 
@@ -100,10 +100,25 @@ pub struct Ledger {
     pub unsettled_count: u64,
 }
 
+/// The stored orders of one or more streams.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct StoredOrders {
+    pub orders: Digest,
+    /// Their items. Adjacent units of one item count once.
+    pub lines: Digest,
+}
+
+impl StoredOrders {
+    fn merge(&mut self, other: Self) {
+        self.orders.merge(other.orders);
+        self.lines.merge(other.lines);
+    }
+}
+
 /// What the database holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
-    orders: BTreeMap<u64, Digest>,
+    orders: BTreeMap<u64, StoredOrders>,
     ordered_units: Digest,
     taken_units: Digest,
     empty_items: BTreeSet<ItemId>,
@@ -135,7 +150,7 @@ impl Ledger {
     pub fn find_violations(&self, inventory: &Inventory) -> Vec<String> {
         let mut violations = Vec::new();
         for (stream_id, expected) in &self.orders {
-            let stored = inventory.orders.get(stream_id).copied().unwrap_or_default();
+            let stored = inventory.orders.get(stream_id).copied().unwrap_or_default().orders;
             if stored != *expected {
                 violations.push(format!(
                     "the {} stored orders of stream {stream_id} differ from its {} acknowledged ones",
@@ -177,13 +192,28 @@ impl Inventory {
 
     /// Adds a stored order.
     pub fn add_order(&mut self, id: OrderId, shopper: ShopperId, items: &[ItemId]) {
-        self.orders.entry(id.stream_id).or_default().merge(Digest::from_order(id, shopper, items));
+        let stream = self.orders.entry(id.stream_id).or_default();
+        stream.orders.merge(Digest::from_order(id, shopper, items));
+        for units in items.chunk_by(ItemId::eq) {
+            stream.lines.merge(Digest::from_unit(units[0]));
+        }
         items.iter().for_each(|&item| self.ordered_units.merge(Digest::from_unit(item)));
     }
 
     /// Returns the number of stored orders.
     pub fn get_order_count(&self) -> i64 {
-        self.orders.values().map(|orders| orders.count).sum()
+        self.orders.values().map(|stream| stream.orders.count).sum()
+    }
+
+    /// Returns the orders of the streams of `ledger`.
+    pub(super) fn sum_streams(&self, ledger: &Ledger) -> StoredOrders {
+        let mut sum = StoredOrders::default();
+        ledger
+            .orders
+            .keys()
+            .filter_map(|id| self.orders.get(id))
+            .for_each(|&stream| sum.merge(stream));
+        sum
     }
 
     /// Adds the rows that another thread or process has read.

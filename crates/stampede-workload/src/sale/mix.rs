@@ -7,8 +7,17 @@ use rand::rngs::SmallRng;
 use rand_distr::Zipf;
 use smallvec::SmallVec;
 
-use super::LargePartitions;
+use super::{Feature, LargePartitions, SaleFeatures};
 use crate::load::TransactionType;
+
+/// The cumulative percentages of production baskets with 1 to 8 items. The mean size is 2.5.
+const BASKET_SIZE_PERCENTILES: [u32; 8] = [36, 62, 77, 87, 93, 96, 99, 100];
+/// The most units of one item in a production basket.
+pub(super) const MAX_QUANTITY: usize = 3;
+/// The cumulative percentages of its items with 1 to 3 units.
+const QUANTITY_PERCENTILES: [u32; MAX_QUANTITY] = [80, 95, 100];
+/// Ends the search for distinct items where there are too few of them.
+const MAX_DRAWS_PER_ITEM: usize = 8;
 
 /// The number of a stock row.
 pub type ItemId = u32;
@@ -59,6 +68,8 @@ pub struct CartId {
 pub enum SaleRequest {
     /// Reads a stock row.
     ReadStock(ItemId),
+    /// Reads a cart and the stock rows of its items.
+    ViewCart(CartId, Basket),
     /// Replaces a cart.
     WriteCart(CartId),
     /// Takes one unit of each item if it is in stock, inserts an order and deletes the cart.
@@ -71,6 +82,7 @@ impl SaleRequest {
     pub fn get_type(&self) -> TransactionType {
         match self {
             Self::ReadStock(_) => TransactionType::ReadStock,
+            Self::ViewCart(..) => TransactionType::ViewCart,
             Self::WriteCart(_) => TransactionType::WriteCart,
             Self::Checkout(..) => TransactionType::Checkout,
         }
@@ -94,10 +106,12 @@ pub struct SaleMix {
     slot_count: u8,
     /// The number of independently drawn items in a checkout.
     pub basket_size: usize,
-    /// The percentage of stock reads. What neither reads nor checks out writes a cart.
+    /// The percentage of reads. What neither reads nor checks out writes a cart.
     pub read_percent: u32,
     /// The percentage of checkouts.
     pub checkout_percent: u32,
+    /// Selects the baskets and the cart views of the production mix.
+    pub features: SaleFeatures,
 }
 
 impl SaleMix {
@@ -115,6 +129,7 @@ impl SaleMix {
             basket_size: 2,
             read_percent: 40,
             checkout_percent: Self::CHECKOUT_PERCENT,
+            features: SaleFeatures::default(),
         };
         mix.set_zipf_exponent(zipf_exponent);
         mix
@@ -137,6 +152,39 @@ impl SaleMix {
         (0..size).map(|_| self.draw_item(rng)).collect()
     }
 
+    /// Draws the distinct items of a production basket.
+    fn draw_distinct_items(&self, rng: &mut impl Rng) -> Basket {
+        let size = match self.features.has_feature(Feature::Baskets) {
+            true => draw_count(&BASKET_SIZE_PERCENTILES, rng),
+            false => self.basket_size,
+        };
+        let mut items = Basket::new();
+        for _ in 0..size * MAX_DRAWS_PER_ITEM {
+            let item = self.draw_item(rng);
+            if !items.contains(&item) {
+                items.push(item);
+            }
+            if items.len() == size {
+                break;
+            }
+        }
+        items
+    }
+
+    /// Draws the units of a checkout. In the production mix, those of one item are adjacent.
+    #[inline]
+    fn draw_units(&self, rng: &mut impl Rng) -> Basket {
+        if !self.features.is_production() {
+            return self.draw_basket(self.basket_size, rng);
+        }
+        let items = self.draw_distinct_items(rng);
+        if self.features.has_feature(Feature::Quantities) {
+            draw_quantities(&items, rng)
+        } else {
+            items
+        }
+    }
+
     /// Draws a cart.
     #[inline]
     pub fn draw_cart(&self, rng: &mut impl Rng) -> CartId {
@@ -154,15 +202,31 @@ impl SaleMix {
     }
 }
 
+/// Repeats a fifth of `items` two or three times.
+pub(super) fn draw_quantities(items: &[ItemId], rng: &mut impl Rng) -> Basket {
+    let repeat_item = |&item| std::iter::repeat_n(item, draw_count(&QUANTITY_PERCENTILES, rng));
+    items.iter().flat_map(repeat_item).collect()
+}
+
+/// Draws a number from 1, given the cumulative percentage of each.
+fn draw_count(percentiles: &[u32], rng: &mut impl Rng) -> usize {
+    let percent = rng.random_range(0..100);
+    1 + percentiles.partition_point(|&limit| limit <= percent)
+}
+
 impl RequestSource for SaleMix {
     #[inline]
     fn draw_request(&mut self, rng: &mut SmallRng) -> SaleRequest {
         match rng.random_range(0..100) {
             percent if percent < self.checkout_percent => {
-                SaleRequest::Checkout(self.draw_cart(rng), self.draw_basket(self.basket_size, rng))
+                SaleRequest::Checkout(self.draw_cart(rng), self.draw_units(rng))
             }
             percent if percent < self.checkout_percent + self.read_percent => {
-                SaleRequest::ReadStock(self.draw_item(rng))
+                if self.features.has_feature(Feature::CartViews) && rng.random_ratio(1, 4) {
+                    SaleRequest::ViewCart(self.draw_cart(rng), self.draw_distinct_items(rng))
+                } else {
+                    SaleRequest::ReadStock(self.draw_item(rng))
+                }
             }
             _ => SaleRequest::WriteCart(self.draw_cart(rng)),
         }

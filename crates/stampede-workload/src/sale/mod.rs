@@ -2,6 +2,8 @@
 
 mod baskets;
 mod data_set;
+mod features;
+mod feed_audit;
 mod ledger;
 mod lifecycle;
 mod mix;
@@ -12,6 +14,8 @@ mod workload;
 
 pub use baskets::{BasketMix, BasketWorkload};
 pub use data_set::{DataSet, LargePartitions, Shard, UNLIMITED_STOCK, find_ids};
+pub use features::{Feature, Mix, SaleFeatures};
+pub use feed_audit::{FeedContents, TimeSamples};
 pub use ledger::{Digest, Inventory, Ledger, OrderId};
 pub use lifecycle::LifecycleWorkload;
 pub use mix::{Basket, CartId, ItemId, Population, RequestSource, SaleMix, SaleRequest, ShopperId};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use stampede_client::{Client, Commit, Failure, IdempotencyKey, Status, StatusQuery};
 use tokio::task::JoinSet;
 
-use super::{Digest, Ledger, OrderId};
+use super::{Digest, Ledger, OrderId, TimeSamples};
 
 const CONCURRENT_QUERY_COUNT: usize = 1024;
 /// The pause after a batch of status queries of which some failed.
@@ -21,6 +21,8 @@ pub struct OrderLog {
     /// Lacks the changes in `unknown_changes`.
     pub(super) ledger: Ledger,
     unknown_changes: Vec<(StatusQuery, Digest)>,
+    /// When checkouts were acknowledged, if the sale has a feed.
+    pub(crate) commit_times: TimeSamples,
 }
 
 impl OrderLog {
@@ -40,6 +42,7 @@ impl OrderLog {
             created_at: Instant::now(),
             ledger: Ledger::new(next_id),
             unknown_changes: Vec::new(),
+            commit_times: TimeSamples::default(),
         }
     }
 

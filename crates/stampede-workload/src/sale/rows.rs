@@ -1,5 +1,7 @@
 //! The keys and rows of a sale, and the transaction of each request.
 
+use std::time::Duration;
+
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use smallvec::SmallVec;
@@ -8,7 +10,7 @@ use stampede_protocol::value::write_list;
 use stampede_protocol::{Comparison, EncodeValue, OperationResult, Row, RowRef, Transaction};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Basket, CartId, ItemId, OrderId, SaleRequest, ShopperId};
+use super::{Basket, CartId, Feature, ItemId, OrderId, SaleFeatures, SaleRequest, ShopperId};
 
 /// The encoded size of a stock row.
 pub const STOCK_ROW_BYTES: usize = 100;
@@ -18,8 +20,11 @@ pub const CART_ROW_BYTES: usize = 200;
 pub const ORDER_ROW_BYTES: usize = 250;
 /// The field of a stock row that counts its units.
 pub const AVAILABLE_FIELD: &str = "available";
-/// The only field of a price row.
+/// The price in a stock row, and the only field of a price row.
 pub const PRICE_FIELD: &str = "cents";
+
+const ITEM_KEY_PREFIX: &str = "sku-";
+const SHOPPER_KEY_PREFIX: &str = "shopper-";
 
 /// A key that is formatted without allocation.
 pub type KeyBytes = SmallVec<[u8; 24]>;
@@ -51,13 +56,13 @@ impl Tables {
 /// Returns the partition key of an item.
 #[inline]
 pub fn format_item_key(item: ItemId) -> KeyBytes {
-    format_key("sku-", item)
+    format_key(ITEM_KEY_PREFIX, item)
 }
 
 /// Returns the partition key of a shopper's carts and orders.
 #[inline]
 pub fn format_shopper_key(shopper: ShopperId) -> KeyBytes {
-    format_key("shopper-", shopper)
+    format_key(SHOPPER_KEY_PREFIX, shopper)
 }
 
 /// Returns the sort key of a cart.
@@ -71,6 +76,26 @@ fn format_key(prefix: &str, id: u32) -> KeyBytes {
     let mut key = KeyBytes::from_slice(prefix.as_bytes());
     key.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
     key
+}
+
+/// Inverts [`format_item_key`].
+pub fn parse_item_key(key: &[u8]) -> Option<ItemId> {
+    parse_key(ITEM_KEY_PREFIX, key)
+}
+
+/// Inverts [`format_shopper_key`].
+pub fn parse_shopper_key(key: &[u8]) -> Option<ShopperId> {
+    parse_key(SHOPPER_KEY_PREFIX, key)
+}
+
+fn parse_key(prefix: &str, key: &[u8]) -> Option<u32> {
+    str::from_utf8(key).ok()?.strip_prefix(prefix)?.parse().ok()
+}
+
+/// Returns the price of `item` in cents.
+#[inline]
+pub fn compute_price(item: ItemId) -> i64 {
+    i64::from(item % 10_000) + 99
 }
 
 /// Returns the items of an order, or `None` if the row is not an order.
@@ -110,6 +135,7 @@ impl RowBuilder {
     /// Returns a stock row.
     pub fn build_stock(&mut self, item: ItemId, available_count: i64) -> &Row {
         self.row.clear().set(AVAILABLE_FIELD, available_count).set("item", i64::from(item));
+        self.row.set(PRICE_FIELD, compute_price(item));
         self.pad_row(STOCK_ROW_BYTES)
     }
 
@@ -148,36 +174,72 @@ pub struct RequestEncoder {
     tables: Tables,
     rows: RowBuilder,
     transaction: Transaction,
+    /// Whether adjacent units of one item share a decrement.
+    pub(super) merges_units: bool,
+    checks_prices: bool,
+    cart_ttl: Option<Duration>,
 }
 
 impl RequestEncoder {
     /// Creates an encoder of requests to `tables`.
     pub fn new(tables: Tables) -> Self {
-        Self { tables, rows: RowBuilder::default(), transaction: Transaction::new() }
+        Self::with_features(tables, &SaleFeatures::default())
     }
 
-    /// Returns the transaction of `request`. Only a checkout uses `order_id`; its operation `i`
-    /// takes item `i` of its basket.
+    /// Creates an encoder for the mix that has `features`.
+    pub fn with_features(tables: Tables, features: &SaleFeatures) -> Self {
+        Self {
+            tables,
+            rows: RowBuilder::default(),
+            transaction: Transaction::new(),
+            merges_units: features.is_production(),
+            checks_prices: features.has_feature(Feature::PriceCheck),
+            cart_ttl: features.get_cart_ttl(),
+        }
+    }
+
+    /// Returns the units that each decrement of a checkout of `items` takes.
+    #[inline]
+    fn split_lines<'a>(&self, items: &'a [ItemId]) -> impl Iterator<Item = &'a [ItemId]> + use<'a> {
+        let merges_units = self.merges_units;
+        items.chunk_by(move |first, second| merges_units && first == second)
+    }
+
+    /// Returns the units that the operation `index` of a checkout of `items` takes, if it is a decrement.
+    pub fn find_line<'a>(&self, items: &'a [ItemId], index: usize) -> Option<&'a [ItemId]> {
+        match self.checks_prices {
+            true => self.split_lines(items).nth(index / 2).filter(|_| index % 2 == 1),
+            false => self.split_lines(items).nth(index),
+        }
+    }
+
+    /// Returns the transaction of `request`. Only a checkout uses `order_id`.
     #[inline]
     pub fn encode_request(&mut self, request: &SaleRequest, order_id: OrderId) -> &Transaction {
-        let Self { tables, rows, transaction } = self;
+        let Self { tables, rows, transaction, .. } = self;
         transaction.clear();
         match request {
             SaleRequest::ReadStock(item) => {
                 transaction.get((tables.stock.as_str(), &format_item_key(*item)));
             }
+            SaleRequest::ViewCart(cart, items) => {
+                self.encode_stock_reads(items);
+                let (key, sort_key) =
+                    (format_shopper_key(cart.shopper), format_cart_sort_key(*cart));
+                self.transaction.get((self.tables.carts.as_str(), &key, &sort_key));
+            }
             SaleRequest::WriteCart(cart) => {
                 let (key, sort_key) =
                     (format_shopper_key(cart.shopper), format_cart_sort_key(*cart));
-                transaction
+                let mut put = transaction
                     .put((tables.carts.as_str(), &key, &sort_key), rows.build_cart(cart.shopper));
+                if let Some(ttl) = self.cart_ttl {
+                    put.set_ttl(ttl);
+                }
             }
             SaleRequest::Checkout(cart, items) => {
-                for &item in items {
-                    transaction
-                        .update((tables.stock.as_str(), &format_item_key(item)))
-                        .if_field(AVAILABLE_FIELD, Comparison::Gte, 1)
-                        .add(AVAILABLE_FIELD, -1);
+                for units in self.split_lines(items) {
+                    self.append_decrement(units[0], units.len() as i64);
                 }
                 self.append_order(*cart, items, order_id);
             }
@@ -219,8 +281,21 @@ impl RequestEncoder {
     }
 
     #[inline]
+    fn append_decrement(&mut self, item: ItemId, quantity: i64) {
+        let item_key = format_item_key(item);
+        let key = (self.tables.stock.as_str(), &item_key);
+        if self.checks_prices {
+            self.transaction.check(key).if_field(PRICE_FIELD, Comparison::Eq, compute_price(item));
+        }
+        self.transaction
+            .update(key)
+            .if_field(AVAILABLE_FIELD, Comparison::Gte, quantity)
+            .add(AVAILABLE_FIELD, -quantity);
+    }
+
+    #[inline]
     fn append_order(&mut self, cart: CartId, items: &[ItemId], order_id: OrderId) {
-        let Self { tables, rows, transaction } = self;
+        let Self { tables, rows, transaction, .. } = self;
         let key = format_shopper_key(cart.shopper);
         let order_key = (tables.orders.as_str(), &key, &order_id.to_bytes());
         transaction.insert(order_key, rows.build_order(items));

@@ -7,7 +7,9 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::{OperationResult, Transaction};
 
 use super::rows::{RequestEncoder, format_shopper_key, has_valid_stock};
-use super::{CartId, DataSet, Digest, ItemId, OrderId, OrderLog, RequestSource, SaleRequest};
+use super::{
+    CartId, DataSet, Digest, ItemId, OrderId, OrderLog, RequestSource, SaleFeatures, SaleRequest,
+};
 use crate::load::TransactionType;
 use crate::session::{Plan, Workload};
 
@@ -46,15 +48,27 @@ pub struct SaleWorkload<Source> {
     encoder: RequestEncoder,
     options: TransactionOptions,
     log: OrderLog,
+    records_commit_times: bool,
 }
 
 impl<Source> SaleWorkload<Source> {
     /// Creates a workload on `data_set` with a new stream of orders.
     pub fn new(data_set: &DataSet, style: CheckoutStyle, source: Source) -> Self {
+        Self::with_features(data_set, style, source, &SaleFeatures::default())
+    }
+
+    /// Like [`Self::new`], for the mix that has `features`.
+    pub fn with_features(
+        data_set: &DataSet,
+        style: CheckoutStyle,
+        source: Source,
+        features: &SaleFeatures,
+    ) -> Self {
         Self {
             source,
             style,
-            encoder: RequestEncoder::new(data_set.tables.clone()),
+            encoder: RequestEncoder::with_features(data_set.tables.clone(), features),
+            records_commit_times: features.is_production(),
             options: TransactionOptions::default(),
             log: OrderLog::new(data_set.load_id),
         }
@@ -62,11 +76,12 @@ impl<Source> SaleWorkload<Source> {
 
     /// Notes the item of a failed decrement for the audit, which requires it to be sold out.
     fn record_rejection(&mut self, items: &[ItemId], failure: &Failure) {
-        match failure.error.operation_index.map(|index| items.get(index as usize)) {
-            // A basket that holds an item twice can fail while one unit remains.
-            Some(Some(item)) if items.iter().filter(|&other| other == item).count() > 1 => {}
-            Some(Some(&item)) => _ = self.log.ledger.sold_out_items.insert(item),
-            // Only the insert of the order remains, and its id was unused.
+        let find_line = |index| self.encoder.find_line(items, index as usize);
+        match failure.error.operation_index.map(find_line) {
+            // A basket with several units of an item can fail while one unit remains.
+            Some(Some(units)) if items.iter().filter(|&&item| item == units[0]).count() > 1 => {}
+            Some(Some(units)) => _ = self.log.ledger.sold_out_items.insert(units[0]),
+            // No price changes, and the id of the order was unused.
             Some(None) => self.log.ledger.wrong_answer_count += 1,
             None => {}
         }
@@ -113,11 +128,15 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
         &mut self,
         (request, order_id): Self::Request,
         outcome: &Result<Commit, Failure>,
-        _: Timestamp,
+        now: Timestamp,
     ) {
         match (request, outcome) {
             (SaleRequest::ReadStock(item), Ok(commit)) => {
                 let is_correct = has_valid_stock(&commit.results, &[item]);
+                self.log.ledger.wrong_answer_count += u64::from(!is_correct);
+            }
+            (SaleRequest::ViewCart(_, items), Ok(commit)) => {
+                let is_correct = has_valid_stock(&commit.results, &items);
                 self.log.ledger.wrong_answer_count += u64::from(!is_correct);
             }
             (SaleRequest::Checkout(_, items), Err(failure))
@@ -126,6 +145,11 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
                 self.record_rejection(&items, failure);
             }
             (SaleRequest::Checkout(cart, items), _) => {
+                if self.records_commit_times
+                    && let Ok(Commit { transaction_id: Some(id), .. }) = outcome
+                {
+                    self.log.commit_times.record_event(id, now);
+                }
                 let order = Digest::from_order(order_id, cart.shopper, &items);
                 self.log.record_change(order, outcome, || self.style.create_key(cart, order_id));
             }

@@ -91,6 +91,7 @@ fn flash_sale_has_its_specified_mix_and_skew() {
     for _ in 0..1_000_000 {
         match mix.draw_request(&mut rng) {
             SaleRequest::ReadStock(_) => read_count += 1,
+            SaleRequest::ViewCart(..) => panic!("the flash mix has no cart views"),
             SaleRequest::WriteCart(_) => {}
             SaleRequest::Checkout(_, items) => {
                 checkout_count += 1;

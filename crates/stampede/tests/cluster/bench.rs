@@ -72,6 +72,31 @@ async fn flash_sale_reports_its_figures_and_writes_a_history_that_check_accepts(
 }
 
 #[tokio::test]
+async fn production_mix_rebuilds_both_tables_from_their_feeds() {
+    for scenario in
+        ["production-sale", "failover --mix production", "hot-rows --mix production --sell-out"]
+    {
+        let arguments = format!("{scenario} --clients 6 --cart-ttl-ms 50 --rate 1000 --duration 1");
+        let report = run_audited_scenario(&arguments).await;
+        let [order_count, line_count] =
+            ["orders", "stock"].map(|feed| report["feeds"][feed]["change_count"].as_u64().unwrap());
+        assert!(0 < order_count && order_count < line_count, "{report}");
+        assert!(report["feed_lag_ms"]["p99"].is_f64(), "{report}");
+        assert!(report["latency_ms"]["view_cart"].is_object(), "{report}");
+    }
+}
+
+#[tokio::test]
+async fn production_sale_leaves_out_the_named_features() {
+    let arguments =
+        "production-sale --without stock-feed,cart-views --clients 2 --rate 1000 --duration 0.5";
+    let report = run_audited_scenario(arguments).await;
+    assert!(report["feeds"]["orders"].is_object(), "{report}");
+    assert!(report["feeds"]["stock"].is_null(), "{report}");
+    assert!(report["latency_ms"]["view_cart"].is_null(), "{report}");
+}
+
+#[tokio::test]
 async fn hot_rows_sell_out_exactly_in_both_styles() {
     for style in ["one-shot", "interactive"] {
         let arguments = format!("hot-rows --sell-out --style {style} --rate 1000 --duration 1");
@@ -194,6 +219,8 @@ async fn invalid_options_are_named() {
         ("bench flash-sale --generator-count 2", "needs --step"),
         ("bench migration --servers 3", "needs at least 4"),
         ("bench migration --find-max", "does not apply to migration"),
+        ("bench flash-sale --without keys", "--without needs production-sale"),
+        ("bench faults --mix production", "does not apply to faults"),
         ("check Cargo.toml", "not valid JSON"),
     ] {
         assert_command_fails(&split_arguments(command), expected).await;

@@ -18,7 +18,7 @@ use crate::bench::{Bench, RunResult};
 use crate::error::BenchError;
 use crate::load::{INTERVAL, Interval};
 use crate::sale::rows::format_item_key;
-use crate::sale::{BasketWorkload, Ledger};
+use crate::sale::{BasketWorkload, DataSet, Ledger};
 
 const DISTURBANCE_DURATION: Duration = Duration::from_secs(2);
 /// A slow server alternates between these. A stall stays below the failure timeout.
@@ -65,12 +65,13 @@ pub(super) async fn run_baskets(
     let mut trial_orders = Ledger::default();
     let mut capacity = None;
     if bench.options.generator.rate.is_none() {
-        let max_rate = find_capacity(bench, rate, &create_workload, &mut trial_orders).await?;
+        let max_rate =
+            find_capacity(bench, &data_set, rate, &create_workload, &mut trial_orders).await?;
         rate = *capacity.insert(max_rate) / 2;
     }
 
     let hot_partition = bench.deployment.locate_key(&format_item_key(0));
-    let run = bench.start_sale(rate, &[hot_partition], create_workload).await?;
+    let run = bench.start_sale(&data_set, rate, &[hot_partition], create_workload).await?;
     let clock = run.options.clock;
     let start = run.options.measurement_start;
     let disturbance_start = (start + duration / 3).round_up(INTERVAL);
@@ -108,6 +109,7 @@ fn is_served(interval: &Interval, max_p99_ms: f64) -> bool {
 /// that was served. Adds the orders of all trials to `ledger`.
 async fn find_capacity(
     bench: &Bench<'_>,
+    data_set: &DataSet,
     mut rate: u64,
     create_workload: &impl Fn() -> BasketWorkload,
     ledger: &mut Ledger,
@@ -115,7 +117,7 @@ async fn find_capacity(
     let mut capacity = None;
     let mut miss_count = 0;
     while miss_count < 2 {
-        let run = bench.start_sale(rate, &[], create_workload).await?;
+        let run = bench.start_sale(data_set, rate, &[], create_workload).await?;
         let stop_time = run.options.measurement_start + TRIAL_DURATION;
         let trial = bench.finish_sale(run, stop_time).await?;
         ledger.merge(&trial.ledger);

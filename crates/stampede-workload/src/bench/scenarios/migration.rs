@@ -33,7 +33,9 @@ pub(super) async fn run_migration(bench: &Bench<'_>, rate: u64) -> Result<RunRes
     ));
     bench.load_rows(&data_set).await?;
 
-    let run = bench.start_sale(rate, &[partition], bench.prepare_workloads(&data_set, mix)).await?;
+    let run = bench
+        .start_sale(&data_set, rate, &[partition], bench.prepare_workloads(&data_set, mix))
+        .await?;
     let clock = run.options.clock;
     let (mut moves, mut abandoned_move_count) = (Vec::new(), 0);
     for _ in 0..bench.options.scenario.moves {

@@ -23,7 +23,7 @@ use crate::load::{INTERVAL, Interval};
 pub(super) fn get_default_rate(scenario: Scenario) -> u64 {
     match scenario {
         Scenario::FlashSale | Scenario::Failover | Scenario::Restart | Scenario::Overload => 20_000,
-        Scenario::HotRows => 25_000,
+        Scenario::ProductionSale | Scenario::HotRows => 25_000,
         Scenario::OrderLifecycle => 10_000,
         Scenario::SaleStart => 200_000,
         Scenario::Migration => 30_000,
@@ -48,7 +48,9 @@ pub(super) async fn run_scenario(
     duration: Duration,
 ) -> Result<RunResult, BenchError> {
     match bench.scenario {
-        Scenario::FlashSale => steady::run_flash_sale(bench, rate, duration).await,
+        Scenario::FlashSale | Scenario::ProductionSale => {
+            steady::run_flash_sale(bench, rate, duration).await
+        }
         Scenario::HotRows => steady::run_hot_rows(bench, rate, duration).await,
         Scenario::OrderLifecycle => steady::run_order_lifecycle(bench, rate, duration).await,
         Scenario::SaleStart => sale_start::run_sale_start(bench, rate, duration).await,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::find_recovery_time;
-use crate::bench::report::{convert_to_ms, is_within_bound};
+use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, RunResult};
 use crate::error::BenchError;
 
@@ -21,7 +21,8 @@ pub(super) async fn run_overload(
     bench.load_rows(&data_set).await?;
     let partitions = bench.choose_probed_partitions().await?;
     let workloads = bench.prepare_workloads(&data_set, bench.create_mix(&data_set));
-    let run = bench.start_sale(OVERLOAD_FACTOR * max_rate, &partitions, workloads).await?;
+    let run =
+        bench.start_sale(&data_set, OVERLOAD_FACTOR * max_rate, &partitions, workloads).await?;
     let overload = run.options.measurement_start..run.options.measurement_start + duration;
     run.options.clock.sleep_until(overload.end).await;
     run.load.set_rate(max_rate / 2);
@@ -34,7 +35,8 @@ pub(super) async fn run_overload(
     result.add_detail("max_rate_per_s", max_rate);
     result.add_detail("overload_goodput_per_s", goodput.round());
     result.add_detail("overload_goodput_fraction", (goodput / max_rate as f64 * 1e3).round() / 1e3);
-    let recovery_time = find_recovery_time(&result, overload.end, is_within_bound);
+    let recovery_time =
+        find_recovery_time(&result, overload.end, |interval| result.bound.is_met(interval));
     result.add_detail("recovery_ms", recovery_time.map(convert_to_ms));
     bench.audit_rows(&data_set, &mut result).await?;
     Ok(result)

@@ -30,7 +30,7 @@ pub(super) async fn run_restart(
     let data_set = bench.create_data_set("sale");
     bench.load_rows(&data_set).await?;
     let workloads = bench.prepare_workloads(&data_set, bench.create_mix(&data_set));
-    let run = bench.start_sale(rate, &[], workloads).await?;
+    let run = bench.start_sale(&data_set, rate, &[], workloads).await?;
     let stop_time = run.options.measurement_start + duration;
     let mut result = bench.finish_sale(run, stop_time).await?;
     tokio::time::sleep(REPORT_DELAY).await;

@@ -8,7 +8,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 
 use super::find_recovery_time;
 use crate::bench::options::SaleStartVariant;
-use crate::bench::report::{convert_to_ms, is_within_bound};
+use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, RunResult};
 use crate::error::BenchError;
 use crate::load::{INTERVAL, LoadOptions};
@@ -43,8 +43,8 @@ pub(super) async fn run_sale_start(
     loaded?;
 
     let base_rate = peak_rate.div_ceil(STEP_FACTOR);
-    let run = bench
-        .start_sale(base_rate, &partitions, bench.prepare_workloads(&data_set, base_mix))
+    let mut run = bench
+        .start_sale(&data_set, base_rate, &partitions, bench.prepare_workloads(&data_set, base_mix))
         .await?;
     let start_time = (run.options.clock.get_time() + LEAD_TIME).round_up(INTERVAL);
     let options = LoadOptions {
@@ -55,13 +55,14 @@ pub(super) async fn run_sale_start(
     };
     let sale = bench.start_load(&options, bench.prepare_workloads(&data_set, sale_mix))?;
     sale.stop_at(start_time + duration);
+    run.extra_load = Some(sale);
     let mut result = bench.finish_sale(run, start_time + duration).await?;
-    bench.collect_load(sale, &mut result).await?;
 
     let status = bench.deployment.client.get_cluster_status().await?;
     let primaries = partitions.iter().filter_map(|id| status.partitions[usize::from(id.0)].primary);
     result.offered_rate = peak_rate;
-    let recovery_time = find_recovery_time(&result, start_time, is_within_bound);
+    let recovery_time =
+        find_recovery_time(&result, start_time, |interval| result.bound.is_met(interval));
     result.add_detail("rebalance_ms", recovery_time.map(convert_to_ms));
     result.add_detail("hot_primary_server_count", BTreeSet::from_iter(primaries).len());
     bench.audit_rows(&data_set, &mut result).await?;

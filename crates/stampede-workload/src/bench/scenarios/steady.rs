@@ -1,4 +1,4 @@
-//! `flash-sale`, `hot-rows` and `order-lifecycle`: a constant rate and no faults.
+//! `flash-sale`, `production-sale`, `hot-rows` and `order-lifecycle`: a constant rate and no faults.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ pub(super) async fn run_hot_rows(
         DataSet { item_count: scenario.hot_row_count, ..bench.create_data_set("hot") };
     if scenario.sell_out {
         let checkouts_per_s = rate as f64 * f64::from(SaleMix::CHECKOUT_PERCENT) / 100.0;
-        let selling_time = generator.warm_up + duration / 2;
+        let selling_time = generator.get_warm_up() + duration / 2;
         let unit_count =
             checkouts_per_s * selling_time.as_secs_f64() * f64::from(scenario.rows_per_checkout);
         data_set.initial_stock = (unit_count / f64::from(data_set.item_count)).ceil() as i64;
@@ -62,7 +62,7 @@ async fn run_steps<W: Workload<Output = OrderLog>>(
     }
     if has_step(Step::Run) {
         let partitions = bench.choose_probed_partitions().await?;
-        let run = bench.start_sale(rate, &partitions, create_workload).await?;
+        let run = bench.start_sale(data_set, rate, &partitions, create_workload).await?;
         let stop_time = run.options.measurement_start + duration;
         result = bench.finish_sale(run, stop_time).await?;
     }

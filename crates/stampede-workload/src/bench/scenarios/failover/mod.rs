@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use self::burst::{Burst, stall_and_send};
 use super::{find_recovery_time, report_seconds};
 use crate::bench::options::Fault;
-use crate::bench::report::{convert_to_ms, is_within_bound};
+use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, Deployment, RunResult};
 use crate::error::BenchError;
 use crate::load::INTERVAL;
@@ -76,7 +76,7 @@ pub(super) async fn run_failover(
     let mut probed_partitions = bench.deployment.list_primaries(roles.failing.server).await?;
     probed_partitions.push(moving_partition);
     let workloads = bench.prepare_workloads(&data_set, bench.create_mix(&data_set));
-    let run = bench.start_sale(rate, &probed_partitions, workloads).await?;
+    let run = bench.start_sale(&data_set, rate, &probed_partitions, workloads).await?;
     let (clock, start) = (run.options.clock, run.options.measurement_start);
     clock.sleep_until(start + duration / 3).await;
     if scenario.during_migration {
@@ -128,7 +128,8 @@ pub(super) async fn run_failover(
     }
     result.add_detail("in_flight_at_fault", in_flight.intent_count);
     result.add_detail("settle_ms", convert_to_ms(settle_time - fault_time));
-    let recovery_time = find_recovery_time(&result, fault_time, is_within_bound);
+    let recovery_time =
+        find_recovery_time(&result, fault_time, |interval| result.bound.is_met(interval));
     result.add_detail("recovery_ms", recovery_time.map(convert_to_ms));
     report_seconds(&mut result, fault_time);
     result.add_detail("during_migration", scenario.during_migration && in_flight.has_all_primaries);
