@@ -9,7 +9,7 @@ use crate::routing::{ClusterInfo, ServerInfo};
 /// The version of the binary protocol between a client and a server.
 pub const PROTOCOL_VERSION: u32 = 1;
 /// The version of the protocol between two servers, which changes without affecting clients.
-pub const PEER_PROTOCOL_VERSION: u32 = 4;
+pub const PEER_PROTOCOL_VERSION: u32 = 5;
 /// The name against which clients and peers verify a server's certificate, whatever its address.
 pub const TLS_SERVER_NAME: &str = "stampede";
 /// The largest body of a handshake frame, in bytes.

@@ -10,44 +10,49 @@ use stampede_protocol::encoding::{
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::Key;
 
-use crate::tag::{from_tag, to_tag};
+use crate::tag::{self, from_tag, to_tag};
 
 /// The width of the length of a group and of a sort key. Validated keys are shorter.
 const KEY_LENGTH_BITS: u32 = 12;
 
 /// The effect and the lock mode of an [`AccessRecord`], which determine its body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
 pub enum AccessKind {
     /// Writes the row. The body is the value of its record.
-    Put,
+    Put = tag::PUT_CODE,
     /// Deletes the row.
-    Delete,
+    Delete = tag::DELETE_CODE,
     /// Adds to integer fields of the row, which exists. The body is a sequence of [`Term`]s.
-    Add,
+    Add = tag::ADD_CODE,
     /// Depends only on the existence of the row and on the bounds of the [`Term`]s in the body.
-    Guard,
+    Guard = tag::GUARD_CODE,
     /// Reads the row.
-    Read,
+    Read = tag::READ_CODE,
     /// Excludes all other use of the row, but leaves it unchanged.
-    Exclude,
+    Exclude = tag::EXCLUDE_CODE,
     /// Reads the rows from the sort key up to, but without, the sort key in the body.
-    ReadBoundedRange,
+    ReadBoundedRange = tag::READ_BOUNDED_RANGE_CODE,
     /// Reads the rows from the sort key on.
-    ReadUnboundedRange,
+    ReadUnboundedRange = tag::READ_UNBOUNDED_RANGE_CODE,
 }
 
 impl AccessKind {
-    /// Every kind, in the order of the discriminants.
-    pub(crate) const ALL: [Self; 8] = [
-        Self::Put,
-        Self::Delete,
-        Self::Add,
-        Self::Guard,
-        Self::Read,
-        Self::Exclude,
-        Self::ReadBoundedRange,
-        Self::ReadUnboundedRange,
-    ];
+    /// Returns `None` for the code of another record.
+    #[inline(always)]
+    pub(crate) fn from_code(code: u8) -> Option<Self> {
+        match code {
+            tag::PUT_CODE => Some(Self::Put),
+            tag::DELETE_CODE => Some(Self::Delete),
+            tag::ADD_CODE => Some(Self::Add),
+            tag::GUARD_CODE => Some(Self::Guard),
+            tag::READ_CODE => Some(Self::Read),
+            tag::EXCLUDE_CODE => Some(Self::Exclude),
+            tag::READ_BOUNDED_RANGE_CODE => Some(Self::ReadBoundedRange),
+            tag::READ_UNBOUNDED_RANGE_CODE => Some(Self::ReadUnboundedRange),
+            _ => None,
+        }
+    }
 
     /// Returns whether the access changes its row.
     #[inline]
@@ -97,7 +102,7 @@ impl<'a> AccessRecord<'a> {
     #[inline(always)]
     pub fn read(input: &mut &'a [u8]) -> Option<Self> {
         let (header, mut bytes) = input.split_first_chunk()?;
-        let kind = *AccessKind::ALL.get(usize::from(from_tag(header[0])?))?;
+        let kind = AccessKind::from_code(from_tag(header[0])?)?;
         let lengths = (u32::from_le_bytes(*header) >> 8) as usize;
         let body_length = usize::try_from(read_varint(&mut bytes)?).ok()?;
         let (group, bytes) = bytes.split_at_checked(lengths % (1 << KEY_LENGTH_BITS))?;

@@ -5,15 +5,10 @@ use stampede_protocol::mutation::{Mutation, Space};
 
 use crate::access::{AccessKind, AccessRecord};
 use crate::outcome::OutcomeRecord;
-use crate::tag::{from_tag, to_tag};
-
-/// The codes below this one are the discriminants of [`AccessKind`].
-pub(crate) const INTENT_CODE: u8 = AccessKind::ALL.len() as u8;
-const COMMIT_CODE: u8 = INTENT_CODE + 1;
-const ABORT_CODE: u8 = INTENT_CODE + 2;
-pub(crate) const DECISION_CODE: u8 = INTENT_CODE + 3;
-const COMPLETION_CODE: u8 = INTENT_CODE + 4;
-const OUTCOME_CODE: u8 = INTENT_CODE + 5;
+use crate::tag::{
+    ABORT_CODE, COMMIT_CODE, COMPLETION_CODE, DECISION_CODE, INTENT_CODE, OUTCOME_CODE, from_tag,
+    to_tag,
+};
 
 /// One change to the replicated state.
 ///
@@ -65,7 +60,7 @@ impl<'a> LogRecord<'a> {
     pub fn read(input: &mut &'a [u8]) -> Option<Self> {
         let (&tag, remainder) = input.split_first()?;
         let Some(code) = from_tag(tag) else { return Mutation::read(input).map(Self::Mutation) };
-        if code < INTENT_CODE {
+        if AccessKind::from_code(code).is_some() {
             return AccessRecord::read(input).map(Self::Access);
         }
         *input = remainder;

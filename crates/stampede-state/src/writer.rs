@@ -7,9 +7,10 @@ use crate::PartitionState;
 use crate::access::AccessRecord;
 use crate::format_3::apply_keyed_item;
 use crate::intent::{Decision, Intent};
-use crate::log_record::{DECISION_CODE, INTENT_CODE, LogRecord, write_payload};
+use crate::log_record::{LogRecord, write_payload};
 use crate::outcome::{Outcome, OutcomeRecord, encode_block_group};
 use crate::stores::{Stores, UndoSink};
+use crate::tag::{DECISION_CODE, INTENT_CODE};
 
 /// Adds records to the open entry of a primary's log, and applies them.
 pub struct EntryWriter<'a> {

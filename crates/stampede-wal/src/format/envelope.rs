@@ -11,7 +11,7 @@ use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockBuffer, FileSystem};
 
 /// The version of all files in a data directory, and of the records in them.
-pub(crate) const FORMAT_VERSION: u32 = 5;
+pub(crate) const FORMAT_VERSION: u32 = 6;
 /// The first version that a release wrote.
 pub(crate) const MIN_FORMAT_VERSION: u32 = 3;
 pub(crate) const ENVELOPE_HEADER_BYTES: usize = 24;

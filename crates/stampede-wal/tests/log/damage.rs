@@ -237,7 +237,7 @@ fn loss_of_both_copies_of_a_file_sets_the_segments_aside() {
 
 #[test]
 fn unsupported_version_is_not_mistaken_for_damage() {
-    for expected in [2, 6] {
+    for expected in [2, 255] {
         let disk = MemoryFileSystem::new(0);
         write_batches(disk.clone(), true, 1);
         let set_version = |content: &mut Vec<u8>| {
