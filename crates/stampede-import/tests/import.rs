@@ -277,7 +277,7 @@ fn ambiguous_headers_titles_and_totals_are_errors() {
         ("sku,name\na,Boots\nname,sku\nHat,b\n", "line 3: this may be a header"),
         ("sku,2026\na,1\nsku,2027\nb,2\n", "line 3: this may be a header"),
         ("sku\na\nmetal|sku|gift\n", "line 3: this may be a header"),
-        ("sku,tags\na,winter\nb,metal,sku\n", "line 3: this may be a header"),
+        ("sku,tags\na,winter\nb,metal,sku\n", "line 3: \"sku\" is in column 3, which has no name"),
         ("May,\nsku,n\na,12\nJune,\nsku,n\nb,7\n", "line 4: this may be the title"),
         ("name,sku,n\nBoots,a,12\nTotal,1,12\n", "line 3: the last record, \"Total\""),
         ("sku,n\na,3\nb,-$1.00\n", "line 3: \"-$1.00\" in column"),
@@ -297,7 +297,8 @@ fn exponents_and_quoted_padding_are_kept() {
     use DecimalSeparator::{Comma, Point};
     let cases: [(&str, _, Value); _] = [
         ("1e-05", Some(Point), 0.000_01.into()),
-        ("1,5E+03", Some(Comma), 1500.0.into()),
+        ("1,5E+03", Some(Comma), 1500.into()),
+        ("1,5005E+03", Some(Comma), 1500.5.into()),
         ("12E3", Some(Point), "12E3".into()),
         ("\" 12 \"", None, " 12 ".into()),
         ("\" true\"", None, " true".into()),
@@ -370,4 +371,71 @@ fn row_with_the_label_of_a_total_is_imported_with_a_notice() {
         let notices = get_notices(text, CsvOptions::default());
         assert!(notices.iter().any(|notice| notice.contains("is read as a row")), "{text}");
     }
+}
+
+#[test]
+fn column_of_whole_numbers_is_integer_or_gets_a_notice() {
+    let cases: [(&str, &str, Value); _] = [
+        ("12.0", "30.0", 12.into()),
+        ("12.00", "30", 12.into()),
+        ("1.2E+01", "0.0", 12.into()),
+        ("12.0", "9007199254740993", 12.into()),
+        ("+12", "+30", "+12".into()),
+        ("012", "030", "012".into()),
+        ("\" 12\"", "\" 30\"", " 12".into()),
+    ];
+    for (cell, other_cell, expected) in cases {
+        let text = format!("sku,n\na,{cell}\nb,\nc,{other_cell}\n");
+        let rows = read_csv(&text, CsvOptions::default()).unwrap();
+        assert_eq!(rows[0].1, Row::new().with("n", expected));
+        let notices = get_notices(&text, CsvOptions::default()).concat();
+        assert!(notices.starts_with("line 2: ") && notices.contains("column \"n\""), "{text}");
+    }
+    let column_types = vec![("n".into(), ColumnType::Float)];
+    let rows = read_csv("sku,n\na,12.0\n", CsvOptions { column_types, ..CsvOptions::default() });
+    assert_eq!(rows.unwrap()[0].1, Row::new().with("n", 12.0));
+}
+
+#[test]
+fn explicit_boolean_accepts_the_spellings_of_databases() {
+    let column_types = vec![("active".into(), ColumnType::Boolean)];
+    let options = CsvOptions { column_types, ..CsvOptions::default() };
+    for (true_cell, false_cell) in [("t", "f"), ("1", "0"), ("Yes", "NO"), ("Y", "N")] {
+        let text = format!("sku,active\na,{true_cell}\nb,{false_cell}\n");
+        let rows = read_csv(&text, options.clone()).unwrap();
+        assert_eq!(rows[0].1, Row::new().with("active", true));
+        assert_eq!(rows[1].1, Row::new().with("active", false));
+        assert_ne!(read_csv(&text, CsvOptions::default()).unwrap(), rows);
+    }
+    assert!(read_csv("sku,active\na,2\n", options).unwrap_err().starts_with("line 2: \"2\""));
+}
+
+#[test]
+fn value_may_equal_the_name_of_the_key_column() {
+    for text in [
+        "sku,name,unit\n1,Ann,box\n2,Bob,SKU\n",
+        "\"sku\",\"unit\"\n\"1\",\"box\"\n\"2\",\"sku\"\n",
+        "unit,sku\nbox,1\nSKU,2\n",
+    ] {
+        assert_eq!(read_keys(text).as_deref(), Ok("1 2"), "{text}");
+        let notices = get_notices(text, CsvOptions::default()).concat();
+        assert!(notices.starts_with("line 3: ") && notices.contains("read as a value"), "{text}");
+    }
+}
+
+#[test]
+fn subtotal_with_any_label_is_named() {
+    let error = read_keys("sku,n\na,12\nb,30\nSubtotal,42\nc,1\n").unwrap_err();
+    assert!(error.starts_with("line 4: \"Subtotal\" is the sum"), "{error}");
+    for (text, expected_start, expected_end) in [
+        ("sku,n\na,12\nb,30\nSumme,42\n", "line 4: \"Summe\"", "total"),
+        ("sku,n,price\na,12,2\nb,30,4\nSumme,42,\nc,1,1\n", "line 4: \"Summe\"", "total"),
+        ("sku,n\na,5\nb,5\nAll hats,10\nc,1\nd,6\nAll caps,7\n", "line 4: \"All hats\"", "1 more)"),
+        ("sku,n\na,5\nAll hats,5\nc,1\nd,6\nAll caps,7\n", "line 6: \"All caps\"", "total"),
+        ("sku,n\na,5\nsku,n\nc,3\nd,4\nSomme,7\n", "line 6: \"Somme\"", "total"),
+    ] {
+        let notice = get_notices(text, CsvOptions::default()).pop().expect(text);
+        assert!(notice.starts_with(expected_start) && notice.ends_with(expected_end), "{notice}");
+    }
+    assert_eq!(get_notices("sku,rank,n\na,1,5\nb,2,5\nc,3,5\n", CsvOptions::default()).len(), 0);
 }

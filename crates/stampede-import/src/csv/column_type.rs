@@ -17,7 +17,7 @@ pub enum ColumnType {
     Integer,
     /// A finite float.
     Float,
-    /// `true` or `false`, in any case.
+    /// `true` or `false`, `t` or `f`, `yes` or `no`, `y` or `n`, `1` or `0`, in any case.
     Boolean,
     /// Any value, in JSON.
     Json,
@@ -48,11 +48,17 @@ impl FromStr for ColumnType {
     }
 }
 
-pub(super) fn parse_boolean(cell: &str) -> Option<bool> {
-    ["false", "true"]
-        .iter()
-        .position(|text| cell.eq_ignore_ascii_case(text))
-        .map(|index| index == 1)
+/// Pairs of false and true. Only the first is inferred, since the others are also numbers or codes.
+const BOOLEAN_SPELLINGS: [[&str; 2]; 5] =
+    [["false", "true"], ["f", "t"], ["no", "yes"], ["n", "y"], ["0", "1"]];
+
+pub(super) fn is_inferred_as_boolean(cell: &str) -> bool {
+    BOOLEAN_SPELLINGS[0].iter().any(|text| cell.eq_ignore_ascii_case(text))
+}
+
+fn parse_boolean(cell: &str) -> Option<bool> {
+    let mut spellings = BOOLEAN_SPELLINGS.as_flattened().iter();
+    spellings.position(|text| cell.eq_ignore_ascii_case(text)).map(|index| index % 2 == 1)
 }
 
 impl ColumnType {

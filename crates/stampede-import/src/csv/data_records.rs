@@ -25,6 +25,8 @@ pub(super) struct DataRecordReader<R> {
     pub sort_key_index: Option<usize>,
     pub skipped_titles: NoticeCounter,
     pub skipped_headers: NoticeCounter,
+    /// The rows that would be the header if `header` were a title.
+    pub possible_headers: NoticeCounter,
 }
 
 impl<R: Read> DataRecordReader<R> {
@@ -54,6 +56,7 @@ impl<R: Read> DataRecordReader<R> {
             header,
             skipped_titles,
             skipped_headers: NoticeCounter::default(),
+            possible_headers: NoticeCounter::default(),
         })
     }
 
@@ -74,9 +77,8 @@ impl<R: Read> DataRecordReader<R> {
                 self.skipped_headers
                     .add_occurrence(record.line, || "skipped, because it repeats a title".into());
                 self.possible_title_line = possible_title_line;
-            } else if self.is_possible_header(&record) {
-                return Err(create_ambiguity_error(&self.header, &record));
             } else {
+                self.check_column_names(&record)?;
                 self.row_count += 1;
                 self.possible_title_line = self.is_possible_title(&record).then_some(record.line);
                 return self.check_shape(&record).map(|()| Some(record));
@@ -104,8 +106,9 @@ impl<R: Read> DataRecordReader<R> {
                 || !self.is_escaped(record, self.key_index))
     }
 
-    /// Returns whether `record` has names of the header where a row is unlikely to.
-    fn is_possible_header(&self, record: &Record) -> bool {
+    /// Fails if `record` has names of the header where a row is unlikely to.
+    fn check_column_names(&mut self, record: &Record) -> Result<(), ImportError> {
+        let create_error = || Err(create_ambiguity_error(&self.header, record));
         let find_name = |name| {
             let mut cells = record.iterate_filled_cells();
             cells.find(|&(index, cell)| is_same_name(cell, name) && !self.is_escaped(record, index))
@@ -113,12 +116,24 @@ impl<R: Read> DataRecordReader<R> {
         let other_names =
             self.header.iterate_filled_cells().filter(|(index, _)| *index != self.key_index);
         let mut other_matches = other_names.map(|(_, name)| find_name(name));
-        let Some((index, _)) = find_name(self.header.get_cell(self.key_index).trim()) else {
-            return other_matches.try_fold(0, |count, cell| cell.map(|_| count + 1)) > Some(1);
+        let Some((index, name)) = find_name(self.header.get_cell(self.key_index).trim()) else {
+            let name_count = other_matches.try_fold(0, |count, cell| cell.map(|_| count + 1));
+            return if name_count > Some(1) { create_error() } else { Ok(()) };
         };
-        index == self.key_index
-            || self.row_count < HEADER_SEARCH_RECORD_COUNT
-            || other_matches.any(|cell| cell.is_some())
+        if index == self.key_index || other_matches.any(|cell| cell.is_some()) {
+            return create_error();
+        } else if self.row_count < HEADER_SEARCH_RECORD_COUNT {
+            // A value such as the state `ID`, or the header below a title such as `Sorted by,id`.
+            if index == 0 && !record.get_cell(self.key_index).contains(char::is_numeric) {
+                return create_error();
+            }
+            self.possible_headers.add_occurrence(record.line, || {
+                format!(
+                    "{name:?} is read as a value; if this line is the header, delete those above it"
+                )
+            });
+        }
+        Ok(())
     }
 
     fn is_possible_title(&self, record: &Record) -> bool {

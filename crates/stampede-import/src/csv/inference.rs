@@ -2,7 +2,7 @@
 
 use stampede_protocol::quote_bytes;
 
-use super::column_type::{ColumnType, parse_boolean};
+use super::column_type::{ColumnType, is_inferred_as_boolean};
 use super::notice::{Notice, NoticeCounter};
 use super::number::{Number, NumberFormat, has_unit};
 use crate::ImportError;
@@ -15,6 +15,10 @@ pub(super) struct ColumnProfile {
     format: NumberFormat,
     integer_count: u64,
     float_count: u64,
+    /// The floats that equal an integer, like `12.0`.
+    whole_floats: NoticeCounter,
+    /// The strings that are numbers with a plus sign, a leading zero or quoted white space.
+    numeric_string_count: u64,
     booleans: NoticeCounter,
     strings: NoticeCounter,
     /// The numbers that a float would round.
@@ -33,6 +37,8 @@ impl ColumnProfile {
             format,
             integer_count: 0,
             float_count: 0,
+            whole_floats: NoticeCounter::default(),
+            numeric_string_count: 0,
             booleans: NoticeCounter::default(),
             strings: NoticeCounter::default(),
             long_numbers: NoticeCounter::default(),
@@ -46,7 +52,7 @@ impl ColumnProfile {
         let (name, cell) = (&self.name, text.trim());
         let quote_cell = || quote_bytes(text.as_bytes());
         let describe_widening = || format!("{} makes column {name:?} a string", quote_cell());
-        let number = self.format.parse_number(text);
+        let number = self.format.parse_number(cell);
         if number.is_some_and(|number| !number.is_exact_as_float()) {
             self.long_numbers.add_occurrence(line, || match self.explicit_type {
                 Some(_) => format!("{} in column {name:?} is rounded to a float", quote_cell()),
@@ -54,10 +60,22 @@ impl ColumnProfile {
             });
         }
         match number {
-            _ if is_code(cell) => self.strings.add_occurrence(line, describe_widening),
+            _ if is_code(cell) || number.is_some() && cell != text => {
+                self.numeric_string_count += u64::from(number.is_some());
+                self.strings.add_occurrence(line, describe_widening);
+            }
             Some(Number::Integer(_)) => self.integer_count += 1,
-            Some(Number::Float { .. }) => {
+            Some(float) => {
                 self.float_count += 1;
+                if float.to_integer().is_some() {
+                    self.whole_floats.add_occurrence(line, || {
+                        format!(
+                            "{} is stored as an integer, because column {name:?} has only whole \
+                             numbers; pass --type '{name}=float' for floats",
+                            quote_cell()
+                        )
+                    });
+                }
                 let strict_format = NumberFormat::PlainWithSemicolons;
                 if matches!(self.format, NumberFormat::PlainWithTabs)
                     && strict_format.is_separator_required(cell)
@@ -67,7 +85,7 @@ impl ColumnProfile {
                     });
                 }
             }
-            None if parse_boolean(text).is_some() => {
+            None if is_inferred_as_boolean(text) => {
                 self.booleans.add_occurrence(line, describe_widening);
             }
             None if self.strings.get_count() == 0
@@ -81,15 +99,18 @@ impl ColumnProfile {
         }
     }
 
-    /// Returns the type, and a notice that names the cell that widened it or is rounded.
+    /// Returns the type, and a notice that names the cell that widened it or is converted.
     pub fn infer_type(self) -> Result<(ColumnType, Option<Notice>), ImportError> {
         if let Some(column_type) = self.explicit_type {
             let notice = self.long_numbers.0.filter(|_| column_type == ColumnType::Float);
             return Ok((column_type, notice));
         }
         let has_booleans = self.booleans.get_count() > 0;
-        let has_numbers =
-            self.integer_count + self.float_count + self.ambiguous_numbers.get_count() > 0;
+        let has_numbers = self.integer_count
+            + self.float_count
+            + self.numeric_string_count
+            + self.ambiguous_numbers.get_count()
+            > 0;
         if self.strings.get_count() > 0 || !(has_numbers || has_booleans) {
             let notice = self.strings.0.filter(|_| has_numbers || has_booleans);
             return Ok((ColumnType::String, notice));
@@ -102,8 +123,8 @@ impl ColumnProfile {
         }
         Ok(if has_booleans {
             (ColumnType::Boolean, None)
-        } else if self.float_count == 0 {
-            (ColumnType::Integer, None)
+        } else if self.float_count == self.whole_floats.get_count() {
+            (ColumnType::Integer, self.whole_floats.0)
         } else if self.long_numbers.get_count() == 0 {
             (ColumnType::Float, None)
         } else {

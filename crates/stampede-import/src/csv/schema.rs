@@ -55,7 +55,7 @@ impl CsvSchema {
             }
             if skipped_header_count < records.skipped_headers.get_count() {
                 skipped_header_count = records.skipped_headers.get_count();
-                totals.check_section_end()?;
+                totals.finish_section()?;
             }
             totals.add_record(&record)?;
         }
@@ -63,6 +63,7 @@ impl CsvSchema {
         let mut notices = Vec::from_iter(records.skipped_titles.0);
         notices.extend(totals.finish_file()?);
         notices.extend(records.skipped_headers.0);
+        notices.extend(records.possible_headers.0);
         let mut fields = Vec::new();
         for Column { index, is_key, profile, trimmed_cells } in columns {
             let name = profile.name.clone();

@@ -1,14 +1,17 @@
 //! Rejects the total that a spreadsheet has below its rows.
 //!
 //! A row may also be named `Total`. So the label is an error only if no row follows it in its section, or if
-//! its numbers are the sums of their columns. Otherwise it gets a notice.
+//! its numbers are the sums of their columns. Otherwise it gets a notice. So does a record of sums with any other
+//! label, in any language: it cannot be an error, because the third of the rows 1, 2, 3 is such a record.
+
+use stampede_protocol::quote_bytes;
 
 use super::notice::{Notice, NoticeCounter};
-use super::number::{NumberFormat, has_unit};
+use super::number::{Number, NumberFormat, has_unit};
 use super::records::Record;
 use crate::ImportError;
 
-const TOTAL_LABELS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// Allows for the rounding errors of a sum of floats.
 const RELATIVE_SUM_TOLERANCE: f64 = 1e-9;
 
@@ -19,9 +22,17 @@ struct ColumnStatistics {
     is_key: bool,
     number_count: u64,
     text_count: u64,
-    /// The number of nonzero terms of `sum`.
-    term_count: u64,
-    sum: f64,
+    /// The number in the current record, which the sums do not include yet.
+    current_number: Option<f64>,
+    file_sum: Sum,
+    /// Of the records since the last subtotal or header.
+    group_sum: Sum,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    value: f64,
+    nonzero_term_count: u64,
 }
 
 /// A record with a total's label, below which there have only been footers.
@@ -41,6 +52,7 @@ pub(super) struct TotalDetector {
     record_count: u64,
     candidate: Option<TotalCandidate>,
     labelled_rows: NoticeCounter,
+    unlabelled_sums: NoticeCounter,
 }
 
 impl TotalDetector {
@@ -59,6 +71,7 @@ impl TotalDetector {
             record_count: 0,
             candidate: None,
             labelled_rows: NoticeCounter::default(),
+            unlabelled_sums: NoticeCounter::default(),
         }
     }
 
@@ -68,31 +81,55 @@ impl TotalDetector {
                 *line,
                 &format!("{label:?} is the sum of the rows above"),
             ));
-        } else if let Some(label) = find_total_label(record, self.key_index) {
-            self.add_candidate(record, label);
+        }
+        for column in &mut self.columns {
+            let number = self.format.parse_number(record.get_cell(column.index).trim());
+            column.current_number = number.map(Number::to_float);
+        }
+        let has_sums = self.has_column_sums(2);
+        let label = find_total_label(record, self.key_index);
+        if has_sums && label.is_none() {
+            self.unlabelled_sums.add_occurrence(record.line, || {
+                let key = quote_bytes(record.get_cell(self.key_index).as_bytes());
+                format!("{key} equals the sum of rows above it, and is read as a row; delete the record if it is a total")
+            });
+        }
+        if let Some(label) = label {
+            self.add_candidate(record, label, has_sums);
         } else if self.candidate.as_ref().is_some_and(|total| !self.is_footer(record, total)) {
             self.candidate = None;
         }
         self.record_count += 1;
+        // The subtotal of a single row is no evidence, but the next group starts below it.
+        let is_group_end = self.has_column_sums(1);
         for column in &mut self.columns {
             column.add_cell(record.get_cell(column.index).trim(), self.format);
+        }
+        if is_group_end {
+            self.start_group();
         }
         Ok(())
     }
 
+    fn start_group(&mut self) {
+        self.columns.iter_mut().for_each(|column| column.group_sum = Sum::default());
+    }
+
     /// Fails if the records so far end with a total. A repeated header ends a section.
-    pub fn check_section_end(&self) -> Result<(), ImportError> {
+    pub fn finish_section(&mut self) -> Result<(), ImportError> {
+        self.start_group();
         let Some(TotalCandidate { line, label, .. }) = &self.candidate else { return Ok(()) };
         Err(create_total_error(*line, &format!("the last record, {label:?}, looks like a sum")))
     }
 
-    /// Checks the last section, and returns the notice for the rows that have a total's label.
-    pub fn finish_file(self) -> Result<Option<Notice>, ImportError> {
-        self.check_section_end().map(|()| self.labelled_rows.0)
+    /// Checks the last section, and returns the notices for the rows that may be totals.
+    pub fn finish_file(mut self) -> Result<impl Iterator<Item = Notice>, ImportError> {
+        self.finish_section()?;
+        Ok(self.labelled_rows.0.into_iter().chain(self.unlabelled_sums.0))
     }
 
-    fn add_candidate(&mut self, record: &Record, label: &str) {
-        let (line, has_sums) = (record.line, self.has_column_sums(record));
+    fn add_candidate(&mut self, record: &Record, label: &str, has_sums: bool) {
+        let line = record.line;
         self.labelled_rows.add_occurrence(line, || {
             format!("{label:?} is read as a row; delete the record if it is a sum")
         });
@@ -106,14 +143,19 @@ impl TotalDetector {
             Some(TotalCandidate { line, label: label.to_owned(), has_sums, numeric_indexes });
     }
 
-    /// Returns whether `record` has a number below several others, and each such number is their sum.
-    fn has_column_sums(&self, record: &Record) -> bool {
-        let columns = self.columns.iter().filter(|column| !column.is_key && column.term_count > 1);
-        let comparisons = Vec::from_iter(columns.filter_map(|column| {
-            let value = self.format.parse_number(record.get_cell(column.index).trim())?.to_float();
-            Some((value - column.sum).abs() <= value.abs() * RELATIVE_SUM_TOLERANCE)
-        }));
-        !comparisons.is_empty() && !comparisons.contains(&false)
+    /// Returns whether the current record has a number below at least `min_term_count` others, and each such
+    /// number is their sum, over the file or over the group.
+    fn has_column_sums(&self, min_term_count: u64) -> bool {
+        let are_equal = |get_sum: fn(&ColumnStatistics) -> Sum| {
+            let columns = self.columns.iter().filter(|column| !column.is_key);
+            let comparisons = columns.filter_map(|column| {
+                let (number, sum) = (column.current_number?, get_sum(column));
+                let is_equal = (number - sum.value).abs() <= number.abs() * RELATIVE_SUM_TOLERANCE;
+                (sum.nonzero_term_count >= min_term_count).then_some(is_equal)
+            });
+            comparisons.reduce(|left, right| left && right) == Some(true)
+        };
+        are_equal(|column| column.file_sum) || are_equal(|column| column.group_sum)
     }
 
     /// A footer has one cell, or its numeric columns have text or are all empty.
@@ -128,10 +170,12 @@ impl TotalDetector {
 
 impl ColumnStatistics {
     fn add_cell(&mut self, cell: &str, format: NumberFormat) {
-        if let Some(number) = format.parse_number(cell) {
+        if let Some(number) = self.current_number {
             self.number_count += 1;
-            self.term_count += u64::from(number.to_float() != 0.0);
-            self.sum += number.to_float();
+            for sum in [&mut self.file_sum, &mut self.group_sum] {
+                sum.nonzero_term_count += u64::from(number != 0.0);
+                sum.value += number;
+            }
         } else if is_formatted_number(cell, format) {
             self.number_count += 1;
         } else if !cell.is_empty() {
