@@ -7,11 +7,12 @@ use rustc_hash::FxHashSet;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_OPERATION_COUNT;
-use stampede_protocol::{Operation, Transaction};
+use stampede_protocol::result::read_get_result;
+use stampede_protocol::{Operation, RowRef, Transaction};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Client, TransactionOptions};
+use crate::{Client, Failure, TransactionOptions};
 
 /// The bytes that the batches of all partitions may hold before they are sent.
 const BUFFER_BYTES: usize = 128 << 20;
@@ -29,6 +30,9 @@ const MAX_PARTITION_BATCH_COUNT: usize = 16;
 pub const BATCH_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
+/// Tests an operation against the stored row that it addresses.
+type RowCheck = fn(&Operation, RowRef) -> Result<(), Error>;
+
 /// Writes many rows as concurrent single-partition transactions, in bounded memory.
 ///
 /// The operations on one row apply in the order in which they were added. The load as a
@@ -36,6 +40,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub struct Loader {
     client: Client,
+    /// If set, batches read their rows instead of executing.
+    row_check: Option<RowCheck>,
     /// Indexed by partition id.
     partitions: Vec<PartitionQueue>,
     batch_bytes: usize,
@@ -69,6 +75,7 @@ impl Loader {
         let partition_count = usize::from(client.get_partition_count().await?);
         Ok(Self {
             client,
+            row_check: None,
             partitions: vec![PartitionQueue::default(); partition_count],
             batch_bytes: (BUFFER_BYTES / partition_count).min(MAX_BATCH_BYTES),
             running: JoinSet::new(),
@@ -77,6 +84,12 @@ impl Loader {
             running_row_hashes: FxHashSet::default(),
             committed_count: 0,
         })
+    }
+
+    /// Creates a loader that writes nothing. It reads the row of each operation, passes it to
+    /// `row_check` if it exists, and reports an error of that function like one of a batch.
+    pub async fn new_dry_run(client: Client, row_check: RowCheck) -> Result<Self, Error> {
+        Ok(Self { row_check: Some(row_check), ..Self::new(client).await? })
     }
 
     /// Queues each operation of `operations`, independently of the others. Waits while too many
@@ -135,9 +148,9 @@ impl Loader {
         queue.running_count += 1;
         let (batch, row_hashes) = (mem::take(&mut queue.batch), mem::take(&mut queue.row_hashes));
         self.running_row_hashes.extend(&row_hashes);
-        let client = self.client.clone();
+        let (client, row_check) = (self.client.clone(), self.row_check);
         self.running.spawn(async move {
-            let latency = execute_batch(&client, &batch).await?;
+            let latency = execute_batch(&client, &batch, row_check).await?;
             Ok(CommittedBatch { partition_index: index, row_hashes, latency })
         });
         Ok(())
@@ -162,16 +175,27 @@ impl Loader {
 }
 
 /// Returns the time that `batch` took to commit.
-async fn execute_batch(client: &Client, batch: &Transaction) -> Result<Duration, Error> {
+async fn execute_batch(
+    client: &Client,
+    batch: &Transaction,
+    row_check: Option<RowCheck>,
+) -> Result<Duration, Error> {
     let start = Instant::now();
     let options = TransactionOptions::default().with_timeout(BATCH_TIMEOUT);
+    let gets = row_check.map(|_| create_gets(batch));
     loop {
-        match client.execute_with(batch, &options).await {
-            Ok(_) => return Ok(start.elapsed()),
+        match client.execute_with(gets.as_ref().unwrap_or(batch), &options).await {
+            Ok(commit) => {
+                if let Some(row_check) = row_check {
+                    check_rows(batch, &commit.results, row_check)
+                        .map_err(|failure| failure.error)?;
+                }
+                return Ok(start.elapsed());
+            }
             Err(failure) if failure.is_retryable() && start.elapsed() < BATCH_TIMEOUT => {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
-            // The rows that a batch replaces count toward a limit, and only the server knows their size.
+            // The rows that a batch reads or replaces count toward a limit, and only the server knows their size.
             Err(failure)
                 if failure.error.code == ErrorCode::LimitExceeded
                     && batch.get_operation_count() > 1 =>
@@ -181,11 +205,29 @@ async fn execute_batch(client: &Client, batch: &Transaction) -> Result<Duration,
                     halves[2 * index / batch.get_operation_count()].push(&operation);
                 }
                 for half in &halves {
-                    Box::pin(execute_batch(client, half)).await?;
+                    Box::pin(execute_batch(client, half, row_check)).await?;
                 }
                 return Ok(start.elapsed());
             }
             Err(failure) => return Err(failure.error),
         }
     }
+}
+
+fn create_gets(batch: &Transaction) -> Transaction {
+    let mut gets = Transaction::new();
+    for Operation { table, key, sort_key, .. } in batch.iterate() {
+        gets.get((&*String::from_utf8_lossy(table), key, sort_key));
+    }
+    gets
+}
+
+/// `results` are those of [`create_gets`] for `batch`.
+fn check_rows(batch: &Transaction, mut results: &[u8], row_check: RowCheck) -> Result<(), Failure> {
+    for operation in batch.iterate() {
+        if let Some(stored) = read_get_result(&mut results)? {
+            row_check(&operation, stored.row)?;
+        }
+    }
+    Ok(())
 }

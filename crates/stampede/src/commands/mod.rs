@@ -59,7 +59,7 @@ pub enum Command {
     Transact(data::transact::Arguments),
     /// Settles a transaction whose answer was lost; one that has not committed is cancelled.
     TransactionStatus(data::transaction_status::Arguments),
-    /// Writes the rows of a JSON Lines or CSV file, replacing rows with the same keys.
+    /// Writes the rows of a JSON Lines or CSV file.
     ///
     /// A regular file is checked completely before the first write. The import is not one transaction,
     /// and may be repeated after a failure.

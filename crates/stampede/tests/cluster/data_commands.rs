@@ -1,5 +1,7 @@
 //! The subcommands that read, write and import rows.
 
+mod import_modes;
+
 use std::fmt::Write;
 
 use serde_json::{Value, json};

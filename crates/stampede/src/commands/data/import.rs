@@ -1,5 +1,7 @@
 //! `stampede import`.
 
+mod write_mode;
+
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
@@ -15,9 +17,11 @@ use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
 };
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
+use self::write_mode::{WriteMode, check_no_field_is_removed};
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
 use crate::exit::UsageError;
@@ -48,7 +52,13 @@ pub struct Arguments {
     /// The encoding of a file without a byte order mark, such as windows-1252 [default: utf-8]
     #[arg(long, value_parser = parse_encoding)]
     encoding: Option<&'static Encoding>,
-    /// Check the file and write nothing
+    /// Set the file's fields, and keep the other fields of existing rows
+    #[arg(long, conflicts_with = "replace")]
+    merge: bool,
+    /// Replace existing rows, which removes their other fields [default for JSON Lines]
+    #[arg(long)]
+    replace: bool,
+    /// Run the checks and write nothing
     #[arg(long)]
     dry_run: bool,
     /// Print JSON, for a failure too
@@ -88,18 +98,27 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
     let client = if arguments.dry_run { None } else { Some(arguments.cluster.connect().await?) };
     let source = block_in_place(|| RowSource::open(arguments))?;
+    let mode = arguments.get_write_mode(&source);
     let mut counts = KeyCounts::default();
     if source.length.is_some() || arguments.dry_run {
-        let bar = create_progress_bar("checking", source.length);
-        counts =
-            block_in_place(|| source.read_rows(&bar, Some(KeyCounter::default()), |_, _| true))
-                .context("no row was written")?;
+        let comparison_client = match &client {
+            _ if mode != WriteMode::Checked => None,
+            Some(client) => Some(client.clone()),
+            None if arguments.cluster.cluster.is_empty() => {
+                eprintln!(
+                    "warning: pass --cluster to check whether the import would remove fields"
+                );
+                None
+            }
+            None => Some(arguments.cluster.connect().await?),
+        };
+        counts = check_rows(&source, comparison_client).await.context("no row was written")?;
     }
     if let Some(client) = client {
         let is_checked = source.length.is_some();
         let mut loader = Loader::new(client.clone()).await?;
         let key_counter = (!is_checked).then(KeyCounter::default);
-        let loaded = load_rows(source, key_counter, &client, &mut loader).await;
+        let loaded = load_rows(source, mode, key_counter, &client, &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
             format!("stopped after writing at least {} records", loader.get_committed_count())
         })?;
@@ -107,14 +126,41 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
             counts = loaded_counts;
         }
     }
-    print_counts(arguments, counts)
+    print_counts(arguments, mode, counts)
 }
 
-fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> {
+/// Parses every record. With a `client`, fails if one lacks a field of its stored row.
+async fn check_rows(source: &RowSource, client: Option<Client>) -> anyhow::Result<KeyCounts> {
+    let bar = create_progress_bar("checking", source.length);
+    let key_counter = Some(KeyCounter::default());
+    let Some(client) = client else {
+        return block_in_place(|| source.read_rows(&bar, key_counter, |_, _| true));
+    };
+    let mut loader = Loader::new_dry_run(client, check_no_field_is_removed).await?;
+    let (mut chunk, mut comparison) = (Transaction::new(), Ok(()));
+    let counts = block_in_place(|| {
+        source.read_rows(&bar, key_counter, |put, _| {
+            chunk.append(put);
+            if chunk.as_bytes().len() >= CHUNK_BYTES {
+                comparison = Handle::current().block_on(loader.add(&chunk));
+                chunk.clear();
+            }
+            comparison.is_ok()
+        })
+    })?;
+    comparison?;
+    loader.add(&chunk).await?;
+    loader.finish().await?;
+    Ok(counts)
+}
+
+fn print_counts(arguments: &Arguments, mode: WriteMode, counts: KeyCounts) -> anyhow::Result<()> {
     let KeyCounts { row_count, replaced_count, first_repetition } = counts;
     if let Some(Repetition { line, replaced_line }) = first_repetition {
+        let replaced_part =
+            if mode == WriteMode::Replace { "it" } else { "the fields that both have" };
         eprintln!(
-            "warning: line {line} has the key of line {replaced_line} and replaces it; later \
+            "warning: line {line} has the key of line {replaced_line} and replaces {replaced_part}; later \
              records replace {} of {} in all. Rows that share a key need distinct sort keys",
             HumanCount(replaced_count),
             HumanCount(row_count + replaced_count),
@@ -133,6 +179,7 @@ fn print_counts(arguments: &Arguments, counts: KeyCounts) -> anyhow::Result<()> 
 /// If a line is invalid, every row before it is written.
 async fn load_rows(
     source: RowSource,
+    mode: WriteMode,
     key_counter: Option<KeyCounter>,
     client: &Client,
     loader: &mut Loader,
@@ -189,7 +236,7 @@ async fn load_rows(
                  partition to record the import; repeat it when all are available",
             ));
         }
-        loader.add(&chunk).await?;
+        loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
     loader.finish().await?;
@@ -197,6 +244,16 @@ async fn load_rows(
 }
 
 impl Arguments {
+    fn get_write_mode(&self, source: &RowSource) -> WriteMode {
+        if self.merge {
+            WriteMode::Merge
+        } else if self.replace || source.schema.is_none() {
+            WriteMode::Replace
+        } else {
+            WriteMode::Checked
+        }
+    }
+
     /// Returns whether a flag for CSV other than `--table` is given.
     fn has_csv_flags(&self) -> bool {
         self.key_column.is_some()
