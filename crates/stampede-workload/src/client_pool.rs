@@ -49,6 +49,11 @@ impl<T> ClientPool<T> {
         })
     }
 
+    /// Returns the number of clients.
+    pub fn get_client_count(&self) -> usize {
+        self.clients.len()
+    }
+
     /// Returns the index of the next client in rotation.
     #[inline]
     pub fn select_client(&mut self) -> usize {

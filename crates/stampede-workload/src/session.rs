@@ -74,7 +74,8 @@ struct PendingRequest<Request> {
 
 /// Clients that take requests in turn, each with one connection to each server.
 pub struct ClientSession<W: Workload> {
-    clients: ClientPool<PendingRequest<W::Request>>,
+    /// The token of a read that only opens a connection is `None`.
+    clients: ClientPool<Option<PendingRequest<W::Request>>>,
     workload: W,
     pending_count: usize,
 }
@@ -94,6 +95,21 @@ impl<W: Workload> ClientSession<W> {
         Ok(Self { clients: ClientPool::new(options, client_count)?, workload, pending_count: 0 })
     }
 
+    /// Opens the connections of each client by sending it `reads`. One client connects at a time.
+    pub fn connect_clients(&mut self, reads: &[Transaction]) -> Result<(), BenchError> {
+        for index in 0..self.clients.get_client_count() {
+            for read in reads {
+                self.clients.get_machine(index).execute(read, &TransactionOptions::default(), None);
+            }
+            let mut pending_count = reads.len();
+            while pending_count > 0 {
+                self.clients.poll(Duration::MAX)?;
+                pending_count -= std::iter::from_fn(|| self.clients.poll_completion()).count();
+            }
+        }
+        Ok(())
+    }
+
     /// Sends a request, or the reads of the next attempt of the interactive `transaction`.
     #[inline]
     fn send_request(
@@ -103,11 +119,13 @@ impl<W: Workload> ClientSession<W> {
     ) {
         let machine = self.clients.get_machine(pending.client_index);
         match self.workload.encode_request(&pending.request) {
-            Plan::OneShot(operations, options) => machine.execute(operations, options, pending),
+            Plan::OneShot(operations, options) => {
+                machine.execute(operations, options, Some(pending))
+            }
             Plan::Interactive(reads) => {
                 let create_transaction =
                     || InteractiveTransaction::new(TransactionOptions::default());
-                machine.read(transaction.unwrap_or_else(create_transaction), reads, pending);
+                machine.read(transaction.unwrap_or_else(create_transaction), reads, Some(pending));
             }
         }
     }
@@ -132,13 +150,15 @@ impl<W: Workload> ClientSession<W> {
                     _ => transaction.write(writes),
                 };
                 match writes.map(buffer_writes) {
-                    Some(Ok(())) => {
-                        self.clients.get_machine(pending.client_index).commit(transaction, pending)
-                    }
+                    Some(Ok(())) => self
+                        .clients
+                        .get_machine(pending.client_index)
+                        .commit(transaction, Some(pending)),
                     Some(Err(error)) => self.complete_request(pending, Err(error.into()), recorder),
-                    None => {
-                        self.clients.get_machine(pending.client_index).abort(transaction, pending)
-                    }
+                    None => self
+                        .clients
+                        .get_machine(pending.client_index)
+                        .abort(transaction, Some(pending)),
                 }
             }
             InteractiveEvent::Finished(outcome) => {
@@ -195,7 +215,7 @@ impl<W: Workload> Session for ClientSession<W> {
     fn poll(&mut self, timeout: Duration, recorder: &mut Recorder) -> Result<(), BenchError> {
         self.clients.poll(timeout)?;
         let mut has_next_step = false;
-        while let Some((pending, reply)) = self.clients.poll_completion() {
+        while let Some((Some(pending), reply)) = self.clients.poll_completion() {
             match reply {
                 Reply::Transaction(outcome) => self.complete_request(pending, outcome, recorder),
                 Reply::Interactive(transaction, event) => {

@@ -150,15 +150,25 @@ impl Report {
         }
     }
 
-    /// Describes throughput and checkout latency on one line.
+    /// Describes throughput, latency and CPU time on one line.
     pub fn format_summary(&self) -> String {
         let latency = self.latency_ms.get(&TransactionType::Checkout).copied().unwrap_or_default();
+        let reads = TransactionType::READS.iter().filter_map(|read| self.latency_ms.get(read));
+        let optional_figures = [
+            reads
+                .map(|read| read.p99)
+                .reduce(f64::max)
+                .map(|p99| format!("read p99 {p99:.1} ms, ")),
+            self.feed_lag_ms.map(|lag| format!("feed lag p99 {:.0} ms, ", lag.p99)),
+            self.server_cpu_us_per_transaction.map(|time| format!("{time:.1} us CPU, ")),
+        ];
         format!(
-            "{} tx/s offered, {} committed, checkout p99 {:.1} ms, p99.9 {:.1} ms, {:.3}% failed: {}",
+            "{} tx/s offered, {} committed, checkout p99 {:.1} ms, p99.9 {:.1} ms, {}{:.3}% failed: {}",
             self.offered_per_s,
             self.committed_per_s,
             latency.p99,
             latency.p999,
+            String::from_iter(optional_figures.into_iter().flatten()),
             self.failed_fraction * 100.0,
             self.get_verdict(),
         )

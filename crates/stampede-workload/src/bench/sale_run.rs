@@ -2,14 +2,16 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
+use futures_util::future::try_join_all;
 use rustix::process::{Resource, getrlimit};
+use stampede_protocol::Transaction;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 
 use super::deployment::Deployment;
 use super::feeds::FeedConsumers;
 use super::options::GeneratorOptions;
-use super::probe::Probes;
+use super::probe::{PROBE_TABLE, Probes};
 use super::recording::{HistoryLoad, save_history};
 use super::usage::Usage;
 use super::{Bench, RunResult};
@@ -17,7 +19,7 @@ use crate::check::check_history;
 use crate::error::BenchError;
 use crate::history::DataType;
 use crate::http::HttpSession;
-use crate::load::{Clock, INTERVAL, Load, LoadOptions};
+use crate::load::{Clock, INTERVAL, Load, LoadOptions, spawn_pinned};
 use crate::sale::rows::{CART_ROW_BYTES, STOCK_ROW_BYTES, Tables, format_item_key};
 use crate::sale::{
     DataSet, LargePartitions, OrderLog, Population, SaleMix, SaleWorkload, TimeSamples,
@@ -35,6 +37,11 @@ const CLIENT_DESCRIPTOR_COUNT: usize = 3;
 const START_DELAY: Duration = Duration::from_millis(20);
 /// Covers the lag and the clock offset of the other generator processes.
 const SHARED_STOP_MARGIN: Duration = Duration::from_secs(2);
+/// With this many keys per server, every server is very likely the primary of one.
+const CONNECTING_READS_PER_SERVER: usize = 12;
+
+/// Starts the threads of a load whose sessions exist.
+type LoadStarter<Output> = Box<dyn FnOnce(&LoadOptions) -> Load<Output>>;
 
 /// A sale in progress, after its warm-up.
 pub struct SaleRun {
@@ -197,21 +204,23 @@ impl Bench<'_> {
         Ok(options)
     }
 
-    /// Starts enough generator threads for `options.rate`.
-    pub fn start_load<W: Workload>(
+    /// Creates the sessions of enough generator threads for this process's share of `rate`. The clients
+    /// of the production mix connect now, as a shop's have done before its sale.
+    pub async fn prepare_load<W: Workload>(
         &self,
-        options: &LoadOptions,
+        rate: u64,
         create_workload: impl Fn() -> W,
-    ) -> Result<Load<W::Output>, BenchError> {
-        let Deployment { client_options, http_addresses, .. } = &self.deployment;
-        let generator = &self.options.generator;
+    ) -> Result<LoadStarter<W::Output>, BenchError> {
+        let Deployment { client_options, http_addresses, generator_cpus: cpus, .. } =
+            &self.deployment;
+        let (generator, rate) = (&self.options.generator, rate / u64::from(self.get_shard().count));
         if self.options.scenario.http {
-            let sessions = (0..generator
-                .choose_thread_count(options.rate * HTTP_COST_FACTOR, &options.cpus))
-                .map(|_| HttpSession::new(http_addresses, client_options, create_workload()));
-            return Ok(Load::start(options, sessions.collect::<Result<_, _>>()?));
+            let sessions = (0..generator.choose_thread_count(rate * HTTP_COST_FACTOR, cpus))
+                .map(|_| HttpSession::new(http_addresses, client_options, create_workload()))
+                .collect::<Result<_, _>>()?;
+            return Ok(Box::new(|options| Load::start(options, sessions)));
         }
-        let client_counts = generator.list_client_counts(options.rate, &options.cpus);
+        let client_counts = generator.list_client_counts(rate, cpus);
         if client_counts.iter().any(|&count| count > 1) {
             check_descriptor_limit(
                 client_counts.iter().sum(),
@@ -219,10 +228,18 @@ impl Bench<'_> {
                 getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX),
             )?;
         }
-        let sessions = client_counts.into_iter().map(|client_count| {
-            ClientSession::with_client_count(client_options, client_count, create_workload())
-        });
-        Ok(Load::start(options, sessions.collect::<Result<_, _>>()?))
+        let server_count =
+            if generator.features.is_production() { http_addresses.len() } else { 0 };
+        let mut threads = Vec::new();
+        for client_count in client_counts {
+            let mut session =
+                ClientSession::with_client_count(client_options, client_count, create_workload())?;
+            threads.push(spawn_pinned(cpus.clone(), move || {
+                session.connect_clients(&create_connecting_reads(server_count)).map(|()| session)
+            }));
+        }
+        let sessions = try_join_all(threads).await?.into_iter().collect::<Result<_, _>>()?;
+        Ok(Box::new(|options| Load::start(options, sessions)))
     }
 
     /// Starts the shoppers, the probes and the feeds, and waits for the end of the warm-up.
@@ -235,6 +252,7 @@ impl Bench<'_> {
     ) -> Result<SaleRun, BenchError> {
         let feeds = self.list_feeds(&data_set.tables);
         self.create_feeds(&feeds).await?;
+        let start_load = self.prepare_load(rate, create_workload).await?;
         let options = self.create_load_options(rate)?;
         let consumers = FeedConsumers::start(self, &feeds, options.clock);
         let probes = Probes::start(&self.deployment, &options, probed_partitions)?;
@@ -243,7 +261,7 @@ impl Bench<'_> {
             HistoryLoad::start(&self.deployment, DataType::List, &options)
         };
         let history = self.options.scenario.history.as_ref().map(start_history).transpose()?;
-        let load = self.start_load(&options, create_workload)?;
+        let load = start_load(&options);
         options.clock.sleep_until(options.measurement_start).await;
         let start_usage = self.read_usage().await;
         Ok(SaleRun { options, load, extra_load: None, probes, history, consumers, start_usage })
@@ -313,6 +331,16 @@ impl Bench<'_> {
             Usage::default()
         }
     }
+}
+
+/// Returns reads that reach each of `server_count` servers.
+fn create_connecting_reads(server_count: usize) -> Vec<Transaction> {
+    let create_read = |item| {
+        let mut read = Transaction::new();
+        read.get((PROBE_TABLE, &format_item_key(item)));
+        read
+    };
+    (0..).take(server_count * CONNECTING_READS_PER_SERVER).map(create_read).collect()
 }
 
 /// Rejects `client_count` clients if their `connection_count` connections each may exceed the limit on

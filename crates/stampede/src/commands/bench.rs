@@ -48,6 +48,9 @@ struct OutputArguments {
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
+    /// Print only the main figures, on one line
+    #[arg(long, conflicts_with = "json")]
+    summary: bool,
     /// Write throughput and latency for every 100 ms as CSV
     #[arg(long, value_name = "FILE")]
     timeline: Option<PathBuf>,
@@ -91,7 +94,13 @@ fn merge_results(paths: &[PathBuf]) -> anyhow::Result<RunResult> {
 
 fn print_result(result: &RunResult, output: &OutputArguments) -> anyhow::Result<()> {
     let report = Report::new(result);
-    let printed = if output.json { print_json(&report) } else { print_line(&report) };
+    let printed = if output.json {
+        print_json(&report)
+    } else if output.summary {
+        print_line(report.format_summary())
+    } else {
+        print_line(&report)
+    };
     if let Some(path) = &output.timeline {
         result.save_timeline(path)?;
     }

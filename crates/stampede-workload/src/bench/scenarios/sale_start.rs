@@ -43,6 +43,8 @@ pub(super) async fn run_sale_start(
     loaded?;
 
     let base_rate = peak_rate.div_ceil(STEP_FACTOR);
+    let sale_workloads = bench.prepare_workloads(&data_set, sale_mix);
+    let start_load = bench.prepare_load(peak_rate - base_rate, sale_workloads).await?;
     let mut run = bench
         .start_sale(&data_set, base_rate, &partitions, bench.prepare_workloads(&data_set, base_mix))
         .await?;
@@ -53,7 +55,7 @@ pub(super) async fn run_sale_start(
         seed: !run.options.seed,
         ..run.options.clone()
     };
-    let sale = bench.start_load(&options, bench.prepare_workloads(&data_set, sale_mix))?;
+    let sale = start_load(&options);
     sale.stop_at(start_time + duration);
     run.extra_load = Some(sale);
     let mut result = bench.finish_sale(run, start_time + duration).await?;
