@@ -1,6 +1,6 @@
 """Ship the paid orders of `shop.py` from a change feed, and then move them to an archive.
 
-export STAMPEDE_CLUSTER=127.0.0.1:7400
+export STAMPEDE_CLUSTER=5e1f09c3@127.0.0.1:7400
 stampede feed create fulfilment --table orders
 python shop.py
 python fulfilment.py

@@ -2,7 +2,7 @@
 
 Run it against a cluster, such as one from `stampede local`:
 
-    STAMPEDE_CLUSTER=127.0.0.1:7400 python shop.py
+    STAMPEDE_CLUSTER=5e1f09c3@127.0.0.1:7400 python shop.py
 
 | Table    | Key     | Sort key | Row                                                    |
 |----------|---------|----------|--------------------------------------------------------|

@@ -59,7 +59,7 @@ impl Client {
         key_retention: Option<f64>,
         has_thread: bool,
     ) -> PyResult<Self> {
-        let mut options = ClientOptions { addresses, token, ..ClientOptions::default() };
+        let mut options = ClientOptions { token, ..ClientOptions::new(addresses) };
         (token_file.map_or(Ok(()), |path| options.load_token_file(path)))
             .and_then(|()| ca_file.map_or(Ok(()), |path| options.load_ca_file(path)))
             .map_err(|error| PyValueError::new_err(error.message))?;

@@ -3,7 +3,7 @@
 Example:
     import stampede
 
-    with stampede.Client("127.0.0.1:7400") as client:
+    with stampede.Client("5e1f09c3@127.0.0.1:7400") as client:
         checkout = stampede.Transaction()
         checkout.update(
             "stock", "sku-7", add={"available": -1}, conditions=[{"field": "available", "gte": 1}]

@@ -33,8 +33,8 @@ class BaseClient:
         refuses their content.
 
         Args:
-            cluster: The host:port of one or more servers, as a list or separated by commas.
-                Defaults to $STAMPEDE_CLUSTER.
+            cluster: The connection string, NAME@HOST:PORT,HOST:PORT, or a list of its parts. With
+                NAME the client refuses every other cluster. Defaults to $STAMPEDE_CLUSTER.
             token: The access token. Defaults to the first line of the file
                 $STAMPEDE_TOKEN_FILE, or else to $STAMPEDE_TOKEN.
             ca_file: Enables TLS with this certificate authority. Defaults to $STAMPEDE_CA_FILE.

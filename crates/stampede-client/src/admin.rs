@@ -10,6 +10,7 @@ use stampede_protocol::admin::{
     ClusterPlan, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
 };
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::control::ServerReport;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, ClusterId, PartitionId, ServerId};
@@ -49,12 +50,15 @@ impl Default for ClusterOptions {
 /// Creates a cluster of the servers at `options.addresses`, none of which may belong to one yet, or
 /// completes an interrupted call with the same servers and partition count.
 ///
+/// The cluster gets the name in `options` or in the settings of the servers, or else a random one.
+///
 /// It waits up to the timeout of `options` for each server to start, and changes nothing unless all
 /// of them answer. It returns before the first elections; [`ClusterStatus::is_healthy`] shows their end.
 pub async fn create_cluster(
     options: &ClientOptions,
     ClusterOptions { partition_count, scatter_width }: &ClusterOptions,
 ) -> Result<ClusterInfo, Error> {
+    options.validate_addresses()?;
     let identities = run_bounded(options.addresses.iter().cloned(), |address| {
         let options = options.clone();
         async move {
@@ -69,7 +73,8 @@ pub async fn create_cluster(
     {
         return Ok(cluster);
     }
-    let cluster = ClusterInfo { id: ClusterId(rand::random()), partition_count: *partition_count };
+    let id = ClusterId::from_name(choose_cluster_name(options).await?, rand::random());
+    let cluster = ClusterInfo { id, partition_count: *partition_count };
     let plan = plan_cluster(cluster, &identities, *scatter_width)
         .map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
 
@@ -84,6 +89,35 @@ pub async fn create_cluster(
         ),
         ..error
     })
+}
+
+/// Returns the name that `options` and the servers expect, or a random one. Fails if two differ.
+async fn choose_cluster_name(options: &ClientOptions) -> Result<ClusterName, Error> {
+    let servers = run_bounded(options.addresses.iter().cloned(), |address| {
+        let options = options.clone();
+        async move {
+            let mut connection = connect_with_retry(&address, &options).await?;
+            let request = RequestBody::Server(ServerRequest::GetExpectedClusterName);
+            match connection.call(PartitionId::NONE, request).await?.decode() {
+                ResponseBody::Server(ServerResponse::ExpectedClusterName(name)) => {
+                    Ok(name.map(|name| (name, format!("the --seeds of the server at {address}"))))
+                }
+                body => Err(create_transport_error(format!("unexpected response {body:?}"))),
+            }
+        }
+    });
+    let own_name = options.cluster_name.map(|name| (name, "the connection string".to_owned()));
+    let mut names = own_name.into_iter().chain(servers.await?.into_iter().flatten());
+    let Some((name, source)) = names.next() else { return Ok(ClusterName(rand::random())) };
+    match names.find(|(other_name, _)| *other_name != name) {
+        Some((other_name, other_source)) => {
+            let message = format!(
+                "the cluster name is {name} in {source}, but {other_name} in {other_source}"
+            );
+            Err(Error::new(ErrorCode::InvalidRequest, message))
+        }
+        None => Ok(name),
+    }
 }
 
 /// Sends the plan of an interrupted [`create_cluster`] to the processes that it names and that lack it.
@@ -205,7 +239,8 @@ impl Client {
             }
             _ => self.collect_snapshot().await?,
         };
-        Ok(snapshot.into_status())
+        let name = self.get_known_cluster_id().await.ok().map(ClusterId::get_name);
+        Ok(ClusterStatus { name, ..snapshot.into_status() })
     }
 
     /// Makes `target` the primary of `partition`, by a handover if it holds a copy and else by a

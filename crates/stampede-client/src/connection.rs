@@ -74,7 +74,7 @@ impl BufferedStream {
 }
 
 impl Connection {
-    /// Connects to `address` with the credentials and the timeout of `options`.
+    /// Connects to `address` with the cluster name, the credentials and the timeout of `options`.
     pub async fn connect(address: &str, options: &ClientOptions) -> Result<Self, Error> {
         Self::connect_with_target(address, None, options).await
     }
@@ -166,6 +166,7 @@ async fn open_stream(
     loop {
         let mut remainder = stream.input.as_slice();
         if let Some(identity) = read_hello_reply(&mut remainder)? {
+            identity.check_cluster_name(options.cluster_name)?;
             stream.consumed = stream.input.len() - remainder.len();
             return Ok((stream, identity));
         }

@@ -4,7 +4,7 @@
 //! use stampede_client::{Client, ClientOptions, Comparison, Failure, Row, Transaction};
 //!
 //! # async fn run() -> Result<(), Failure> {
-//! let client = Client::connect(ClientOptions::new(["127.0.0.1:7400"])).await?;
+//! let client = Client::connect(ClientOptions::new(["5e1f09c3@127.0.0.1:7400"])).await?;
 //!
 //! // One-shot: operations and their conditions in one request.
 //! let mut checkout = Transaction::new();
@@ -51,9 +51,10 @@ pub use connection::Connection;
 pub use feed::{Change, FeedConsumer, FeedPage};
 pub use key::IdempotencyKey;
 pub use loader::{BATCH_TIMEOUT, Loader};
-pub use options::{ClientOptions, CredentialFiles, Settings, TransactionOptions, validate_address};
+pub use options::{ClientOptions, CredentialFiles, Settings, TransactionOptions};
 pub use outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
 pub use poll::{PollClient, Stream};
+pub use stampede_protocol::connection_string::{ClusterName, ConnectionString, validate_address};
 pub use stampede_protocol::error::{Error, ErrorCode};
 pub use stampede_protocol::feed::{ChangeKind, ChangePosition, FeedDefinition, FeedStatus};
 pub use stampede_protocol::id::{LogIndex, PartitionId, ServerId, TransactionId};

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stampede_protocol::connection_string::{ClusterName, ConnectionString, validate_address};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
@@ -13,6 +14,8 @@ use crate::key::IdempotencyKey;
 /// How to reach a cluster.
 #[derive(Clone, Default)]
 pub struct ClientOptions {
+    /// The client refuses the servers of any other cluster. With `None`, it uses the cluster that answers.
+    pub cluster_name: Option<ClusterName>,
     /// The `host:port` of one or more servers, from which the client learns of the others.
     pub addresses: Vec<String>,
     /// The access token, or empty.
@@ -35,21 +38,24 @@ pub struct CredentialFiles {
 }
 
 impl ClientOptions {
-    /// Creates the default options for the servers at `addresses`.
-    pub fn new(addresses: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { addresses: addresses.into_iter().map(Into::into).collect(), ..Self::default() }
+    /// Creates the default options for a connection string, `NAME@HOST:PORT,HOST:PORT`, which may be split
+    /// into several `entries`. An invalid one fails the creation of the client.
+    pub fn new(entries: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let addresses = Vec::from_iter(entries.into_iter().map(Into::into));
+        let ConnectionString { cluster_name, addresses } =
+            ConnectionString::from_entries(&addresses)
+                .unwrap_or(ConnectionString { cluster_name: None, addresses });
+        Self { cluster_name, addresses, ..Self::default() }
     }
-}
 
-/// Rejects an `address` without a host or a port, which would otherwise look like a server that is
-/// down.
-pub fn validate_address(address: &str) -> Result<(), Error> {
-    match address.rsplit_once(':') {
-        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
-        _ => {
-            let message = format!("address {address:?} is not HOST:PORT, such as 127.0.0.1:7400");
-            Err(Error::new(ErrorCode::InvalidRequest, message))
+    pub(crate) fn validate_addresses(&self) -> Result<(), Error> {
+        if self.addresses.is_empty() {
+            let message = "addresses is empty: at least 1 is required";
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
+        // This reports why `new` has left its entries unparsed.
+        ConnectionString::from_entries(&self.addresses)?;
+        self.addresses.iter().try_for_each(|address| validate_address(address))
     }
 }
 
@@ -57,6 +63,7 @@ pub fn validate_address(address: &str) -> Result<(), Error> {
 impl fmt::Debug for ClientOptions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut output = formatter.debug_struct("ClientOptions");
+        output.field("cluster_name", &self.cluster_name);
         output.field("addresses", &self.addresses).field("tls", &self.tls.is_some());
         output.field("settings", &self.settings).finish_non_exhaustive()
     }

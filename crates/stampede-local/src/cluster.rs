@@ -7,8 +7,8 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use stampede_client::ClientOptions;
 use stampede_client::admin::{ClusterOptions, create_cluster};
+use stampede_client::{ClientOptions, Connection, ConnectionString};
 use stampede_credentials::{Credentials, generate_credentials};
 use stampede_protocol::handshake::AccessLevel;
 
@@ -40,7 +40,11 @@ impl LocalCluster {
     pub async fn start(options: LocalOptions) -> Result<Self, LocalError> {
         let mut cluster = Self::launch(options).await?;
         let result = cluster.wait_until_ready(START_TIMEOUT).await;
-        let result = result.and_then(|()| cluster.write_cluster_file());
+        let result = async {
+            result?;
+            cluster.write_cluster_file().await
+        }
+        .await;
         cluster.shut_down_on_error(result).await
     }
 
@@ -106,9 +110,28 @@ impl LocalCluster {
     }
 
     /// Writes `cluster.json`, which describes the servers to other programs.
-    pub fn write_cluster_file(&self) -> Result<(), LocalError> {
+    pub async fn write_cluster_file(&self) -> Result<(), LocalError> {
         let path = self.layout.options.directory.join(CLUSTER_FILE);
-        write_json(&path, &serde_json::json!({ "servers": self.layout.servers }))
+        let (servers, connection_string) =
+            (&self.layout.servers, self.fetch_connection_string().await.to_string());
+        write_json(
+            &path,
+            &serde_json::json!({ "connection_string": connection_string, "servers": servers }),
+        )
+    }
+
+    /// Returns the addresses of all servers, with the cluster name if a server reports it.
+    pub async fn fetch_connection_string(&self) -> ConnectionString {
+        let (options, mut cluster_name) = (self.create_client_options(AccessLevel::ReadOnly), None);
+        for address in &options.addresses {
+            if let Ok(connection) = Connection::connect(address, &options).await
+                && let Some(cluster) = connection.get_identity().cluster
+            {
+                cluster_name = Some(cluster.id.get_name());
+                break;
+            }
+        }
+        ConnectionString { cluster_name, addresses: options.addresses }
     }
 
     /// Returns the options, with an absolute `directory`.

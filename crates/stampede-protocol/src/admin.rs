@@ -10,6 +10,7 @@ pub mod status;
 use serde::{Deserialize, Serialize};
 
 use self::snapshot::ClusterSnapshot;
+use crate::connection_string::ClusterName;
 use crate::control::ServerReport;
 use crate::error::Error;
 use crate::handshake::AccessLevel;
@@ -30,6 +31,8 @@ pub enum ServerRequest {
     AdvanceClientGeneration(ClientGeneration),
     /// Puts these servers into the routing table, also without the planner. Answered by a `Pong`.
     SetAddresses(Vec<ServerInfo>),
+    /// Asks for the name in the server's `--seeds`, which a plan for this server must have.
+    GetExpectedClusterName,
 }
 
 /// The answer to a [`ServerRequest`].
@@ -41,6 +44,8 @@ pub enum ServerResponse {
     Report(Box<ServerReport>),
     /// The answer to [`ServerRequest::GetPlan`].
     Plan(Option<ClusterPlan>),
+    /// The answer to [`ServerRequest::GetExpectedClusterName`].
+    ExpectedClusterName(Option<ClusterName>),
 }
 
 /// The initial state of a cluster. Every server receives the same plan.
@@ -104,6 +109,7 @@ impl ServerRequest {
         match self {
             Self::Initialize(_)
             | Self::GetPlan
+            | Self::GetExpectedClusterName
             | Self::AdvanceClientGeneration(_)
             | Self::SetAddresses(_) => AccessLevel::Admin,
             Self::GetReport => AccessLevel::ReadOnly,

@@ -8,6 +8,7 @@ pub mod admin;
 pub mod client;
 pub mod commit;
 pub mod comparison;
+pub mod connection_string;
 pub mod control;
 pub mod direct;
 pub mod encoding;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use stampede_core::{Durability, ReplayError};
 use stampede_credentials::CredentialsError;
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::id::{ClusterId, ServerId};
 use stampede_wal::{FinishError, OsFileSystem, WalError};
 
@@ -62,6 +63,14 @@ pub enum ServerError {
         local: ClusterId,
         /// The cluster of the seeds.
         remote: ClusterId,
+    },
+    /// The data directory was written in another cluster than the options name.
+    #[error("the data directory belongs to cluster {saved}, but --seeds names cluster {expected}")]
+    UnexpectedCluster {
+        /// The name of the cluster in the data directory.
+        saved: ClusterName,
+        /// The name in the options.
+        expected: ClusterName,
     },
     /// A server with an empty data directory cannot tell which cluster it must join.
     #[error(

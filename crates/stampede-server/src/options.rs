@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use stampede_core::Settings;
+use stampede_protocol::connection_string::ConnectionString;
 use stampede_protocol::id::ServerId;
 
 use crate::error::ServerError;
@@ -25,8 +26,8 @@ pub struct ServerOptions {
     /// The host under which others reach both ports. The default is the bound host, or the
     /// machine's host name if that is a wildcard.
     pub advertised_host: Option<String>,
-    /// The addresses of servers through which this one finds its cluster.
-    pub seeds: Vec<String>,
+    /// The servers through which this one finds its cluster. With a name, it refuses any other cluster.
+    pub seeds: ConnectionString,
     /// The failure domain.
     pub zone: String,
     /// Holds the write-ahead log and the identity of the server.
@@ -61,17 +62,12 @@ pub struct ServerOptions {
 impl ServerOptions {
     pub(crate) fn validate(&self) -> Result<(), ServerError> {
         let (worker_count, host) = (self.worker_count, self.advertised_host.as_deref());
-        let has_port = |seed: &&String| {
-            seed.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
-        };
         let message = if !(1..=MAX_WORKER_COUNT).contains(&worker_count) {
             format!("--workers {worker_count} is not in 1..={MAX_WORKER_COUNT}")
         } else if self.zone.len().max(host.map_or(0, str::len)) > MAX_NAME_BYTES {
             format!("--zone and --advertise-host are limited to {MAX_NAME_BYTES} bytes")
         } else if let Some(host) = host.filter(|host| !is_host(host)) {
             format!("--advertise-host {host:?} is not a host name or IP address without a port")
-        } else if let Some(seed) = self.seeds.iter().find(|seed| !has_port(seed)) {
-            format!("seed {seed:?} is not of the form HOST:PORT")
         } else {
             return Ok(());
         };

@@ -140,9 +140,16 @@ async fn start_threads(
                 .map(|cores| (recovery, cores))
         }
     })?;
-    let (recovery, cores) = replay.await.expect("a panic aborts the process")?;
+    let (recovery, mut cores) = replay.await.expect("a panic aborts the process")?;
     stampede_store::avoid_page_fault_stalls();
     let cluster = cores[0].get_identity().cluster;
+    let expected_name = options.seeds.cluster_name;
+    if let Some((saved, expected)) = cluster.map(|cluster| cluster.id.get_name()).zip(expected_name)
+        && saved != expected
+    {
+        return Err(ServerError::UnexpectedCluster { saved, expected });
+    }
+    cores.iter_mut().for_each(|core| core.set_expected_cluster_name(expected_name));
     http.monitor.is_log_loaded.store(true, Ordering::Relaxed);
 
     let (workers, inputs) = (0..info.worker_count)
@@ -212,6 +219,7 @@ fn log_start(state: &ServerState, cluster: Option<ClusterInfo>, load_time: Durat
     tracing::info!(
         %id, address, http_address, zone, worker_count,
         cluster = cluster.map(|cluster| cluster.id.0),
+        cluster_name = cluster.map(|cluster| tracing::field::display(cluster.id.get_name())),
         durability = %state.options.settings.durability,
         has_tls = state.credentials.is_some(),
         ?load_time,

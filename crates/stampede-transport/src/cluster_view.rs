@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route, RoutingTable, ServerInfo};
 use stampede_protocol::time::Timestamp;
@@ -21,6 +22,8 @@ pub struct ClusterView {
     pub info: ServerInfo,
     /// The cluster, once the server is initialized or has joined.
     pub cluster: Option<ClusterInfo>,
+    /// The name that the plan of `init` must have, if the settings of the server state one.
+    pub expected_cluster_name: Option<ClusterName>,
     /// The cache of routes and addresses.
     pub routing: RoutingTable,
     /// The newest known client generation.
@@ -45,6 +48,7 @@ impl ClusterView {
             info,
             cluster: None,
             client_generation: None,
+            expected_cluster_name: None,
             read_unix_time: None,
             voting_resumes_at: Timestamp::default(),
             has_format_3_segments: false,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use stampede_client::{Client, ClientOptions, validate_address};
+use stampede_client::{Client, ClientOptions, ConnectionString};
 
 use crate::exit::UsageError;
 
@@ -14,13 +14,14 @@ const TOKEN_VARIABLE: &str = "STAMPEDE_TOKEN";
 /// The address of a cluster and the credentials for it.
 #[derive(Args, Clone, Debug)]
 pub struct ClusterArguments {
-    /// The addresses of one or more servers
+    /// The name of the cluster and the addresses of one or more servers; without NAME@, any cluster there
+    /// is accepted
     #[arg(
         long,
         env = "STAMPEDE_CLUSTER",
-        value_name = "HOST:PORT",
+        value_name = "NAME@HOST:PORT,...",
         value_delimiter = ',',
-        value_parser = parse_address,
+        value_parser = parse_entry,
         help_heading = "Cluster"
     )]
     pub cluster: Vec<String>,
@@ -37,7 +38,7 @@ impl ClusterArguments {
     pub fn to_client_options(&self) -> anyhow::Result<ClientOptions> {
         ensure!(
             !self.cluster.is_empty(),
-            UsageError("pass --cluster HOST:PORT or set STAMPEDE_CLUSTER")
+            UsageError("pass --cluster NAME@HOST:PORT or set STAMPEDE_CLUSTER")
         );
         let mut options = ClientOptions::new(&self.cluster);
         options.token = std::env::var(TOKEN_VARIABLE).unwrap_or_default();
@@ -70,7 +71,7 @@ impl ClusterArguments {
     }
 }
 
-fn parse_address(text: &str) -> Result<String, String> {
-    let address = text.trim();
-    validate_address(address).map(|()| address.to_owned()).map_err(|error| error.message)
+fn parse_entry(text: &str) -> Result<String, String> {
+    let entry = ConnectionString::from_entries(&[text]).map_err(|error| error.message)?;
+    Ok(entry.to_string())
 }

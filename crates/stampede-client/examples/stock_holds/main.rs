@@ -1,6 +1,6 @@
 //! Holds stock, lets the hold expire and returns its units.
 //!
-//! `cargo run -p stampede-client --example stock_holds -- HOST:PORT`
+//! `cargo run -p stampede-client --example stock_holds -- NAME@HOST:PORT`
 
 mod holds;
 
@@ -12,7 +12,7 @@ use self::holds::{hold_units, pay_hold, release_expired_holds};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let address = std::env::args().nth(1).ok_or("usage: stock_holds HOST:PORT")?;
+    let address = std::env::args().nth(1).ok_or("usage: stock_holds NAME@HOST:PORT")?;
     let client = Client::connect(ClientOptions::new([address])).await?;
     // Each run has its own sku, because the id of a hold is never reused.
     let sku = &*format!("example-sku-{}", IdempotencyKey::generate_name());

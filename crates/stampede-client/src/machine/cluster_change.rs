@@ -3,6 +3,8 @@
 //! It first connects to every address that it knows, to learn whether its own cluster is gone. Requests
 //! then fail with `cluster_changed` until every partition of the new cluster has been restored from a
 //! backup of the own one. Before that, reads would find nothing, and a write would make the restore fail.
+//!
+//! A client with a cluster name sends no request to a cluster with another name, restored or not.
 
 mod seed_check;
 
@@ -10,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::handshake::ServerIdentity;
@@ -24,7 +27,7 @@ use super::links::{LinkIndex, Links};
 use super::requests::Kind;
 use super::{ClientMachine, ConnectionId};
 
-/// How long requests fail without a new check.
+/// The time between a failed check and the next one.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The age at which the results of a probe are discarded. It advances only while the client has turns.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(30);
@@ -32,6 +35,7 @@ const PUBLICATION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct ClusterChange {
+    name: Option<ClusterName>,
     known: KnownCluster,
     phase: Phase,
     binding: Option<ClusterBinding>,
@@ -48,6 +52,8 @@ enum Phase {
     Choosing(SeedCheck),
     Probing(AddressProbe),
     Checking(RestoreCheck),
+    /// Requests wait until this time for the next check. A restore may have finished since the last.
+    Delaying(Timestamp),
 }
 
 /// One connection attempt to every known address.
@@ -75,6 +81,11 @@ fn list_seeds(links: &Links) -> Vec<&str> {
 }
 
 impl<T> ClientMachine<T> {
+    /// Makes a new client refuse every server whose cluster has another name than `name`.
+    pub fn set_cluster_name(&mut self, name: Option<ClusterName>) {
+        self.cluster_change.name = name;
+    }
+
     /// Makes a new client expect the cluster in `binding`, if any, and keep `binding` current.
     pub fn bind_cluster(&mut self, binding: ClusterBinding) {
         if let Some(known) = binding.0.load_full()
@@ -106,12 +117,52 @@ impl<T> ClientMachine<T> {
         }
     }
 
-    /// Records who has answered on `connection`, before the router accepts or closes it.
-    pub(super) fn detect_cluster_change(
+    /// Records who has answered on `connection`, before the router accepts or closes it. Fails if the
+    /// client has a cluster name that the server does not have.
+    pub(super) fn check_cluster(
         &mut self,
         connection: ConnectionId,
         identity: &ServerIdentity,
-    ) {
+    ) -> Result<(), Error> {
+        if let (Some(name), None) = (self.cluster_change.name, identity.cluster) {
+            let message = format!("the server has not joined cluster {name}");
+            return Err(Error::new(ErrorCode::Unavailable, message));
+        }
+        let result = identity.check_cluster_name(self.cluster_change.name);
+        let has_chosen = self.executor.router.get_cluster().is_some()
+            && !matches!(self.cluster_change.phase, Phase::Choosing(_));
+        if result.is_ok() || has_chosen {
+            self.detect_cluster_change(connection, identity);
+        }
+        result
+    }
+
+    /// Closes `connection`. A new client fails its requests once every seed has another cluster name.
+    pub(super) fn refuse_connection(&mut self, connection: ConnectionId, error: Error) {
+        self.executor.handle_disconnected(connection, error);
+        let router = &self.executor.router;
+        let seeds = 0..list_seeds(&router.links).len() as LinkIndex;
+        let mismatches = Option::<Vec<_>>::from_iter(seeds.map(|seed| {
+            router
+                .links
+                .get_last_error(seed)
+                .filter(|error| error.code == ErrorCode::ClusterChanged)
+        }));
+        if router.get_cluster().is_none()
+            && let Some(&[error, ..]) = mismatches.as_deref()
+        {
+            self.reject_seeds(error.clone());
+        }
+    }
+
+    /// Fails the requests of a client that has not used any cluster, until the next check.
+    fn reject_seeds(&mut self, error: Error) {
+        self.cluster_change.known = KnownCluster::default();
+        self.executor.forget_cluster(&error);
+        self.executor.rejection = Some((error, self.executor.now + CHECK_INTERVAL));
+    }
+
+    fn detect_cluster_change(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
         let (router, change) = (&self.executor.router, &mut self.cluster_change);
         let links = &router.links;
         let Some((link, cluster)) = links.find_link(connection).zip(identity.cluster) else {
@@ -119,7 +170,7 @@ impl<T> ClientMachine<T> {
         };
         let address = links.get_address(link).to_owned();
         match change.phase {
-            Phase::Checking(_) => return,
+            Phase::Checking(_) | Phase::Delaying(_) => return,
             _ if router.get_cluster().is_none_or(|id| id == cluster.id) => {
                 if router.get_cluster().is_none()
                     && let Some(check) = SeedCheck::new(link, links, self.executor.now)
@@ -161,6 +212,10 @@ impl<T> ClientMachine<T> {
         match change.phase {
             Phase::Choosing(_) => self.continue_seed_check(),
             Phase::Probing(_) => self.continue_probe(),
+            Phase::Delaying(end) if end <= self.executor.now => {
+                self.cluster_change.phase = Phase::Unchanged;
+                self.executor.is_checking_cluster = false;
+            }
             Phase::Unchanged
                 if change.binding.is_some()
                     && change.next_publication_at <= self.executor.now
@@ -191,9 +246,7 @@ impl<T> ClientMachine<T> {
         change.phase = Phase::Unchanged;
         executor.is_checking_cluster = false;
         if let Err(error) = result {
-            change.known = KnownCluster::default();
-            executor.forget_cluster(&error);
-            executor.rejection = Some((error, executor.now + CHECK_INTERVAL));
+            self.reject_seeds(error);
         }
     }
 
@@ -225,6 +278,14 @@ impl<T> ClientMachine<T> {
     }
 
     fn start_restore_check(&mut self, own: ClusterId, successor: ClusterId) {
+        let actual_name = successor.get_name();
+        if let Some(name) = self.cluster_change.name.filter(|&name| name != actual_name) {
+            let message = format!(
+                "the addresses lead to cluster {actual_name}, not to cluster {name}; this client only \
+                 continues on a replacement that was created with its name"
+            );
+            return self.reject_successor(&Error::new(ErrorCode::ClusterChanged, message));
+        }
         let mut message = format!("expected cluster {own}, found cluster {successor}");
         if !self.cluster_change.is_pinned {
             message = format!(
@@ -233,12 +294,8 @@ impl<T> ClientMachine<T> {
             );
         }
         let error = Error::new(ErrorCode::ClusterChanged, message);
-        // Without a table no request has been sent, so each can wait for the result of the check.
-        if !self.executor.router.get_table().routes.is_empty() {
-            self.executor.forget_cluster(&error);
-        }
+        self.executor.suspend_requests(&error);
         self.executor.router.expect_cluster(Some(successor), &BTreeMap::new());
-        self.executor.is_checking_cluster = true;
         let check =
             RestoreCheck { error, pending_count: 1, is_refuted: false, is_incomplete: false };
         self.cluster_change.phase = Phase::Checking(check);
@@ -289,9 +346,16 @@ impl<T> ClientMachine<T> {
             return self.publish_known_cluster();
         }
         if check.is_refuted {
-            self.executor.forget_cluster(&check.error);
-            self.executor.rejection = Some((check.error, self.executor.now + CHECK_INTERVAL));
+            return self.reject_successor(&check.error);
         }
         self.expect_known_cluster();
+    }
+
+    /// Fails the current requests with `error`, and looks for the own cluster again after a delay.
+    fn reject_successor(&mut self, error: &Error) {
+        self.executor.forget_cluster(error);
+        self.expect_known_cluster();
+        self.executor.is_checking_cluster = true;
+        self.cluster_change.phase = Phase::Delaying(self.executor.now + CHECK_INTERVAL);
     }
 }

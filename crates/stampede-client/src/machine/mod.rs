@@ -342,8 +342,10 @@ impl<T> ClientMachine<T> {
 
     /// Reports that the handshake on `connection` has succeeded.
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
-        self.detect_cluster_change(connection, identity);
-        self.executor.handle_connected(connection, identity);
+        match self.check_cluster(connection, identity) {
+            Ok(()) => self.executor.handle_connected(connection, identity),
+            Err(error) => self.refuse_connection(connection, error),
+        }
     }
 
     /// Handles the complete frames at the start of `input` and returns their length. Call it for

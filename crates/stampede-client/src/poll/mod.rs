@@ -14,7 +14,7 @@ use stampede_protocol::time::Timestamp;
 use self::sockets::Sockets;
 pub use self::stream::Stream;
 use crate::machine::{ClientMachine, MachineOptions, Reply};
-use crate::options::{ClientOptions, validate_address};
+use crate::options::ClientOptions;
 
 const EVENT_CAPACITY: usize = 1024;
 
@@ -22,7 +22,7 @@ const EVENT_CAPACITY: usize = 1024;
 ///
 /// ```no_run
 /// # use stampede_client::{ClientOptions, PollClient, Transaction, TransactionOptions};
-/// let mut client = PollClient::new(ClientOptions::new(["127.0.0.1:7400"]))?;
+/// let mut client = PollClient::new(ClientOptions::new(["5e1f09c3@127.0.0.1:7400"]))?;
 /// let mut read = Transaction::new();
 /// read.get(("stock", "sku-7"));
 /// client.get_machine().execute(&read, &TransactionOptions::default(), "my token");
@@ -45,11 +45,7 @@ pub struct PollClient<T> {
 impl<T> PollClient<T> {
     /// Creates a client, which connects when it gets its first request.
     pub fn new(options: ClientOptions) -> io::Result<Self> {
-        if options.addresses.is_empty() {
-            let message = "addresses is empty: at least 1 is required";
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
-        (options.addresses.iter().try_for_each(|address| validate_address(address)))
+        (options.validate_addresses())
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
         let wall_clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let machine_options = MachineOptions {
@@ -61,8 +57,10 @@ impl<T> PollClient<T> {
             settings: options.settings,
         };
         let poll = Poll::new()?;
+        let mut machine = ClientMachine::new(machine_options, Timestamp::default());
+        machine.set_cluster_name(options.cluster_name);
         Ok(Self {
-            machine: ClientMachine::new(machine_options, Timestamp::default()),
+            machine,
             sockets: Sockets::new(poll.registry(), options)?,
             poll,
             events: Events::with_capacity(EVENT_CAPACITY),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_client::{ErrorCode, Settings};
+use stampede_client::{ClusterName, ErrorCode, Settings};
 use stampede_protocol::id::ClusterId;
 
 use crate::harness::{Harness, create_write};
@@ -10,7 +10,9 @@ use crate::harness::{Harness, create_write};
 /// Servers 1 to 3 belong to one cluster, and server 4 to another.
 fn create_harness(seeds: &[u32]) -> Harness {
     let mut harness = Harness::with_seeds(seeds, Settings::default());
-    harness.clusters.extend((1..=4).map(|server| (server, ClusterId((server / 4).into()))));
+    harness
+        .clusters
+        .extend((1..=4).map(|server| (server, ClusterId::from_name(ClusterName(server / 4), 0))));
     harness
 }
 
@@ -47,4 +49,34 @@ fn failed_seeds_delay_the_first_request_briefly() {
             assert!(delay <= Duration::from_millis(max_delay_ms), "seeds {seeds:?}: {delay:?}");
         }
     }
+}
+
+#[test]
+fn named_client_uses_only_the_seeds_of_its_cluster() {
+    for index in 0..4 {
+        let mut seeds = vec![1, 2, 3];
+        seeds.insert(index, 4);
+        let [mut healthy, mut harness] = [(); 2].map(|()| create_harness(&seeds));
+        healthy.machine.set_cluster_name(Some(ClusterName(0)));
+        assert_eq!(healthy.execute(&create_write()).server, 1);
+        harness.machine.set_cluster_name(Some(ClusterName(0)));
+        harness.silent_servers.extend([1, 2, 3]);
+        harness.machine.execute(&create_write(), &Default::default(), ());
+        let error = harness.take_outcome().unwrap_err().error;
+        assert!(harness.requests.is_empty(), "seeds {seeds:?}: the write was sent");
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.message.contains("cluster 00000001, not to cluster 00000000"), "{error}");
+        harness.silent_servers.clear();
+        assert_eq!(harness.execute(&create_write()).server, 1);
+    }
+}
+
+#[test]
+fn named_client_fails_without_waiting_if_every_seed_has_another_name() {
+    let mut harness = create_harness(&[1, 2, 3]);
+    harness.machine.set_cluster_name(Some(ClusterName(1)));
+    let start = harness.now;
+    harness.machine.execute(&create_write(), &Default::default(), ());
+    assert_eq!(harness.take_error_code(), ErrorCode::ClusterChanged);
+    assert!(harness.now - start < Duration::from_millis(100));
 }

@@ -150,6 +150,7 @@ impl ClusterSnapshot {
         }
         keep_hottest_rows(&mut self.hot_rows);
         let status = ClusterStatus {
+            name: None,
             planner: self.planner,
             is_balancing_paused: self.is_balancing_paused,
             servers: servers.into_values().collect(),

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::latency::{Stage, TransactionKind};
+use crate::connection_string::ClusterName;
 use crate::error::ErrorCode;
 use crate::id::{PartitionId, ServerId};
 
@@ -10,6 +11,9 @@ use crate::id::{PartitionId, ServerId};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 pub struct ClusterStatus {
+    /// The name of the cluster in connection strings.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub name: Option<ClusterName>,
     /// The server that runs the planner, or `None` if the status was collected without it.
     pub planner: Option<ServerId>,
     /// Whether an operator has paused automatic balancing.

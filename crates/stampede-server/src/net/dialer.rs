@@ -101,7 +101,7 @@ pub(super) async fn contact_seeds(
     while let Some(Ok(outcome)) = tasks.join_next().await {
         match outcome {
             SeedOutcome::Accepted => {}
-            SeedOutcome::OwnAddress => seed_count -= 1,
+            SeedOutcome::Ignored => seed_count -= 1,
             SeedOutcome::Incompatible(error) => {
                 incompatible_count += 1;
                 if 2 * incompatible_count > seed_count && state.lock_peer_addresses().is_empty() {
@@ -115,7 +115,8 @@ pub(super) async fn contact_seeds(
 
 enum SeedOutcome {
     Accepted,
-    OwnAddress,
+    /// The address leads to this process, or to a cluster with another name than the expected one.
+    Ignored,
     Incompatible(ServerError),
 }
 
@@ -141,7 +142,11 @@ async fn contact_seed(state: Arc<ServerState>, seed: String) -> SeedOutcome {
         let result = exchange_hello(&state, &seed, 0, None).await;
         if let Ok((_, remote)) = &result {
             if remote.incarnation == state.incarnation {
-                return SeedOutcome::OwnAddress;
+                return SeedOutcome::Ignored;
+            }
+            if let Err(error) = remote.check_cluster_name(state.options.seeds.cluster_name) {
+                tracing::warn!(seed, error = error.message, "ignoring seed");
+                return SeedOutcome::Ignored;
             }
             if let Some(error) = find_incompatibility(&state.get_identity(), remote) {
                 tracing::warn!(seed, %error, "seed is incompatible with this server");
@@ -169,6 +174,7 @@ pub(super) async fn assign_peer(
     worker_index: u16,
     (transport, identity): (Transport, ServerIdentity),
 ) -> Result<(), HandshakeError> {
+    identity.check_cluster_name(state.options.seeds.cluster_name)?;
     check_peer(&state.get_identity(), &identity)?;
     register_peer(state, &identity).await?;
     let remote = Remote::Peer { identity, is_outbound: true, is_send_target: true };

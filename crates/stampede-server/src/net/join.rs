@@ -71,8 +71,7 @@ impl ProbeRound {
         let tasks = JoinSet::from_iter(others.cloned().map(|address| {
             let state = Arc::clone(state);
             async move {
-                let probe = Probe::Join(state.get_identity());
-                let result = send_probe(&state, &address, probe, HANDSHAKE_TIMEOUT).await;
+                let result = probe_seed(&state, &address).await;
                 (address, result)
             }
         }));
@@ -124,6 +123,21 @@ impl ProbeRound {
     }
 }
 
+/// Returns who answers at `address`. A cluster with another name than the expected one is a failure.
+async fn probe_seed(state: &ServerState, address: &str) -> Result<ServerIdentity, HandshakeError> {
+    let expected_name = state.options.seeds.cluster_name;
+    let send_checked_probe = async |probe| {
+        let remote = send_probe(state, address, probe, HANDSHAKE_TIMEOUT).await?;
+        remote.check_cluster_name(expected_name)?;
+        Ok(remote)
+    };
+    // Another cluster would stop this server if one of its own has the same server id.
+    if expected_name.is_some() {
+        send_checked_probe(Probe::Identify).await?;
+    }
+    send_checked_probe(Probe::Join(state.get_identity())).await
+}
+
 /// Paces the rounds of probes, and the warnings about them.
 struct RetryTimer {
     failure_count: u32,
@@ -167,7 +181,7 @@ pub(crate) async fn verify_cluster(
     };
     let mut timer = RetryTimer::new();
     loop {
-        let mut seeds = ProbeRound::start(state, &state.options.seeds);
+        let mut seeds = ProbeRound::start(state, &state.options.seeds.addresses);
         seeds.collect_results(state, is_confirmed).await;
         let has_seeds = seeds.address_count > 0;
         if !has_seeds {
@@ -205,7 +219,7 @@ pub(crate) async fn verify_cluster(
 /// Joins the cluster of the seeds, unless the server has one or gets one from `init`, and then
 /// introduces the server to each seed.
 pub(crate) async fn join_cluster(state: Arc<ServerState>) -> Result<(), ServerError> {
-    let mut seeds = state.options.seeds.clone();
+    let mut seeds = state.options.seeds.addresses.clone();
     let mut timer = RetryTimer::new();
     while state.get_cluster().is_none() {
         let mut round = ProbeRound::start(&state, &seeds);
@@ -220,9 +234,11 @@ pub(crate) async fn join_cluster(state: Arc<ServerState>) -> Result<(), ServerEr
                 return Err(ServerError::MixedSeeds(seed, other));
             }
             let join = async {
-                let check =
-                    check_silent_seeds(&state, &seed, member_count, &round.failed_addresses);
-                timeout(HANDSHAKE_TIMEOUT, check).await.map_err(io::Error::from)??;
+                if state.options.seeds.cluster_name.is_none() {
+                    let check =
+                        check_silent_seeds(&state, &seed, member_count, &round.failed_addresses);
+                    timeout(HANDSHAKE_TIMEOUT, check).await.map_err(io::Error::from)??;
+                }
                 join_through_seed(&state, &seed, &member).await
             };
             match join.await {

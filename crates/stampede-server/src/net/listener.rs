@@ -195,6 +195,9 @@ async fn admit_caller(
     let admission = authenticate_caller(state, transport, hello.caller)?;
     match &admission {
         Admission::Worker { remote: Remote::Peer { identity, .. }, .. } => {
+            if state.get_cluster().is_none() {
+                identity.check_cluster_name(state.options.seeds.cluster_name)?;
+            }
             // An incompatible peer gets the reply, from which it learns the reason.
             let is_compatible = || check_peer(&state.get_identity(), identity).is_ok();
             if is_compatible() || state.get_cluster().is_none() {

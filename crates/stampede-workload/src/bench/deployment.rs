@@ -29,6 +29,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Where the servers of a benchmark come from.
 #[derive(Clone, Debug)]
+#[allow(clippy::large_enum_variant, reason = "a benchmark has one value of it")]
 pub enum ClusterSource {
     /// A cluster that is already running.
     Existing(ClientOptions),

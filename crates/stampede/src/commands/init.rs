@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use clap::Args;
 use serde_json::json;
-use stampede_client::Client;
 use stampede_client::admin::{ClusterOptions, create_cluster};
+use stampede_client::{Client, ConnectionString};
 use stampede_protocol::admin::layout::AUTOMATIC_SCATTER_WIDTH;
 use stampede_protocol::limits::DEFAULT_PARTITION_COUNT;
 
@@ -48,14 +48,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context("cannot create the cluster")?;
 
     let server_count = options.addresses.len();
+    let name = cluster.id.get_name();
+    options.cluster_name = Some(name);
+    let connection_string =
+        ConnectionString { cluster_name: Some(name), addresses: options.addresses.clone() };
     let client = Client::connect(options).await?;
     let deadline = Instant::now() + timeout;
     while !client.get_cluster_status().await.is_ok_and(|status| status.is_healthy()) {
         if Instant::now() >= deadline {
             bail!(
-                "cluster {} was created, but is not healthy after {timeout:?}; check that the servers \
-                 reach each other at their advertised addresses, and run `stampede status`",
-                cluster.id
+                "cluster {name} was created, but is not healthy after {timeout:?}; check that the servers \
+                 reach each other at their advertised addresses, and run `stampede status`"
             );
         }
         tokio::time::sleep(POLL_INTERVAL).await;
@@ -63,12 +66,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.json {
         // The id is a string because it exceeds the integers that JSON readers keep exact.
         let id = cluster.id.to_string();
-        return print_json(
-            &json!({"id": id, "server_count": server_count, "partition_count": partition_count}),
-        );
+        return print_json(&json!({
+            "id": id,
+            "name": name,
+            "connection_string": connection_string.to_string(),
+            "server_count": server_count,
+            "partition_count": partition_count,
+        }));
     }
     print_line(format!(
-        "created cluster {}: {server_count} servers, {partition_count} partitions",
-        cluster.id
+        "created cluster {name}: {server_count} servers, {partition_count} partitions\n\n  \
+         export STAMPEDE_CLUSTER={connection_string}"
     ))
 }

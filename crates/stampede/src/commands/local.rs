@@ -98,9 +98,9 @@ async fn serve_cluster(cluster: &mut LocalCluster) -> anyhow::Result<()> {
         Err(error @ LocalError::NotReady { .. }) => _ = writeln!(io::stderr(), "warning: {error}"),
         result => result?,
     }
-    cluster.write_cluster_file()?;
+    cluster.write_cluster_file().await?;
     // The cluster keeps running if nothing reads this process's output.
-    print_line(describe_cluster(cluster)).ok();
+    print_line(describe_cluster(cluster).await).ok();
     let mut running: Vec<_> = (0..cluster.get_servers().len()).collect();
     loop {
         tokio::time::sleep(EXIT_POLL_INTERVAL).await;
@@ -115,7 +115,7 @@ async fn serve_cluster(cluster: &mut LocalCluster) -> anyhow::Result<()> {
     }
 }
 
-fn describe_cluster(cluster: &LocalCluster) -> String {
+async fn describe_cluster(cluster: &LocalCluster) -> String {
     let options = cluster.get_options();
     let scheme = if options.has_tls { "https" } else { "http" };
     let mut lines = Vec::new();
@@ -124,7 +124,7 @@ fn describe_cluster(cluster: &LocalCluster) -> String {
             (server.id, server.pid, &server.address, &server.http_address);
         lines.push(format!("Server {id}: pid {pid}, {address}, {scheme}://{http}"));
     }
-    lines.push(format!("\n  export STAMPEDE_CLUSTER={}", cluster.get_addresses().join(",")));
+    lines.push(format!("\n  export STAMPEDE_CLUSTER={}", cluster.fetch_connection_string().await));
     if options.has_tls {
         let token_file = get_token_file_name(AccessLevel::Admin);
         for (variable, name) in [("STAMPEDE_CA_FILE", CA_FILE), ("STAMPEDE_TOKEN_FILE", token_file)]

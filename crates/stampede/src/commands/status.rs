@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use clap::Args;
 use indicatif::HumanBytes;
+use stampede_client::{Client, ConnectionString};
 use stampede_protocol::admin::status::{
     ClusterStatus, MigrationStatus, PartitionState, PartitionStatus, RowName, TransactionSummary,
 };
@@ -33,7 +34,8 @@ pub struct Arguments {
 
 /// Prints the status of the cluster.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let status = arguments.cluster.connect().await?.get_cluster_status().await?;
+    let options = arguments.cluster.to_client_options()?;
+    let status = Client::connect(options.clone()).await?.get_cluster_status().await?;
     if arguments.json {
         return print_json(&status);
     }
@@ -44,7 +46,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let listed =
         status.partitions.iter().filter(|partition| arguments.partitions || partition.is_pinned);
     let sections = [
-        Some(format_summary(&status)),
+        Some(format_summary(&status, options.addresses)),
         format_problems(&status),
         format_servers(&status),
         format_unhealthy_partitions(&status),
@@ -63,7 +65,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     print_line(sections.into_iter().flatten().collect::<Vec<_>>().join("\n\n"))
 }
 
-fn format_summary(status: &ClusterStatus) -> String {
+fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
     let count =
         |state| status.partitions.iter().filter(|partition| partition.state == state).count();
     let planner = match status.planner {
@@ -74,7 +76,8 @@ fn format_summary(status: &ClusterStatus) -> String {
         None => "unavailable; repair and balancing wait for it".to_owned(),
     };
     format!(
-        "partitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
+        "cluster: {}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
+        ConnectionString { cluster_name: status.name, addresses },
         count(PartitionState::Healthy),
         count(PartitionState::Degraded),
         count(PartitionState::Unavailable),

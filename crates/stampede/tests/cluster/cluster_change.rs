@@ -10,7 +10,8 @@ use stampede_local::LocalServer;
 use tempfile::TempDir;
 
 use crate::harness::{
-    TestCluster, create_increment, read_counter, run_command, run_on_cluster, wait_until,
+    TEST_TIMEOUT, TestCluster, create_increment, read_counter, run_command, run_on_cluster,
+    wait_until,
 };
 use crate::identity::{ExtraServer, build_arguments};
 
@@ -23,6 +24,10 @@ struct OtherCluster {
 impl OtherCluster {
     async fn start(templates: &[LocalServer]) -> Self {
         let addresses = Vec::from_iter(templates.iter().map(|server| server.address.clone()));
+        Self::start_with_seeds(templates, addresses).await
+    }
+
+    async fn start_with_seeds(templates: &[LocalServer], addresses: Vec<String>) -> Self {
         let spawn_server = |template| {
             let directory = tempfile::tempdir().unwrap();
             (
@@ -122,7 +127,7 @@ async fn replacement_is_used_only_with_a_backup_of_the_own_cluster() {
         replacement.run_command(&["restore", "--input", &path]).await;
         let expected = if is_own_backup { Ok(1) } else { Err(ErrorCode::ClusterChanged) };
         for client in [&client, &forked_client] {
-            // The first failure precedes the check of the new cluster, and a result is cached for 500 ms.
+            // The second result is that of a new check.
             wait_for_result(client, expected).await;
             tokio::time::sleep(Duration::from_millis(600)).await;
             wait_for_result(client, expected).await;
@@ -186,8 +191,55 @@ async fn client_of_a_recovery_does_not_follow_a_restore() {
     cluster.kill_all();
     let replacement = OtherCluster::start(cluster.get_servers()).await;
     replacement.run_command(&["restore", "--input", &path]).await;
-    // The first failure precedes the check of the new cluster, and a result is cached for 500 ms.
+    // The second result is that of a new check.
     wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
     tokio::time::sleep(Duration::from_millis(600)).await;
     wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
+}
+
+/// Returns a client of `connection_string` that has read from its cluster.
+async fn connect_client(connection_string: &str) -> Client {
+    let mut options = ClientOptions::new([connection_string]);
+    options.settings.timeout = TEST_TIMEOUT;
+    let client = Client::new(options).unwrap();
+    read_counter(&client, "key").await.unwrap();
+    client
+}
+
+#[tokio::test]
+async fn first_request_after_a_restore_commits() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = create_backup(&cluster, &directory).await;
+    let named = cluster.fetch_connection_string().await.to_string();
+    let mut clients = vec![
+        connect_client(&named).await,
+        connect_client(&named).await,
+        connect_client(&cluster.get_addresses().join(",")).await,
+    ];
+    cluster.kill_all();
+    let replacement =
+        OtherCluster::start_with_seeds(cluster.get_servers(), vec![named.clone()]).await;
+    // The same name does not make the empty replacement acceptable. The other clients stay idle.
+    let failure = read_counter(&clients[0], "key").await.unwrap_err();
+    assert_eq!(failure.error.code, ErrorCode::ClusterChanged);
+    replacement.run_command(&["restore", "--input", &path]).await;
+    clients.push(connect_client(&named).await);
+    for (expected_count, client) in (2..).zip(&clients) {
+        client.execute(&create_increment("key")).await.unwrap();
+        assert_eq!(read_counter(client, "key").await, Ok(expected_count));
+    }
+}
+
+#[tokio::test]
+async fn named_client_refuses_a_restored_copy_with_another_name_at_all_of_its_addresses() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = create_backup(&cluster, &directory).await;
+    let client = connect_client(&cluster.fetch_connection_string().await.to_string()).await;
+    cluster.kill_all();
+    let staging = OtherCluster::start(cluster.get_servers()).await;
+    staging.run_command(&["restore", "--input", &path]).await;
+    for _ in 0..2 {
+        let error = read_counter(&client, "key").await.unwrap_err().error;
+        assert_eq!(error.code, ErrorCode::ClusterChanged, "{error}");
+    }
 }

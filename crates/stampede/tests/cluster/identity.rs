@@ -1,5 +1,7 @@
 //! Servers whose data directory, seeds or id would mix two clusters or two servers.
 
+mod cluster_names;
+
 use std::path::Path;
 use std::process::Stdio;
 

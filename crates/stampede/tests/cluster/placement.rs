@@ -66,14 +66,15 @@ async fn interrupted_init_is_completed_by_the_next() {
     }
     let identities: Vec<_> =
         connections.iter().map(|connection| connection.get_identity().clone()).collect();
-    let plan = plan_cluster(ClusterInfo { id: ClusterId(7), partition_count: 8 }, &identities, 2);
+    let plan =
+        plan_cluster(ClusterInfo { id: ClusterId(7 << 32), partition_count: 8 }, &identities, 2);
     let request = RequestBody::Server(ServerRequest::Initialize(plan.unwrap()));
     connections[0].call(PartitionId::NONE, request).await.unwrap();
 
     assert_command_fails(&add_cluster_flag(&cluster, "init --partitions 9"), "created only once")
         .await;
     let output = run_on_cluster(&cluster, &["init", "--partitions", "8"]).await;
-    assert!(output.starts_with("created cluster 7:"), "{output}");
+    assert!(output.starts_with("created cluster 00000007:"), "{output}");
     assert_command_fails(&add_cluster_flag(&cluster, "init --partitions 8"), "created only once")
         .await;
 }

@@ -207,6 +207,31 @@ impl<C> Executor<C> {
                 self.abandon_request(slot, error.clone());
             }
         }
+        self.reset_cluster_state();
+    }
+
+    /// Starts over from the seed addresses for a check of another cluster. A write that may have committed
+    /// fails with `outcome_unknown` and the message of `error`. The other requests wait for the check.
+    pub fn suspend_requests(&mut self, error: &Error) {
+        self.is_checking_cluster = true;
+        for slot in 0..self.requests.get_slot_count() {
+            if self.requests[slot].state == State::Free {
+                continue;
+            }
+            if self.requests[slot].may_commit() {
+                self.abandon_request(slot, error.clone());
+                continue;
+            }
+            self.withdraw_request(slot);
+            let request = &mut self.requests[slot];
+            (request.direct_attempt, request.last_error) = (None, None);
+            request.id = request.id.filter(|_| request.kind != Kind::Write);
+            self.dispatch_request(slot);
+        }
+        self.reset_cluster_state();
+    }
+
+    fn reset_cluster_state(&mut self) {
         self.abandoned_writes = AbandonedWrites::default();
         self.lost_roles.clear();
         self.backlogs.clear();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_protocol::admin::ClusterPlan;
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{
     ClientGeneration, Epoch, Incarnation, LogPosition, PartitionId, ServerId,
@@ -17,6 +18,11 @@ use super::{AgentContext, AgentEvent, broadcast_event};
 use crate::{Environment, Worker};
 
 impl Worker {
+    /// Makes the worker refuse to create a cluster with another name than `name`.
+    pub fn set_expected_cluster_name(&mut self, name: Option<ClusterName>) {
+        self.environment.view.expected_cluster_name = name;
+    }
+
     /// Tells the worker how to date the cluster's creation, and whether its data is being upgraded.
     pub fn set_history_sources(
         &mut self,
@@ -78,6 +84,10 @@ fn validate_plan(plan: &ClusterPlan, environment: &Environment) -> Result<(), St
     let Member { server, incarnation } = environment.turn.member;
     if let Some(existing) = environment.view.cluster.filter(|existing| *existing != plan.cluster) {
         return Err(format!("server {server} already belongs to cluster {}", existing.id));
+    }
+    let name = plan.cluster.id.get_name();
+    if let Some(expected) = environment.view.expected_cluster_name.filter(|&own| own != name) {
+        return Err(format!("the --seeds of server {server} name cluster {expected}, not {name}"));
     }
     // Only the named process may start empty: any other may have held data, and must rejoin (R5).
     let incarnations = collect_incarnations(plan);

@@ -213,6 +213,11 @@ impl Agent {
                 let body = ResponseBody::Server(ServerResponse::Plan(self.plan.clone()));
                 environment.outbox.respond(client, PartitionId::NONE, request_id, body);
             }
+            ReporterEvent::Request(client, request_id, ServerRequest::GetExpectedClusterName) => {
+                let name = environment.view.expected_cluster_name;
+                let body = ResponseBody::Server(ServerResponse::ExpectedClusterName(name));
+                environment.outbox.respond(client, PartitionId::NONE, request_id, body);
+            }
             ReporterEvent::Request(client, request_id, ServerRequest::GetReport) => {
                 reporter.add_reader(client, request_id, environment);
             }

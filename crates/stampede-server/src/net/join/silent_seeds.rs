@@ -1,4 +1,4 @@
-//! Keeps an empty server out of a cluster that only a stray seed leads to.
+//! Keeps an empty server out of a cluster that only a stray seed leads to, if its seeds have no name.
 //!
 //! While the server's own cluster is down, a retired seed address may answer for another one. That
 //! cluster does not list the silent seeds among its servers.

@@ -1,5 +1,6 @@
 //! `stampede restore`.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -35,6 +36,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ("verified", backup.count_rows(&report).await?)
     } else {
         let client = arguments.cluster.connect().await?;
+        let source_name = backup.get_info().cluster.id.get_name();
+        let name = client.get_cluster_id().await?.get_name();
+        if name != source_name {
+            _ = writeln!(
+                io::stderr(),
+                "note: the backup is of cluster {source_name}, whose clients refuse cluster {name}; to \
+                 replace that cluster, create the new one with --cluster {source_name}@HOST:PORT,..."
+            );
+        }
         let result = restore_backup(&client, &backup, &report).await;
         ("restored", result.with_context(|| format!("cannot restore {path}"))?)
     };

@@ -47,11 +47,12 @@ mod tests {
 
     #[test]
     fn flags_override_the_file() {
-        let text = "zone = 'east'\nworkers = 4\nseeds = ['a:1', 'b:2']\ninsecure = true\n\
+        let text = "zone = 'east'\nworkers = 4\nseeds = ['00c0ffee@a:1', 'b:2']\ninsecure = true\n\
                     memory-limit = '1 GiB'";
-        let options = parse_with_text(text, ["--workers=2".into()]).unwrap().into_options();
+        let options =
+            parse_with_text(text, ["--workers=2".into()]).unwrap().into_options().unwrap();
         assert_eq!((options.zone.as_str(), options.worker_count), ("east", 2));
-        assert_eq!(options.seeds, ["a:1", "b:2"]);
+        assert_eq!(options.seeds.to_string(), "00c0ffee@a:1,b:2");
         assert_eq!((options.is_insecure, options.memory_limit_bytes), (true, 1 << 30));
     }
 

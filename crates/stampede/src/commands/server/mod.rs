@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use stampede_protocol::connection_string::ConnectionString;
 use stampede_protocol::id::ServerId;
 use stampede_server::{Durability, ServerOptions, Settings, detect_memory_limit, run_server};
 use tracing_subscriber::filter::Targets;
@@ -52,8 +53,9 @@ pub struct Arguments {
     /// machine's name if that is a wildcard]
     #[arg(long, env = "STAMPEDE_ADVERTISE_HOST", value_name = "HOST")]
     advertise_host: Option<String>,
-    /// A few servers of the cluster. The list may include this server.
-    #[arg(long, env = "STAMPEDE_SEEDS", value_name = "HOST:PORT,...", value_delimiter = ',')]
+    /// A few servers of the cluster. The list may include this server. With the cluster's NAME, the
+    /// server refuses every other cluster.
+    #[arg(long, env = "STAMPEDE_SEEDS", value_name = "NAME@HOST:PORT,...", value_delimiter = ',')]
     seeds: Vec<String>,
     /// The failure domain. The copies of a partition go to different zones.
     #[arg(long, env = "STAMPEDE_ZONE", default_value = "default")]
@@ -124,7 +126,7 @@ pub struct Arguments {
 }
 
 impl Arguments {
-    fn into_options(self) -> ServerOptions {
+    fn into_options(self) -> anyhow::Result<ServerOptions> {
         let cpus = self.cpus.map(|list| list.0).unwrap_or_default();
         let cpu_count = match cpus.len() {
             0 => std::thread::available_parallelism().map_or(1, usize::from),
@@ -145,12 +147,14 @@ impl Arguments {
             primary_timeout: defaults.primary_timeout.max(2 * failure_timeout),
             ..defaults
         };
-        ServerOptions {
+        let seeds = Vec::from_iter(self.seeds.into_iter().filter(|seed| !seed.is_empty()));
+        Ok(ServerOptions {
             id: self.id,
             listen_address: self.listen,
             http_listen_address: self.http_listen,
             advertised_host: self.advertise_host,
-            seeds: self.seeds.into_iter().filter(|seed| !seed.is_empty()).collect(),
+            seeds: ConnectionString::from_entries(&seeds)
+                .map_err(|error| anyhow::anyhow!("invalid --seeds: {}", error.message))?,
             zone: self.zone,
             data_directory: self.data_dir,
             worker_count: self.workers.unwrap_or(cpu_count as u16),
@@ -165,7 +169,7 @@ impl Arguments {
             min_turn_duration: self.min_turn_us.map(Duration::from_micros),
             min_shared_thread_delay: Duration::from_micros(self.min_shared_thread_delay_us),
             settings,
-        }
+        })
     }
 }
 
@@ -190,7 +194,7 @@ pub fn run(mut arguments: Arguments) -> anyhow::Result<()> {
         arguments = config_file::parse_with_file(path, std::env::args_os().skip(2))?;
     }
     let _flush_guard = install_logger(arguments.log.clone(), arguments.log_format)?;
-    let result = run_server(arguments.into_options());
+    let result = run_server(arguments.into_options()?);
     let exit_code = i32::from(result.is_err());
     start_exit_watchdog(move || std::process::exit(exit_code));
     Ok(result?)
