@@ -75,6 +75,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [change-feed](change-feed.md), [table-scans](table-scans.md) | A queue of changes in the replicated state; scans whose cursor survives a failover |
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
+| [import-erased-fields](import-erased-fields.md) | A CSV import checks the stored rows, and then writes updates |
 | [width](width.md) | Every operation, timed through every interface |
 
 ## Testing and measuring

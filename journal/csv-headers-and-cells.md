@@ -19,3 +19,4 @@ A first version suspected only the first row. A model tester of the fix then fou
 **Tests.** `only_headers_and_titles_are_skipped`, `ambiguous_headers_titles_and_totals_are_errors`, `exponents_and_quoted_padding_are_kept`.
 
 **Cost.** A valid file is refused if a row's key, or a cell of its first 20 rows, is the key column's name, until that cell is quoted.
+Most such cells now get [only a warning](import-erased-fields.md#cells).
