@@ -13,6 +13,7 @@ use crate::id::{ClientGeneration, LogPosition, PartitionId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
 use crate::routing::{Route, RoutingTable};
+use crate::time::Timestamp;
 use crate::transaction::{DeclineReason, TransactionRequest, TransactionResponse};
 
 /// The `request_id` of a response that answers no request.
@@ -88,6 +89,8 @@ pub enum RequestBody<'a> {
     /// For any replica of the addressed partition. Answered by [`TransactionResponse::Committed`], whose
     /// results are the record of [`SOURCE_CLUSTERS_GROUP`], or empty.
     GetSourceClusters,
+    /// For the server. Answered by [`ResponseBody::Clock`].
+    GetClock,
 }
 
 /// A frame to a client. Its header repeats the partition of the request.
@@ -133,6 +136,8 @@ pub enum ResponseBody<'a> {
     Declined(DeclineReason),
     /// The answer to [`RequestBody::QueryForwarding`].
     Forwarding,
+    /// The monotonic clock of the server's process, on which the connection's deadlines are stated.
+    Clock(Timestamp),
 }
 
 #[cfg(test)]

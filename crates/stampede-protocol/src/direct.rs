@@ -8,6 +8,7 @@ use crate::commit::AttemptId;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, encode};
 use crate::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
+use crate::time::Timestamp;
 use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
 /// The variant indexes of `Execute` in a request, and of `Committed` in a response.
@@ -33,6 +34,7 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
         } else {
             None
         },
+        deadline: if input.is_empty() { None } else { read_option(input)?.map(Timestamp) },
     };
     Some((request_id, execute))
 }
@@ -163,6 +165,7 @@ mod tests {
                 reservation: number.checked_sub(128),
                 operations: b"operations",
                 attempt: Some(attempt).filter(|_| number > 127),
+                deadline: number.checked_sub(127).map(Timestamp),
             };
             let Execute { priority, operations, .. } = execute;
             let prepare =

@@ -9,6 +9,7 @@ use crate::frame::FrameError;
 use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::table_scan::TableScanRequest;
+use crate::time::Timestamp;
 
 /// The group of the record in [`Space::Metadata`](crate::mutation::Space::Metadata) that holds the
 /// newest backup marker, as a postcard `u64`. Its sort key is empty. The entry that writes it
@@ -99,8 +100,13 @@ pub struct Execute<'a> {
     #[serde(with = "serde_bytes")]
     pub operations: &'a [u8],
     /// The direct attempt whose `Prepare`s the client has sent. The message may end before this field.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_trailing_field")]
+    #[serde(deserialize_with = "read_trailing_field")]
     pub attempt: Option<AttemptId>,
+    /// The time from which this copy of the request must not commit, on the
+    /// [clock](crate::client::RequestBody::GetClock) of the server that receives it (R35). The message may
+    /// end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub deadline: Option<Timestamp>,
 }
 
 /// One participant's share of the [`Execute`] that has the same `attempt`.

@@ -347,6 +347,7 @@ impl Worker {
         let generation = environment.view.client_generation;
         let body = match body {
             RequestBody::Ping => return Ok(Some(ResponseBody::Pong(generation))),
+            RequestBody::GetClock => return Ok(Some(ResponseBody::Clock(environment.turn.now))),
             RequestBody::QueryForwarding => {
                 let is_enabled = environment.replication.attachments.is_enabled();
                 return Ok(is_enabled.then_some(ResponseBody::Forwarding));

@@ -24,6 +24,7 @@ fn example_matches_the_encoding() {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
+        deadline: None,
         reservation: None,
         operations: transaction.as_bytes(),
     }));

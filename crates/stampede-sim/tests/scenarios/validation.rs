@@ -26,6 +26,7 @@ fn invalid_operations_are_refused_before_they_are_logged() {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
+        deadline: None,
         reservation: None,
         operations: transaction.as_bytes(),
     }));

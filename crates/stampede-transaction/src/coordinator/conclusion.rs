@@ -3,9 +3,10 @@
 use stampede_base::Trace;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::admin::status::RowName;
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::operation::{OperationKey, iterate_keys};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_store::Key;
 
@@ -23,6 +24,19 @@ pub(super) struct Identity {
     pub id: Option<TransactionId>,
     pub confirmed_sequence: u64,
     pub reservation: Option<u64>,
+    /// The time at which the client stops waiting.
+    pub deadline: Option<Timestamp>,
+}
+
+/// Fails once the `deadline` of a write has passed (R35).
+#[inline]
+pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> Result<(), Error> {
+    let Some(deadline) = deadline.filter(|&deadline| deadline <= context.now) else {
+        return Ok(());
+    };
+    let delay_ms = (context.now - deadline).as_millis();
+    let message = format!("the write was not executed: its deadline passed {delay_ms} ms ago");
+    Err(Error::new(ErrorCode::Timeout, message))
 }
 
 /// Ends a transaction, and returns whether it commits now. The changes of a successful execution and

@@ -30,7 +30,9 @@ use stampede_protocol::transaction::{
 };
 use stampede_state::Decision;
 
-use self::conclusion::{Identity, conclude_transaction, finish_trace, pace_callers, start_trace};
+use self::conclusion::{
+    Identity, check_deadline, conclude_transaction, finish_trace, pace_callers, start_trace,
+};
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
@@ -147,6 +149,7 @@ impl Coordinator {
                 return Ok(());
             }
             check_generation(context, id)?;
+            check_deadline(context, execute.deadline)?;
         }
         if context.service.find_held_reservation(reservation).is_none()
             && let Err(error) = check_congestion(context)
@@ -210,6 +213,7 @@ impl Coordinator {
             reservation,
             operations,
             attempt: None,
+            deadline: None,
         };
         self.start_task(context, caller, &execute, &mut runs, Phase::Reserving(freshness), None)
     }
@@ -478,7 +482,7 @@ impl Coordinator {
         caller: Caller,
         execute: &Execute,
     ) -> Result<bool, Error> {
-        let Execute { id, confirmed_sequence, reservation, operations, .. } = *execute;
+        let Execute { id, confirmed_sequence, reservation, operations, deadline, .. } = *execute;
         let requester = Requester {
             partition: context.service.partition,
             reservation: context.service.find_held_reservation(reservation),
@@ -507,7 +511,7 @@ impl Coordinator {
         context.sample_execution(&execution);
         conclude_transaction(
             context,
-            &Identity { id, confirmed_sequence, reservation },
+            &Identity { id, confirmed_sequence, reservation, deadline },
             &[caller],
             result,
         );
@@ -546,7 +550,7 @@ impl Coordinator {
         mut phase: Phase,
         direct_attempt: Option<AttemptId>,
     ) -> Result<(), Error> {
-        let Execute { id, confirmed_sequence, reservation, operations, .. } = *execute;
+        let Execute { id, confirmed_sequence, reservation, operations, deadline, .. } = *execute;
         let Some(slot) = self.attempts.get_next_slot() else {
             return Err(create_overload_error(context, "too many transactions are in progress"));
         };
@@ -619,7 +623,7 @@ impl Coordinator {
         }
         let task = Task {
             slot,
-            identity: Identity { id, confirmed_sequence, reservation },
+            identity: Identity { id, confirmed_sequence, reservation, deadline },
             callers: SmallVec::from_buf([caller]),
             priority,
             start_time: context.now,

@@ -14,7 +14,7 @@ use stampede_protocol::transaction::{DeclineReason, Priority};
 use stampede_state::Decision;
 
 use super::conclusion::{
-    Identity, conclude_transaction, finish_trace, name_first_row, pace_callers,
+    Identity, check_deadline, conclude_transaction, finish_trace, name_first_row, pace_callers,
 };
 use super::decision::PendingDecision;
 use super::plan::Plan;
@@ -483,6 +483,7 @@ impl Task {
         if self.votes.get_result_bytes() > 0 {
             self.merge_results(context, execution.results)?;
         }
+        check_deadline(context, self.identity.deadline)?;
         admit_reply(context, self.identity.id, execution, self.deadline)?;
         if !conclude_transaction(context, &self.identity, &self.callers, Ok(execution)) {
             self.votes.send_aborts(&mut context.messenger, context.service);

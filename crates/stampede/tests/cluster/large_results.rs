@@ -93,6 +93,7 @@ fn encode_read(home: PartitionId, read: &Transaction) -> Vec<u8> {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
+        deadline: None,
         reservation: None,
         operations: read.as_bytes(),
     };

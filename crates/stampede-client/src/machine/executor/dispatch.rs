@@ -286,6 +286,7 @@ impl<C> Executor<C> {
                     reservation: session.reservation,
                     operations,
                     attempt: None,
+                    deadline: None,
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 if request.attempt_count == 1 {
