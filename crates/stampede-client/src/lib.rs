@@ -35,6 +35,7 @@ mod connection;
 mod credentials;
 mod feed;
 mod handshake;
+mod host_lookup;
 mod key;
 mod loader;
 pub mod machine;

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use socket2::{Domain, Socket, Type};
 
+use crate::host_lookup::{SYSTEM_LOOKUP, resolve_address};
+
 /// Creates a non-blocking socket for small, latency-sensitive writes. Connections that a listener
 /// accepts inherit its options.
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
@@ -47,7 +49,7 @@ pub async fn connect_socket(
     timeout: std::time::Duration,
 ) -> io::Result<tokio::net::TcpStream> {
     let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host has no address");
-    for address in tokio::net::lookup_host(host_and_port).await? {
+    for address in resolve_address(host_and_port, SYSTEM_LOOKUP).await? {
         let attempt = async {
             let socket = tokio::net::TcpSocket::from_std_stream(create_socket(address)?.into());
             tokio::time::timeout(timeout, socket.connect(address)).await?

@@ -65,10 +65,17 @@ impl Client {
         Ok(Self { commands, settings, runtime: tokio::runtime::Handle::current() })
     }
 
-    /// Creates a client and waits, up to the default timeout, until it has reached the cluster.
+    /// Creates a client and waits, up to the default timeout, until it has reached the cluster. The
+    /// timeout starts once the name service has answered for the first address.
     pub async fn connect(options: ClientOptions) -> Result<Self, Error> {
+        let first_address = options.addresses.first().cloned().unwrap_or_default();
         let client = Self::new(options)?;
-        client.wait_until_ready(None).await?;
+        // A silent nameserver delays each lookup by as long as the default timeout.
+        tokio::select! {
+            biased;
+            _ = tokio::net::lookup_host(first_address) => client.wait_until_ready(None).await?,
+            Ok(()) = client.wait_until_ready(None) => {}
+        }
         Ok(client)
     }
 

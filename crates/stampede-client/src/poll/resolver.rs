@@ -2,20 +2,27 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 
 use mio::Waker;
+
+use crate::host_lookup::{HostLookup, LookUpHost, SYSTEM_LOOKUP};
 
 type Resolution = (String, io::Result<Vec<SocketAddr>>);
 
 #[derive(Default)]
 struct Host {
-    is_resolving: bool,
-    /// The result of a lookup that ended between two connection attempts.
-    unused_addresses: Option<Vec<SocketAddr>>,
+    lookup: HostLookup,
     /// The addresses at which the last connection was not established, the latest one last.
     failed_addresses: Vec<SocketAddr>,
+}
+
+impl Host {
+    fn sort_addresses(&self, addresses: &mut [SocketAddr]) {
+        addresses
+            .sort_by_key(|address| self.failed_addresses.iter().position(|other| other == address));
+    }
 }
 
 pub(super) struct Resolver {
@@ -23,8 +30,7 @@ pub(super) struct Resolver {
     hosts: BTreeMap<String, Host>,
     waker: Arc<Waker>,
     resolutions: (mpsc::Sender<Resolution>, mpsc::Receiver<Resolution>),
-    /// Blocks, so it runs in a thread.
-    pub look_up_host: fn(&str) -> io::Result<Vec<SocketAddr>>,
+    pub look_up_host: LookUpHost,
 }
 
 impl Resolver {
@@ -33,47 +39,39 @@ impl Resolver {
             hosts: BTreeMap::new(),
             waker: Arc::new(waker),
             resolutions: mpsc::channel(),
-            look_up_host: |name| name.to_socket_addrs().map(Iterator::collect),
+            look_up_host: SYSTEM_LOOKUP,
         }
     }
 
-    /// Returns the addresses of `name`, or else starts its lookup unless that is running.
+    /// Starts a lookup of `name` unless one is running. Returns `None` if the caller must wait for it.
     pub fn resolve_host(&mut self, name: &str) -> io::Result<Option<Vec<SocketAddr>>> {
         if let Ok(address) = name.parse() {
             return Ok(Some(vec![address]));
         }
         let host = self.hosts.entry(name.to_owned()).or_default();
-        if host.unused_addresses.is_none() && !host.is_resolving {
-            let (sender, waker) = (self.resolutions.0.clone(), self.waker.clone());
-            let (name, look_up_host) = (name.to_owned(), self.look_up_host);
-            std::thread::Builder::new().name("stampede-resolver".into()).spawn(move || {
-                let addresses = look_up_host(&name);
-                // Either call fails only if the client has been dropped.
-                let _ = sender.send((name, addresses));
-                let _ = waker.wake();
-            })?;
-            host.is_resolving = true;
-        }
-        Ok(host.unused_addresses.take())
+        let (sender, waker) = (self.resolutions.0.clone(), self.waker.clone());
+        let (name, look_up_host) = (name.to_owned(), self.look_up_host);
+        host.lookup.start_lookup(move || {
+            let addresses = look_up_host(&name);
+            // Either call fails only if the client has been dropped.
+            let _ = sender.send((name, addresses));
+            let _ = waker.wake();
+        })?;
+        let mut addresses = host.lookup.get_fallback_addresses();
+        host.sort_addresses(addresses.as_deref_mut().unwrap_or_default());
+        Ok(addresses)
     }
 
     /// Returns the next finished lookup, with its addresses in the order in which to try them.
     pub fn poll_resolution(&mut self) -> Option<Resolution> {
         let (name, mut result) = self.resolutions.1.try_recv().ok()?;
         let host = self.hosts.entry(name.clone()).or_default();
-        host.is_resolving = false;
+        host.lookup.finish_lookup(&result);
         if let Ok(addresses) = &mut result {
             host.failed_addresses.retain(|address| addresses.contains(address));
-            addresses.sort_by_key(|address| {
-                host.failed_addresses.iter().position(|other| other == address)
-            });
+            host.sort_addresses(addresses);
         }
         Some((name, result))
-    }
-
-    /// Keeps `addresses`, for which no connection waits, for the next one.
-    pub fn keep_addresses(&mut self, name: String, addresses: Vec<SocketAddr>) {
-        self.hosts.entry(name).or_default().unused_addresses = Some(addresses);
     }
 
     /// Records whether the connection to `address` of `name`, which has ended, was established.

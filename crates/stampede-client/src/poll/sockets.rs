@@ -127,9 +127,6 @@ impl Sockets {
                 });
                 self.failures.extend(result.err().map(|error| (id, error)));
             }
-            if let ([], Ok(addresses)) = (&ids[..], result) {
-                self.resolver.keep_addresses(host, addresses);
-            }
         }
     }
 
