@@ -29,5 +29,5 @@ one belongs to another cluster.
 **Cost.** One handshake with each unlisted seed. A silent one delays the first request by 25 ms if most seeds agree, and else
 by 120 ms, each plus two response times.
 
-**No fix is possible** while all seeds of the intended cluster are silent. The client then sees what it sees when those addresses are retired and the other cluster is the
+**Without a [cluster name](cluster-names.md), no fix is possible** while all seeds of the intended cluster are silent. The client then sees what it sees when those addresses are retired and the other cluster is the
 intended one, and a dead seed must not stop it.
