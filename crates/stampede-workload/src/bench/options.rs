@@ -42,6 +42,8 @@ pub enum Scenario {
     Failover,
     /// All servers are killed after a sale, and load their logs again
     Restart,
+    /// Each server in turn stops gracefully and starts again during a sale, as in an upgrade
+    RollingRestart,
     /// Three times the measured maximum rate (or three times --rate), then half of it
     Overload,
     /// Reads and checkouts of many popular items at half their capacity, and a short disturbance

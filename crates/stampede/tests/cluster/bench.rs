@@ -147,6 +147,12 @@ async fn restart_keeps_every_order_and_reports_its_time() {
 }
 
 #[tokio::test]
+async fn rolling_restart_keeps_every_order_and_reports_each_server() {
+    let report = run_audited_scenario("rolling-restart --rate 1000").await;
+    assert_eq!(report["stop_gap_ms_by_server"].as_array().unwrap().len(), 3, "{report}");
+}
+
+#[tokio::test]
 async fn baskets_conserve_stock_beside_a_slow_server() {
     let arguments = "baskets --servers 3 --max-basket-size 20 --rate 100 --duration 1";
     let report = run_audited_scenario(arguments).await;

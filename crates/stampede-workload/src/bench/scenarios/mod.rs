@@ -6,6 +6,7 @@ mod faults;
 mod migration;
 mod overload;
 mod restart;
+mod rolling_restart;
 mod sale_start;
 mod steady;
 
@@ -22,7 +23,11 @@ use crate::load::{INTERVAL, Interval};
 /// Returns the transactions per second without `--rate`.
 pub(super) fn get_default_rate(scenario: Scenario) -> u64 {
     match scenario {
-        Scenario::FlashSale | Scenario::Failover | Scenario::Restart | Scenario::Overload => 20_000,
+        Scenario::FlashSale
+        | Scenario::Failover
+        | Scenario::Restart
+        | Scenario::RollingRestart
+        | Scenario::Overload => 20_000,
         Scenario::ProductionSale | Scenario::HotRows => 25_000,
         Scenario::OrderLifecycle => 10_000,
         Scenario::SaleStart => 200_000,
@@ -57,6 +62,7 @@ pub(super) async fn run_scenario(
         Scenario::Migration => migration::run_migration(bench, rate).await,
         Scenario::Failover => failover::run_failover(bench, rate, duration).await,
         Scenario::Restart => restart::run_restart(bench, rate, duration).await,
+        Scenario::RollingRestart => rolling_restart::run_rolling_restart(bench, rate).await,
         Scenario::Overload => overload::run_overload(bench, rate, duration).await,
         Scenario::Baskets => baskets::run_baskets(bench, rate, duration).await,
         Scenario::Faults => faults::run_faults(bench, rate, duration).await,
