@@ -4,10 +4,10 @@ use std::fmt::Display;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, write_frame};
-use stampede_protocol::handshake::{Caller, Hello, HelloReply, ServerIdentity};
+use stampede_protocol::handshake::{Caller, Hello, ServerIdentity, decode_hello_reply};
 use stampede_protocol::id::{PartitionId, ServerId};
 
-/// The largest body of a [`HelloReply`]. More means that the other side speaks another protocol.
+/// The largest body of a `HelloReply`. More means that the other side speaks another protocol.
 const MAX_REPLY_BYTES: usize = 16 << 10;
 
 /// Returns the first frame of a connection, which asks for a proxy if `target` is set.
@@ -25,7 +25,7 @@ pub(crate) fn encode_hello(token: &str, target: Option<ServerId>) -> Vec<u8> {
 /// Removes the server's reply from `input`. Returns `None` if it is incomplete.
 pub(crate) fn read_hello_reply(input: &mut &[u8]) -> Result<Option<ServerIdentity>, Error> {
     let reply = Frame::split(input, MAX_REPLY_BYTES)
-        .and_then(|frame| frame.map(|frame| frame.decode::<HelloReply>()).transpose());
+        .and_then(|frame| frame.map(|frame| decode_hello_reply(frame.get_body())).transpose());
     let hint =
         "check that the address is not the HTTP address, and whether the server requires TLS";
     reply

@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
+use crate::frame::{FrameError, decode, decode_next};
 use crate::id::{Incarnation, ServerId};
 use crate::routing::{ClusterInfo, ServerInfo};
+use crate::time::Timestamp;
 
 /// The version of the binary protocol between a client and a server.
 pub const PROTOCOL_VERSION: u32 = 1;
@@ -105,6 +107,10 @@ pub struct ServerIdentity {
     /// The durability of the process. Servers that differ in it refuse each other, because the
     /// acknowledgement of a copy in memory would count as that of a copy on disk.
     pub durability: Durability,
+    /// A [reading](crate::client::RequestBody::GetClock) of the process's clock. It is sent only after a
+    /// [`HelloReply`], so that the first write on a connection has a deadline without another round trip.
+    #[serde(skip)]
+    pub clock: Option<Timestamp>,
 }
 
 /// When a copy counts as holding a commit.
@@ -127,6 +133,17 @@ impl std::fmt::Display for Durability {
 
 /// The answer to a [`Hello`]. After an error the server closes the connection.
 pub type HelloReply = Result<ServerIdentity, Error>;
+
+/// Returns the message that accepts a [`Hello`]: the reply, and then the clock of `identity`.
+pub fn create_hello_reply(identity: &ServerIdentity) -> impl Serialize {
+    (Ok::<_, Error>(identity), identity.clock)
+}
+
+/// Decodes a [`HelloReply`] and any clock after it.
+pub fn decode_hello_reply(mut body: &[u8]) -> Result<HelloReply, FrameError> {
+    let reply: HelloReply = decode_next(&mut body)?;
+    Ok(reply.map(|identity| ServerIdentity { clock: decode(body).unwrap_or(None), ..identity }))
+}
 
 /// What a client connection may do. Each level includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -113,7 +113,13 @@ impl ServerState {
     pub fn get_identity(&self) -> ServerIdentity {
         let (info, incarnation) = (self.info.clone(), self.incarnation);
         let durability = self.options.settings.durability;
-        ServerIdentity { info, incarnation, cluster: self.get_cluster(), durability }
+        ServerIdentity {
+            info,
+            incarnation,
+            cluster: self.get_cluster(),
+            durability,
+            clock: Some(self.read_clock()),
+        }
     }
 
     pub fn lock_resources(&self) -> MutexGuard<'_, Resources> {

@@ -75,6 +75,7 @@ mod tests {
             incarnation: Incarnation(1),
             cluster: Some(ClusterInfo { id: cluster_id, partition_count: 1 }),
             durability: Default::default(),
+            clock: None,
         });
         std::thread::spawn(move || {
             let (mut socket, mut expected, mut output) =

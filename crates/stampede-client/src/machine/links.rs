@@ -8,6 +8,8 @@
 //! path has failed. A second, *proxied* link then connects through the other server, and takes the
 //! requests until the direct one answers again. Several proxies may be tried at once, and one is kept.
 
+mod server_clock;
+
 use std::time::Duration;
 
 use stampede_protocol::client::{Request, RequestBody};
@@ -16,6 +18,7 @@ use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 
+use self::server_clock::{MIN_REFRESH_INTERVAL, REFRESH_INTERVAL, ServerClock};
 use super::backoff::compute_exponential_delay;
 use super::pacer::Pacer;
 use crate::options::Settings;
@@ -133,6 +136,7 @@ struct Link {
     /// The longest recent wait for input, which halves with each input. Pings wait for twice this
     /// time: thousands of clients that ping and probe a slow server would slow it further.
     response_time: Duration,
+    clock: ServerClock,
     failure_count: u32,
     reconnect_at: Timestamp,
     last_error: Option<Error>,
@@ -482,6 +486,33 @@ impl Links {
         self.handle_input(index, now);
     }
 
+    /// Returns `deadline` on the clock of the link's server, unless that has none. Renews an old reading.
+    #[inline]
+    pub fn convert_deadline(
+        &mut self,
+        index: LinkIndex,
+        deadline: Timestamp,
+        now: Timestamp,
+    ) -> Option<Timestamp> {
+        let clock = &mut self.links[index as usize].clock;
+        let deadline = clock.convert_time(deadline)?;
+        if clock.poll_refresh(now, REFRESH_INTERVAL) {
+            self.send_paced(index, PartitionId::NONE, RequestBody::GetClock, now);
+        }
+        Some(deadline)
+    }
+
+    pub fn handle_clock(&mut self, index: LinkIndex, server_time: Timestamp, now: Timestamp) {
+        self.links[index as usize].clock.record_reading(server_time, now);
+    }
+
+    /// Handles the refusal of a deadline that has not passed here. This machine may have been suspended.
+    pub fn renew_clock_reading(&mut self, index: LinkIndex, now: Timestamp) {
+        if self.links[index as usize].clock.poll_refresh(now, MIN_REFRESH_INTERVAL) {
+            self.send_control(index, PartitionId::NONE, RequestBody::GetClock, now);
+        }
+    }
+
     /// Records that bytes arrived. Returns whether that ends a suspicion.
     pub fn handle_input(&mut self, index: LinkIndex, now: Timestamp) -> bool {
         let link = &mut self.links[index as usize];
@@ -547,6 +578,7 @@ impl Links {
         let link = &mut self.links[index as usize];
         if std::mem::take(&mut link.state) != State::Closed {
             link.output = Vec::new();
+            link.clock = ServerClock::default();
             link.has_partial_frame = false;
             link.unanswered_bytes = 0;
             link.pong_awaited_since = None;

@@ -183,6 +183,7 @@ impl Harness {
                     .get(&server)
                     .map(|&id| ClusterInfo { id, partition_count: 1 }),
                 durability: Default::default(),
+                clock: Some(self.now),
             };
             self.machine.handle_connected(connection, &identity);
         }
@@ -196,6 +197,7 @@ impl Harness {
             let body = match body {
                 _ if self.silent_servers.contains(&server) => continue,
                 RequestBody::Ping => ResponseBody::Pong(generation),
+                RequestBody::GetClock => ResponseBody::Clock(self.now),
                 RequestBody::GetRoute if self.route.primary.is_none() => {
                     ResponseBody::Refused(create_error(ErrorCode::Unavailable))
                 }

@@ -174,6 +174,7 @@ impl Worker {
             incarnation: turn.member.incarnation,
             cluster: view.cluster,
             durability: turn.settings.durability,
+            clock: Some(turn.now),
         }
     }
 

@@ -247,6 +247,7 @@ mod tests {
 
     fn create_servers(server_count: u32, zone_count: u32) -> Vec<ServerIdentity> {
         let create_server = |id| ServerIdentity {
+            clock: None,
             info: ServerInfo {
                 id: ServerId(id),
                 address: format!("server-{id}:1"),

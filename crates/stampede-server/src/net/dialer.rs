@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use stampede_client::socket::connect_socket;
 use stampede_credentials::{Credentials, get_tls_server_name};
-use stampede_protocol::frame::decode;
-use stampede_protocol::handshake::{Caller, Hello, HelloReply, Probe, ServerIdentity};
+use stampede_protocol::handshake::{Caller, Hello, Probe, ServerIdentity, decode_hello_reply};
 use stampede_protocol::id::ServerId;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -234,7 +233,7 @@ pub(super) async fn introduce_caller(
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
     write_message(&mut transport, &Hello::new(caller)).await?;
     let body = read_body(&mut transport).await?;
-    let reply: HelloReply = decode(&body).map_err(create_invalid_request)?;
+    let reply = decode_hello_reply(&body).map_err(create_invalid_request)?;
     Ok((transport, reply?))
 }
 

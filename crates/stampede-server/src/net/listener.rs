@@ -12,7 +12,7 @@ use stampede_credentials::{TokenGrant, is_server_certificate};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::handshake::{
-    AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION, Probe,
+    AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION, Probe, create_hello_reply,
 };
 use stampede_protocol::id::ServerId;
 use tokio::io::AsyncWriteExt;
@@ -154,7 +154,7 @@ pub(super) async fn admit_transport(
         Ok(Admission::Proxy { target, caller }) => {
             return match proxy::connect_target(state, target, caller).await {
                 Ok((target, identity)) => {
-                    write_message(&mut transport, &HelloReply::Ok(identity)).await?;
+                    write_message(&mut transport, &create_hello_reply(&identity)).await?;
                     tokio::spawn(proxy::forward_bytes(Arc::clone(state), transport, target));
                     Ok(())
                 }
@@ -175,7 +175,7 @@ pub(super) async fn admit_transport(
         Err(error) => return Err(error),
     };
     let local = state.get_identity();
-    write_message(&mut transport, &HelloReply::Ok(local.clone())).await?;
+    write_message(&mut transport, &create_hello_reply(&local)).await?;
     // The caller reaches the same result from the reply, and also learns whom it has dialed.
     if let Remote::Peer { identity, .. } = &remote {
         check_peer(&local, identity)?;

@@ -1,5 +1,6 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
+mod deadlines;
 mod delayed_requests;
 mod final_answers;
 mod key_reserve;

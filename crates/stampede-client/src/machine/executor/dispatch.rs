@@ -286,7 +286,9 @@ impl<C> Executor<C> {
                     reservation: session.reservation,
                     operations,
                     attempt: None,
-                    deadline: None,
+                    deadline: id.and_then(|_| {
+                        self.router.links.convert_deadline(link, session.deadline, self.now)
+                    }),
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 if request.attempt_count == 1 {

@@ -187,6 +187,7 @@ impl<C> Executor<C> {
 
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
         if let Some(link) = self.router.links.find_link(connection) {
+            identity.clock.inspect(|&time| self.router.links.handle_clock(link, time, self.now));
             self.router.handle_connected(link, identity, self.now);
             self.direct_attempts.handle_connected(&mut self.router, link, self.now);
             self.handle_routing_event();

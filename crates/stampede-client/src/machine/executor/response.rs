@@ -66,6 +66,7 @@ impl<C> Executor<C> {
                 self.router.links.handle_pong(link, self.now);
                 self.router.handle_generation(generation, self.now);
             }
+            ResponseBody::Clock(time) => self.router.links.handle_clock(link, time, self.now),
             ResponseBody::Routing(table, generation) => {
                 self.router.handle_table(table);
                 self.router.handle_generation(generation, self.now);
@@ -113,6 +114,8 @@ impl<C> Executor<C> {
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
+                } else if error.code == ErrorCode::Timeout {
+                    self.router.links.renew_clock_reading(link, self.now);
                 } else if error.code == ErrorCode::Overloaded {
                     let reason = DeclineReason::Overload;
                     self.direct_attempts.handle_decline(frame.partition, reason, self.now);
