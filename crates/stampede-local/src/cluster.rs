@@ -11,6 +11,7 @@ use stampede_client::admin::{ClusterOptions, create_cluster};
 use stampede_client::{ClientOptions, Connection, ConnectionString};
 use stampede_credentials::{Credentials, generate_credentials};
 use stampede_protocol::handshake::AccessLevel;
+use tokio::task::JoinSet;
 
 use crate::error::{LocalError, attribute_to};
 use crate::layout::{Layout, LocalOptions, LocalServer, write_json};
@@ -31,6 +32,8 @@ pub struct LocalCluster {
     layout: Layout,
     processes: Vec<ServerProcess>,
     credentials: Option<Credentials>,
+    /// The listeners of the relay, which stop when this set is dropped.
+    relay_tasks: JoinSet<io::Result<()>>,
     _lock: File,
 }
 
@@ -63,7 +66,13 @@ impl LocalCluster {
         let servers = saved.map(|saved| saved.servers).unwrap_or_default();
         let mut layout = Layout { options, servers, ports: Default::default() };
         layout.reserve_saved_addresses()?;
-        let mut cluster = Self { layout, processes: Vec::new(), credentials, _lock: lock };
+        let mut cluster = Self {
+            layout,
+            processes: Vec::new(),
+            credentials,
+            relay_tasks: JoinSet::new(),
+            _lock: lock,
+        };
         let result = cluster.start_servers(is_new).await;
         cluster.shut_down_on_error(result).await
     }
@@ -105,6 +114,11 @@ impl LocalCluster {
             let process = ServerProcess::spawn(server)?;
             server.pid = process.get_pid();
             self.processes.push(process);
+            if let Some(relay) = &self.layout.options.relay {
+                for address in [&server.address, &server.http_address] {
+                    self.relay_tasks.spawn(relay.clone().serve_address(address.clone()));
+                }
+            }
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::handshake::Durability;
@@ -11,6 +12,7 @@ use stampede_protocol::limits::{DEFAULT_PARTITION_COUNT, MAX_PARTITION_COUNT, RE
 
 use crate::error::{LocalError, attribute_to};
 use crate::ports::PortReservations;
+use crate::relay::{Relay, get_server_address};
 
 /// Exists once the cluster is created, and holds a [`Layout`].
 const LAYOUT_FILE: &str = "layout.json";
@@ -43,6 +45,9 @@ pub struct LocalOptions {
     /// Further arguments of every `stampede server` command.
     #[serde(skip)]
     pub server_arguments: Vec<String>,
+    /// Carries every connection to a server.
+    #[serde(skip)]
+    pub relay: Option<Arc<Relay>>,
 }
 
 impl LocalOptions {
@@ -59,6 +64,7 @@ impl LocalOptions {
             has_tls: false,
             cpu_lists: Vec::new(),
             server_arguments: Vec::new(),
+            relay: None,
         }
     }
 
@@ -186,10 +192,14 @@ impl Layout {
         let (options, server) = (&self.options, &self.servers[index]);
         let seeds: Vec<_> =
             self.servers.iter().take(MAX_SEED_COUNT).map(|seed| seed.address.as_str()).collect();
+        let get_listen_address = |address: &str| match options.relay {
+            Some(_) => get_server_address(address).to_string(),
+            None => address.to_owned(),
+        };
         let mut flags = vec![
             ("--id", server.id.to_string()),
-            ("--listen", server.address.clone()),
-            ("--http-listen", server.http_address.clone()),
+            ("--listen", get_listen_address(&server.address)),
+            ("--http-listen", get_listen_address(&server.http_address)),
             ("--data-dir", server.data_dir.display().to_string()),
             ("--seeds", seeds.join(",")),
             ("--workers", options.worker_count.to_string()),
@@ -198,6 +208,9 @@ impl Layout {
         ];
         if let Some(cpus) = options.cpu_lists.get(index).filter(|cpus| !cpus.is_empty()) {
             flags.push(("--cpus", cpus.iter().map(usize::to_string).collect::<Vec<_>>().join(",")));
+        }
+        if options.relay.is_some() {
+            flags.push(("--advertise-host", std::net::Ipv4Addr::LOCALHOST.to_string()));
         }
         if options.has_tls {
             flags

@@ -6,8 +6,10 @@ mod layout;
 mod ports;
 mod probe;
 mod process;
+mod relay;
 
 pub use cluster::LocalCluster;
 pub use error::LocalError;
 pub use layout::{LocalOptions, LocalServer};
 pub use probe::fetch_path;
+pub use relay::{Forwarder, Relay};
