@@ -81,7 +81,7 @@ fn get_type(request: &SaleRequest) -> TransactionType {
     match request {
         SaleRequest::ReadStock(_) | SaleRequest::ViewCart(..) => TransactionType::Read,
         SaleRequest::WriteCart(_) => TransactionType::Cart,
-        SaleRequest::Checkout(..) => TransactionType::Checkout,
+        SaleRequest::Checkout(..) | SaleRequest::Restock(_) => TransactionType::Checkout,
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stampede_client::{Client, ClientOptions, ErrorCode, Settings};
-use stampede_local::{LocalCluster, LocalOptions};
+use stampede_local::{LocalCluster, LocalOptions, Relay};
 use stampede_protocol::admin::status::{PartitionState, ServerState};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -13,6 +14,7 @@ use stampede_protocol::limits::REPLICA_COUNT;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
 
+use super::network::start_relay;
 use super::options::LocalClusterOptions;
 use crate::error::{BenchError, attribute_to};
 use crate::load::cpu::{CpuPlan, count_cpus};
@@ -20,6 +22,8 @@ use crate::load::spawn_pinned;
 use crate::sale::Shard;
 
 const MAX_BULK_THREAD_COUNT: usize = 12;
+/// The generator's share of the CPUs that the servers leave, if a relay needs the others.
+const GENERATOR_CPU_PERCENT: usize = 60;
 /// The timeout of the requests that are not measured.
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(60);
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(180);
@@ -108,6 +112,11 @@ impl Deployment {
             "this scenario kills or pauses servers, so it must start them: omit --cluster";
         let local = self.local.as_mut().ok_or_else(|| BenchError::InvalidOptions(message.into()));
         Ok(&mut local?.0)
+    }
+
+    /// Returns the relay of `--round-trip-us`.
+    pub(super) fn get_relay(&self) -> Option<&Relay> {
+        self.local.as_ref()?.0.get_options().relay.as_deref()
     }
 
     /// Returns the partition of `key`.
@@ -272,7 +281,14 @@ fn apply_options(
     local.has_tls = options.tls;
     local.server_arguments.clone_from(&options.server_arg);
     local.durability = options.durability;
-    let cpu_plan = options.plan_cpus(server_count);
+    let mut cpu_plan = options.plan_cpus(server_count);
+    if let Some(round_trip_us) = options.round_trip_us {
+        let relay_cpus = cpu_plan
+            .generator_cpus
+            .split_off((cpu_plan.generator_cpus.len() * GENERATOR_CPU_PERCENT).div_ceil(100));
+        local.relay =
+            Some(Arc::new(start_relay(Duration::from_micros(round_trip_us), &relay_cpus)?));
+    }
     local.cpu_lists = options.split_server_cpus(&cpu_plan.server_cpus);
     Ok(cpu_plan)
 }

@@ -4,6 +4,7 @@ mod bound;
 pub mod demo;
 mod deployment;
 mod feeds;
+mod network;
 pub mod options;
 mod probe;
 mod recording;
@@ -64,10 +65,21 @@ pub async fn run_benchmark(
     let percent_of_max = match scenario {
         Scenario::Overload if generator.find_max || generator.rate.is_none() => Some(100),
         Scenario::Failover if generator.find_max => Some(80),
+        Scenario::HotReads if !generator.find_max && generator.rate.is_none() => Some(70),
         _ => None,
     };
     if let Some(percent) = percent_of_max {
-        let fastest_run = find_max(Scenario::FlashSale, rate, search::TRIAL_DURATION).await?;
+        let fastest_run = if scenario == Scenario::HotReads {
+            let run_trial = async |rate, duration| {
+                Ok(RunResult {
+                    bound: Bound::Capacity,
+                    ..run_once(scenario, rate, duration).await?
+                })
+            };
+            find_max_rate(rate, search::TRIAL_DURATION, progress, run_trial).await?
+        } else {
+            find_max(Scenario::FlashSale, rate, search::TRIAL_DURATION).await?
+        };
         if Report::new(&fastest_run).audit_passed == Some(false) {
             return Ok(fastest_run);
         }
@@ -107,17 +119,26 @@ fn validate_options(
         format!("--step run with --generator-count {generator_count} needs --start-at")
     } else if find_max
         && !is_steady
-        && !matches!(scenario, Scenario::OrderLifecycle | Scenario::Overload | Scenario::Failover)
+        && !matches!(
+            scenario,
+            Scenario::HotReads | Scenario::OrderLifecycle | Scenario::Overload | Scenario::Failover
+        )
     {
         format!("--find-max does not apply to {scenario}")
     } else if !features.is_production() && !features.without.is_empty() {
         "--without needs production-sale or --mix production".to_owned()
     } else if features.is_production()
-        && matches!(scenario, Scenario::OrderLifecycle | Scenario::Baskets | Scenario::Faults)
+        && matches!(
+            scenario,
+            Scenario::HotReads | Scenario::OrderLifecycle | Scenario::Baskets | Scenario::Faults
+        )
     {
         format!("--mix production does not apply to {scenario}, which has its own transactions")
     } else if features.is_production() && options.scenario.http {
         "--http does not apply to the production mix".to_owned()
+    } else if options.local.round_trip_us.is_some() && matches!(source, ClusterSource::Existing(_))
+    {
+        "--round-trip-us needs local servers: omit --cluster".to_owned()
     } else if min_basket_size > max_basket_size {
         format!("--min-basket-size {min_basket_size} exceeds --max-basket-size {max_basket_size}")
     } else {

@@ -31,6 +31,9 @@ pub enum Scenario {
     ProductionSale,
     /// The mix of flash-sale on a few stock rows
     HotRows,
+    /// Reads, checkouts and restocks of up to 100 rows that sell out; without --rate, at 70% of the
+    /// capacity
+    HotReads,
     /// Interactive pricing and reserving, then paying, cancelling or expiring; listing orders
     OrderLifecycle,
     /// The load steps up 20 times onto a few partitions of one server, and the balancer spreads it
@@ -202,6 +205,9 @@ pub struct LocalClusterOptions {
     /// Use TLS and access tokens
     #[arg(long)]
     pub tls: bool,
+    /// Give every connection this round trip, through a relay on its own CPUs
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    pub round_trip_us: Option<u64>,
     /// Let servers and generator share all CPUs instead of pinning them apart
     #[arg(long)]
     pub no_pin: bool,
@@ -336,9 +342,9 @@ pub struct ScenarioOptions {
     /// Probe the partitions whose primary is this server, instead of that of the hottest row
     #[arg(long, value_name = "ID")]
     pub probe_server: Option<u32>,
-    /// hot-rows: the number of stock rows
-    #[arg(long, default_value_t = 50, value_parser = value_parser!(u32).range(1..))]
-    pub hot_row_count: u32,
+    /// The number of stock rows [default: hot-rows 50, hot-reads 100]
+    #[arg(long, value_parser = value_parser!(u32).range(1..))]
+    pub hot_row_count: Option<u32>,
     /// hot-rows: stock for only half of the demand
     #[arg(long)]
     pub sell_out: bool,

@@ -10,6 +10,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::deployment::Deployment;
 use super::feeds::FeedConsumers;
+use super::network::RoundTripProbe;
 use super::options::GeneratorOptions;
 use super::probe::{PROBE_TABLE, Probes};
 use super::recording::{HistoryLoad, save_history};
@@ -55,6 +56,7 @@ pub struct SaleRun {
     pub probes: Probes,
     history: Option<HistoryLoad>,
     consumers: FeedConsumers,
+    round_trip_probe: Option<RoundTripProbe>,
     start_usage: Usage,
 }
 
@@ -263,8 +265,19 @@ impl Bench<'_> {
         let history = self.options.scenario.history.as_ref().map(start_history).transpose()?;
         let load = start_load(&options);
         options.clock.sleep_until(options.measurement_start).await;
+        let start_probe = |relay| RoundTripProbe::start(relay, &options.cpus);
+        let round_trip_probe = self.deployment.get_relay().map(start_probe).transpose()?;
         let start_usage = self.read_usage().await;
-        Ok(SaleRun { options, load, extra_load: None, probes, history, consumers, start_usage })
+        Ok(SaleRun {
+            options,
+            load,
+            extra_load: None,
+            probes,
+            history,
+            consumers,
+            round_trip_probe,
+            start_usage,
+        })
     }
 
     /// Ends the arrivals at `stop_time`, or at once if that has passed, and collects the outcomes.
@@ -273,7 +286,8 @@ impl Bench<'_> {
         run: SaleRun,
         stop_time: Timestamp,
     ) -> Result<RunResult, BenchError> {
-        let SaleRun { options, load, extra_load, probes, history, consumers, start_usage } = run;
+        let SaleRun { options, load, extra_load, probes, history, consumers, start_usage, .. } =
+            run;
         let window =
             options.measurement_start..stop_time.max(options.clock.get_time()).round_up(INTERVAL);
         load.stop_at(window.end);
@@ -287,6 +301,9 @@ impl Bench<'_> {
             ..self.create_result()
         };
         drop(probes);
+        if let Some(probe) = run.round_trip_probe {
+            result.add_detail("round_trip_ms", serde_json::json!(probe.finish().await?));
+        }
         self.read_usage().await.report_growth(&start_usage, &mut result);
         let mut commit_times = TimeSamples::default();
         for load in std::iter::once(load).chain(extra_load) {

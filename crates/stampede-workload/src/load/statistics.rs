@@ -38,13 +38,30 @@ pub enum TransactionType {
     Counter,
     /// Reads a cart and the stock rows of its items.
     ViewCart,
+    /// A checkout of `hot-reads` with more than 8 items.
+    LargeCheckout,
+    /// Adds stock.
+    Restock,
 }
 
 impl TransactionType {
     /// Every type, in the order of the discriminants.
-    pub const ALL: [Self; 10] = {
+    pub const ALL: [Self; 12] = {
         use TransactionType::*;
-        [ReadStock, WriteCart, Checkout, Pay, Cancel, Expire, ListOrders, List, Counter, ViewCart]
+        [
+            ReadStock,
+            WriteCart,
+            Checkout,
+            Pay,
+            Cancel,
+            Expire,
+            ListOrders,
+            List,
+            Counter,
+            ViewCart,
+            LargeCheckout,
+            Restock,
+        ]
     };
     /// The reads of a sale.
     pub const READS: [Self; 2] = [Self::ReadStock, Self::ViewCart];

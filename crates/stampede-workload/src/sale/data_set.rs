@@ -6,6 +6,7 @@ use stampede_client::{Client, Loader};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{OperationResult, Row, Scan, Transaction};
 
+use super::mix::SUPPLIER;
 use super::rows::{
     AVAILABLE_FIELD, CART_ROW_BYTES, KeyBytes, PRICE_FIELD, RowBuilder, Tables, compute_price,
     decode_order_items, format_cart_sort_key, format_item_key, format_shopper_key,
@@ -164,7 +165,8 @@ impl DataSet {
         let extra_shoppers =
             self.large_partitions.iter().flat_map(|extra| shard.select_ids(&extra.shoppers));
         let shoppers = shard.select_range(self.shopper_count).chain(extra_shoppers);
-        let first_pages = shoppers.map(|shopper| (shopper, None));
+        let supplier = (shard.index == 0).then_some(SUPPLIER.shopper);
+        let first_pages = shoppers.chain(supplier).map(|shopper| (shopper, None));
         let mut pages = self.read_order_pages(client, first_pages, &mut inventory).await?;
         while !pages.is_empty() {
             pages = self.read_order_pages(client, pages.into_iter(), &mut inventory).await?;

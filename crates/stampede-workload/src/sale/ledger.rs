@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::mix::{RESTOCK_FACTOR, SUPPLIER};
 use super::{ItemId, ShopperId};
 
 /// Identifies an order. Its bytes are the sort key of the order's row.
@@ -190,14 +191,17 @@ impl Inventory {
         self.taken_units.merge(Digest::from_unit(item).scale(taken_count));
     }
 
-    /// Adds a stored order.
+    /// Adds a stored order, or the record of a restock.
     pub fn add_order(&mut self, id: OrderId, shopper: ShopperId, items: &[ItemId]) {
         let stream = self.orders.entry(id.stream_id).or_default();
         stream.orders.merge(Digest::from_order(id, shopper, items));
         for units in items.chunk_by(ItemId::eq) {
             stream.lines.merge(Digest::from_unit(units[0]));
         }
-        items.iter().for_each(|&item| self.ordered_units.merge(Digest::from_unit(item)));
+        let factor = if shopper == SUPPLIER.shopper { -RESTOCK_FACTOR } else { 1 };
+        for &item in items {
+            self.ordered_units.merge(Digest::from_unit(item).scale(factor));
+        }
     }
 
     /// Returns the number of stored orders.

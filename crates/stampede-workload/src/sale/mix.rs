@@ -63,6 +63,11 @@ pub struct CartId {
     pub slot: u8,
 }
 
+/// A restock is stored as an order of this cart's owner, so that the audit finds it.
+pub(super) const SUPPLIER: CartId = CartId { shopper: ShopperId::MAX, slot: 0 };
+/// The units that a restock adds for each entry of its basket.
+pub(super) const RESTOCK_FACTOR: i64 = 8;
+
 /// One request of a shopper.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SaleRequest {
@@ -74,6 +79,8 @@ pub enum SaleRequest {
     WriteCart(CartId),
     /// Takes one unit of each item if it is in stock, inserts an order and deletes the cart.
     Checkout(CartId, Basket),
+    /// Adds several units for each entry, and inserts a record of that.
+    Restock(Basket),
 }
 
 impl SaleRequest {
@@ -85,6 +92,7 @@ impl SaleRequest {
             Self::ViewCart(..) => TransactionType::ViewCart,
             Self::WriteCart(_) => TransactionType::WriteCart,
             Self::Checkout(..) => TransactionType::Checkout,
+            Self::Restock(_) => TransactionType::Restock,
         }
     }
 }
@@ -93,6 +101,12 @@ impl SaleRequest {
 pub trait RequestSource: Send + 'static {
     /// Returns the next request.
     fn draw_request(&mut self, rng: &mut SmallRng) -> SaleRequest;
+
+    /// Returns the name under which `request` is measured.
+    #[inline]
+    fn get_type(&self, request: &SaleRequest) -> TransactionType {
+        request.get_type()
+    }
 }
 
 /// The distribution of the requests.

@@ -10,6 +10,7 @@ use stampede_protocol::value::write_list;
 use stampede_protocol::{Comparison, EncodeValue, OperationResult, Row, RowRef, Transaction};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::mix::{RESTOCK_FACTOR, SUPPLIER};
 use super::{Basket, CartId, Feature, ItemId, OrderId, SaleFeatures, SaleRequest, ShopperId};
 
 /// The encoded size of a stock row.
@@ -236,6 +237,14 @@ impl RequestEncoder {
                 if let Some(ttl) = self.cart_ttl {
                     put.set_ttl(ttl);
                 }
+            }
+            SaleRequest::Restock(items) => {
+                for units in self.split_lines(items) {
+                    self.transaction
+                        .update((self.tables.stock.as_str(), &format_item_key(units[0])))
+                        .add(AVAILABLE_FIELD, RESTOCK_FACTOR * units.len() as i64);
+                }
+                self.append_order(SUPPLIER, items, order_id);
             }
             SaleRequest::Checkout(cart, items) => {
                 for units in self.split_lines(items) {

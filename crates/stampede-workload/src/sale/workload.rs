@@ -6,6 +6,7 @@ use stampede_protocol::error::ErrorCode;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{OperationResult, Transaction};
 
+use super::mix::SUPPLIER;
 use super::rows::{RequestEncoder, format_shopper_key, has_valid_stock};
 use super::{
     CartId, DataSet, Digest, ItemId, OrderId, OrderLog, RequestSource, SaleFeatures, SaleRequest,
@@ -99,7 +100,7 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
         rng: &mut SmallRng,
     ) -> (TransactionType, Self::Request) {
         let request = self.source.draw_request(rng);
-        (request.get_type(), (request, self.log.issue_id()))
+        (self.source.get_type(&request), (request, self.log.issue_id()))
     }
 
     #[inline]
@@ -152,6 +153,10 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
                 }
                 let order = Digest::from_order(order_id, cart.shopper, &items);
                 self.log.record_change(order, outcome, || self.style.create_key(cart, order_id));
+            }
+            (SaleRequest::Restock(items), _) => {
+                let record = Digest::from_order(order_id, SUPPLIER.shopper, &items);
+                self.log.record_change(record, outcome, || None);
             }
             _ => {}
         }

@@ -10,7 +10,7 @@ use stampede_workload::bench::{Report, RunResult, find_max_rate};
 use stampede_workload::error::BenchError;
 use stampede_workload::load::{Clock, Completion, Load, Recorder, Session, TransactionType};
 use stampede_workload::sale::rows::{CART_ROW_BYTES, ORDER_ROW_BYTES, RowBuilder, STOCK_ROW_BYTES};
-use stampede_workload::sale::{Population, RequestSource, SaleMix, SaleRequest};
+use stampede_workload::sale::{Mix, Population, RequestSource, SaleMix, SaleRequest};
 
 /// Blocks its thread once, like a generator that is descheduled, then answers everything.
 struct StallingSession {
@@ -91,7 +91,9 @@ fn flash_sale_has_its_specified_mix_and_skew() {
     for _ in 0..1_000_000 {
         match mix.draw_request(&mut rng) {
             SaleRequest::ReadStock(_) => read_count += 1,
-            SaleRequest::ViewCart(..) => panic!("the flash mix has no cart views"),
+            request @ (SaleRequest::ViewCart(..) | SaleRequest::Restock(_)) => {
+                panic!("{request:?}")
+            }
             SaleRequest::WriteCart(_) => {}
             SaleRequest::Checkout(_, items) => {
                 checkout_count += 1;
@@ -114,4 +116,38 @@ fn rows_have_their_specified_sizes() {
         let length = row.to_ref().as_bytes().len();
         assert!(length.abs_diff(expected) <= 1, "{length} bytes instead of {expected}");
     }
+}
+
+#[test]
+fn production_mix_has_its_documented_shares() {
+    const REQUEST_COUNT: usize = 200_000;
+    let mut mix = SaleMix::new(Population::First(1_000_000), 0.99, Population::First(1000));
+    mix.features.mix = Mix::Production;
+    let mut rng = SmallRng::seed_from_u64(1);
+    let requests = Vec::from_iter((0..REQUEST_COUNT).map(|_| mix.draw_request(&mut rng)));
+    let assert_ratio = |count: usize, total: usize, expected: f64| {
+        let ratio = count as f64 / total as f64;
+        assert!((ratio / expected - 1.0).abs() < 0.02, "{ratio} is not near {expected}");
+    };
+    let count_requests =
+        |name| requests.iter().filter(|request| request.get_type() == name).count();
+    for (name, share) in [
+        (TransactionType::Checkout, 0.2),
+        (TransactionType::WriteCart, 0.4),
+        (TransactionType::ReadStock, 0.3),
+        (TransactionType::ViewCart, 0.1),
+    ] {
+        assert_ratio(count_requests(name), REQUEST_COUNT, share);
+    }
+    let mut quantities = Vec::new();
+    for request in &requests {
+        if let SaleRequest::Checkout(_, units) = request {
+            let mut units = units.clone();
+            units.sort_unstable();
+            quantities.extend(units.chunk_by(u32::eq).map(<[_]>::len));
+        }
+    }
+    assert_ratio(quantities.len(), count_requests(TransactionType::Checkout), 2.5);
+    assert_ratio(quantities.iter().filter(|&&count| count > 1).count(), quantities.len(), 0.2);
+    assert_eq!(quantities.iter().max(), Some(&3));
 }

@@ -97,6 +97,23 @@ async fn production_sale_leaves_out_the_named_features() {
 }
 
 #[tokio::test]
+async fn round_trip_delays_clients_and_replication_through_a_failover() {
+    let report =
+        run_audited_scenario("failover --round-trip-us 10000 --rate 500 --duration 1").await;
+    assert!(report["round_trip_ms"]["p50"].as_f64() >= Some(10.0), "{report}");
+    assert!(report["latency_ms"]["write_cart"]["p50"].as_f64() >= Some(20.0), "{report}");
+}
+
+#[tokio::test]
+async fn hot_reads_conserve_stock_through_restocks_and_sell_outs() {
+    let report = run_audited_scenario("hot-reads --hot-row-count 12 --rate 500 --duration 2").await;
+    assert!(report["rejected_count"].as_u64() > Some(0), "{report}");
+    for name in ["view_cart", "checkout", "large_checkout", "restock"] {
+        assert!(report["latency_ms"][name].is_object(), "{name} in {report}");
+    }
+}
+
+#[tokio::test]
 async fn hot_rows_sell_out_exactly_in_both_styles() {
     for style in ["one-shot", "interactive"] {
         let arguments = format!("hot-rows --sell-out --style {style} --rate 1000 --duration 1");

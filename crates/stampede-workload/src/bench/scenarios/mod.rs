@@ -33,7 +33,7 @@ pub(super) fn get_default_rate(scenario: Scenario) -> u64 {
         Scenario::SaleStart => 200_000,
         Scenario::Migration => 30_000,
         Scenario::Baskets => 200,
-        Scenario::Faults => 2000,
+        Scenario::Faults | Scenario::HotReads => 2000,
     }
 }
 
@@ -57,6 +57,7 @@ pub(super) async fn run_scenario(
             steady::run_flash_sale(bench, rate, duration).await
         }
         Scenario::HotRows => steady::run_hot_rows(bench, rate, duration).await,
+        Scenario::HotReads => steady::run_hot_reads(bench, rate, duration).await,
         Scenario::OrderLifecycle => steady::run_order_lifecycle(bench, rate, duration).await,
         Scenario::SaleStart => sale_start::run_sale_start(bench, rate, duration).await,
         Scenario::Migration => migration::run_migration(bench, rate).await,

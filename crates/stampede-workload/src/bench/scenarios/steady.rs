@@ -1,12 +1,19 @@
-//! `flash-sale`, `production-sale`, `hot-rows` and `order-lifecycle`: a constant rate and no faults.
+//! `flash-sale`, `production-sale`, `hot-rows`, `hot-reads` and `order-lifecycle`: a constant rate and no faults.
 
 use std::time::Duration;
 
 use crate::bench::options::Step;
-use crate::bench::{Bench, RunResult};
+use crate::bench::{Bench, Bound, RunResult};
 use crate::error::BenchError;
-use crate::sale::{DataSet, LifecycleWorkload, OrderLog, SaleMix};
+use crate::sale::{
+    DataSet, Feature, HotReadMix, LifecycleWorkload, Mix, OrderLog, SaleFeatures, SaleMix,
+    SaleWorkload,
+};
 use crate::session::Workload;
+
+const DEFAULT_HOT_ROW_COUNT: u32 = 50;
+/// The initial units of each item of `hot-reads`.
+const HOT_READ_STOCK: i64 = 20;
 
 pub(super) async fn run_flash_sale(
     bench: &Bench<'_>,
@@ -24,8 +31,10 @@ pub(super) async fn run_hot_rows(
     duration: Duration,
 ) -> Result<RunResult, BenchError> {
     let (generator, scenario) = (&bench.options.generator, &bench.options.scenario);
-    let mut data_set =
-        DataSet { item_count: scenario.hot_row_count, ..bench.create_data_set("hot") };
+    let mut data_set = DataSet {
+        item_count: scenario.hot_row_count.unwrap_or(DEFAULT_HOT_ROW_COUNT),
+        ..bench.create_data_set("hot")
+    };
     if scenario.sell_out {
         let checkouts_per_s = rate as f64 * f64::from(SaleMix::CHECKOUT_PERCENT) / 100.0;
         let selling_time = generator.get_warm_up() + duration / 2;
@@ -36,6 +45,32 @@ pub(super) async fn run_hot_rows(
     let mut mix = bench.create_mix(&data_set);
     mix.set_zipf_exponent(generator.zipf.unwrap_or(0.0));
     run_steps(bench, &data_set, bench.prepare_workloads(&data_set, mix), rate, duration).await
+}
+
+pub(super) async fn run_hot_reads(
+    bench: &Bench<'_>,
+    rate: u64,
+    duration: Duration,
+) -> Result<RunResult, BenchError> {
+    let (item_count, style) = (
+        bench.options.scenario.hot_row_count.unwrap_or(HotReadMix::MAX_BASKET_SIZE),
+        bench.options.scenario.style,
+    );
+    let data_set =
+        DataSet { item_count, initial_stock: HOT_READ_STOCK, ..bench.create_data_set("hot") };
+    let features = SaleFeatures {
+        mix: Mix::Production,
+        without: vec![Feature::PriceCheck],
+        ..SaleFeatures::default()
+    };
+    let create_workload = || {
+        let mix = HotReadMix { item_count, shopper_count: data_set.shopper_count };
+        SaleWorkload::with_features(&data_set, style, mix, &features)
+    };
+    let mut result = run_steps(bench, &data_set, create_workload, rate, duration).await?;
+    // A sold-out item may have been restocked since.
+    result.ledger.sold_out_items.clear();
+    Ok(RunResult { bound: Bound::HotReads, ..result })
 }
 
 pub(super) async fn run_order_lifecycle(
