@@ -2,36 +2,56 @@
 
 use std::fmt;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
+use stampede_credentials::{
+    CA_FILE, CERTIFICATE_FILE, Credentials, KEY_FILE, generate_credentials,
+};
+use stampede_protocol::handshake::Durability;
 use stampede_protocol::limits::REPLICA_COUNT;
+use stampede_workload::bench::options::BenchOptions;
 use stampede_workload::load::cpu::read_process_cpu_time;
+use stampede_workload::sale::Feature;
 use tempfile::TempDir;
 
-use crate::resp::Pipeline;
+use crate::resp::{Endpoint, Pipeline};
 
 const SLOT_COUNT: usize = 16_384;
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// No persistence, like Stampede's memory durability. A busy replica is never disconnected, and a
-/// stock row keeps the compact hash encoding.
-const SERVER_ARGUMENTS: &str = "--bind 127.0.0.1 --cluster-enabled yes --appendonly no \
+/// A busy replica is never disconnected, and a stock row keeps the compact hash encoding.
+const SERVER_ARGUMENTS: &str = "--bind 127.0.0.1 --cluster-enabled yes \
     --cluster-node-timeout 60000 --cluster-ping-interval 500 \
     --repl-diskless-sync-delay 0 --repl-backlog-size 64mb \
     --client-output-buffer-limit replica 0 0 0 --hash-max-listpack-value 128 \
     --latency-tracking no";
 
-/// The guarded decrement. It returns 1 if it took a unit.
+/// Every copy syncs before it acknowledges. No rewrite of the log interrupts a run.
+const DISK_ARGUMENTS: &str =
+    "--appendonly yes --appendfsync always --auto-aof-rewrite-percentage 0";
+/// At the default of 10, one cycle of expiry can block a shard for 25 ms.
+const EXPIRY_ARGUMENTS: &str = "--hz 100";
+
+/// The guarded decrements, which return 1 if they took their units. That of the production mix also
+/// tests the price and appends to the shard's stream, unless those arguments are empty.
 const FUNCTION_LIBRARY: &str = "#!lua name=shop
 server.register_function('take', function(keys)
   if tonumber(server.call('HGET', keys[1], 'available')) < 1 then return 0 end
   server.call('HINCRBY', keys[1], 'available', '-1')
   return 1
-end)";
+end)
+server.register_function{function_name='buy', flags={'allow-cross-slot-keys'}, callback=function(keys, arguments)
+  local quantity, price, stream, order = unpack(arguments)
+  local row = server.call('HMGET', keys[1], 'available', 'cents')
+  if tonumber(row[1]) < tonumber(quantity) or (price ~= '' and price ~= row[2]) then return 0 end
+  local count = server.call('HINCRBY', keys[1], 'available', '-' .. quantity)
+  if stream ~= '' then server.call('XADD', stream, '*', 'order', order, 'key', keys[1], 'value', count) end
+  return 1
+end}";
 
 /// The settings that trade Valkey's throughput against its latency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +59,7 @@ pub struct Tuning {
     pub shard_count: usize,
     /// The threads of each primary, the main thread included.
     pub io_thread_count: usize,
-    /// The write batches that one generator thread has in flight to one shard.
+    /// The write batches that one client has in flight to one shard.
     pub batch_count: usize,
 }
 
@@ -74,7 +94,7 @@ pub fn locate_shard(key: &[u8], shard_count: usize) -> usize {
 
 struct Node {
     process: Child,
-    address: SocketAddr,
+    endpoint: Endpoint,
     bus_port: u16,
 }
 
@@ -90,20 +110,29 @@ pub struct ValkeyCluster {
     /// Each shard's primary, followed by its replicas.
     nodes: Vec<Node>,
     directory: TempDir,
+    credentials: Option<Credentials>,
 }
 
 impl ValkeyCluster {
     /// Starts the servers, which inherit the CPUs of the calling thread, and waits until they serve.
-    pub fn start(executable: &Path, tuning: Tuning) -> io::Result<Self> {
-        let mut cluster = Self { nodes: Vec::new(), directory: TempDir::with_prefix("valkey-")? };
+    pub fn start(executable: &Path, tuning: Tuning, options: &BenchOptions) -> io::Result<Self> {
+        let parent = options.local.dir.clone().unwrap_or_else(std::env::temp_dir);
+        let directory = TempDir::with_prefix_in("valkey-", parent)?;
+        let create_credentials = || {
+            generate_credentials(directory.path(), &[])?;
+            Credentials::load(directory.path())
+        };
+        let credentials =
+            options.local.tls.then(create_credentials).transpose().map_err(io::Error::other)?;
+        let mut cluster = Self { nodes: Vec::new(), directory, credentials };
         let node_count = tuning.shard_count * REPLICA_COUNT;
         let ports = find_free_ports(2 * node_count)?;
         for (index, ports) in ports.chunks(2).enumerate() {
             let io_thread_count =
                 if index % REPLICA_COUNT == 0 { tuning.io_thread_count } else { 1 };
-            cluster.spawn_node(executable, ports[0], ports[1], io_thread_count)?;
+            cluster.spawn_node(executable, options, ports[0], ports[1], io_thread_count)?;
         }
-        let connect = |node: &Node| retry_until_success(|| Pipeline::connect(node.address));
+        let connect = |node: &Node| retry_until_success(|| Pipeline::connect(&node.endpoint));
         let mut connections = cluster.nodes.iter().map(connect).collect::<io::Result<Vec<_>>>()?;
         // Each node takes its slots, then meets all earlier ones, because gossip alone takes many seconds.
         for (index, connection) in connections.iter_mut().enumerate() {
@@ -114,7 +143,8 @@ impl ValkeyCluster {
                 let (first, last) = (compute_slot(index), compute_slot(index + REPLICA_COUNT) - 1);
                 connection.call(&format!("CLUSTER ADDSLOTSRANGE {first} {last}"))?;
             }
-            for Node { address, bus_port, .. } in &cluster.nodes[..index] {
+            for Node { endpoint: Endpoint { address, .. }, bus_port, .. } in &cluster.nodes[..index]
+            {
                 connection.call(&format!(
                     "CLUSTER MEET {} {} {bus_port}",
                     address.ip(),
@@ -142,26 +172,42 @@ impl ValkeyCluster {
     fn spawn_node(
         &mut self,
         executable: &Path,
+        options: &BenchOptions,
         port: u16,
         bus_port: u16,
         io_thread_count: usize,
     ) -> io::Result<()> {
-        let arguments = format!(
-            "{SERVER_ARGUMENTS} --port {port} --cluster-port {bus_port} --io-threads {io_thread_count} \
+        let mut arguments = format!(
+            "{SERVER_ARGUMENTS} --cluster-port {bus_port} --io-threads {io_thread_count} \
              --cluster-config-file {port}.conf --dbfilename {port}.rdb"
         );
+        arguments += &match self.credentials {
+            Some(_) => format!(
+                " --port 0 --tls-port {port} --tls-cluster yes --tls-replication yes --tls-auth-clients no \
+                 --tls-cert-file {CERTIFICATE_FILE} --tls-key-file {KEY_FILE} --tls-ca-cert-file {CA_FILE}"
+            ),
+            None => format!(" --port {port}"),
+        };
+        if options.local.durability == Durability::Disk {
+            arguments += &format!(" {DISK_ARGUMENTS} --appenddirname {port}");
+        }
+        if options.generator.features.has_feature(Feature::Expiry) {
+            arguments += &format!(" {EXPIRY_ARGUMENTS}");
+        }
         let mut command = Command::new(executable);
         command.args(arguments.split(' ')).args(["--save", "", "--dir"]).arg(self.directory.path());
         let process = command.stdout(Stdio::null()).spawn().map_err(|error| {
             io::Error::new(error.kind(), format!("cannot run {}: {error}", executable.display()))
         })?;
-        self.nodes.push(Node { process, address: (Ipv4Addr::LOCALHOST, port).into(), bus_port });
+        let tls = self.credentials.as_ref().map(Credentials::get_client_tls_config);
+        let endpoint = Endpoint { address: (Ipv4Addr::LOCALHOST, port).into(), tls };
+        self.nodes.push(Node { process, endpoint, bus_port });
         Ok(())
     }
 
-    /// Returns the address of each shard's primary.
-    pub fn get_primaries(&self) -> Vec<SocketAddr> {
-        self.nodes.iter().step_by(REPLICA_COUNT).map(|node| node.address).collect()
+    /// Returns each shard's primary.
+    pub fn get_primaries(&self) -> Vec<Endpoint> {
+        self.nodes.iter().step_by(REPLICA_COUNT).map(|node| node.endpoint.clone()).collect()
     }
 
     /// Returns the CPU time of all threads of all primaries and replicas.

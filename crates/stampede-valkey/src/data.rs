@@ -4,24 +4,24 @@
 //! order is a string whose key has the shopper's key as its hash tag.
 
 use std::io;
-use std::net::SocketAddr;
 
 use stampede_protocol::RowRef;
 use stampede_workload::bench::options::GeneratorOptions;
 use stampede_workload::sale::rows::{
-    AVAILABLE_FIELD, RowBuilder, decode_order_items, format_item_key, format_shopper_key,
+    AVAILABLE_FIELD, PRICE_FIELD, RowBuilder, compute_price, decode_order_items, format_item_key,
+    format_shopper_key, parse_shopper_key,
 };
 use stampede_workload::sale::{Inventory, OrderId, ShopperId, UNLIMITED_STOCK};
 
 use crate::cluster::locate_shard;
-use crate::resp::{Pipeline, parse_integer};
+use crate::resp::{Endpoint, Pipeline, parse_integer};
 
-const BATCH_LENGTH: usize = 2000;
+pub const BATCH_LENGTH: usize = 2000;
 const ORDER_ID_BYTES: usize = 16;
 
 /// One primary, and the part of the data set that it holds.
 pub struct Shard {
-    pub address: SocketAddr,
+    pub endpoint: Endpoint,
     pub index: usize,
     pub count: usize,
 }
@@ -35,8 +35,8 @@ pub fn format_order_key(key: &mut Vec<u8>, shopper_key: &[u8], id: OrderId) {
 
 fn parse_order_key(key: &[u8]) -> Option<(ShopperId, OrderId)> {
     let (tag, id) = key.split_last_chunk::<ORDER_ID_BYTES>()?;
-    let shopper = parse_integer(tag.strip_prefix(b"{shopper-")?.strip_suffix(b"}")?)?;
-    Some((shopper.try_into().ok()?, OrderId::from_bytes(id)?))
+    let shopper = parse_shopper_key(tag.strip_prefix(b"{")?.strip_suffix(b"}")?)?;
+    Some((shopper, OrderId::from_bytes(id)?))
 }
 
 impl Shard {
@@ -47,14 +47,23 @@ impl Shard {
 
     /// Writes the stock and the carts, and waits until both replicas have them.
     pub fn load_rows(&self, options: &GeneratorOptions) -> io::Result<()> {
-        let (mut pipeline, mut rows) = (Pipeline::connect(self.address)?, RowBuilder::default());
+        let (mut pipeline, mut rows) = (Pipeline::connect(&self.endpoint)?, RowBuilder::default());
         let available_count = UNLIMITED_STOCK.to_string();
         for items in self.select_ids(options.stock_rows, format_item_key).chunks(BATCH_LENGTH) {
             for &item in items {
                 let text =
                     rows.build_stock(item, UNLIMITED_STOCK).get_str("text").unwrap_or_default();
-                let item_text = item.to_string();
-                let fields = [AVAILABLE_FIELD, &available_count, "item", &item_text, "text", text];
+                let (item_text, price) = (item.to_string(), compute_price(item).to_string());
+                let fields = [
+                    AVAILABLE_FIELD,
+                    &available_count,
+                    "item",
+                    &item_text,
+                    PRICE_FIELD,
+                    &price,
+                    "text",
+                    text,
+                ];
                 let key = format_item_key(item);
                 pipeline.push(&[&[b"HSET", &key[..]][..], &fields.map(str::as_bytes)].concat());
             }
@@ -73,7 +82,7 @@ impl Shard {
     /// Reads the stock and the orders, while nothing writes them.
     pub fn read_inventory(&self, options: &GeneratorOptions) -> io::Result<Inventory> {
         let (mut pipeline, mut inventory) =
-            (Pipeline::connect(self.address)?, Inventory::default());
+            (Pipeline::connect(&self.endpoint)?, Inventory::default());
         for items in self.select_ids(options.stock_rows, format_item_key).chunks(BATCH_LENGTH) {
             for &item in items {
                 pipeline.push(&[b"HGET", &format_item_key(item), AVAILABLE_FIELD.as_bytes()]);

@@ -1,8 +1,10 @@
-//! Runs `flash-sale` alternately on Stampede and on Valkey Cluster, on the same CPUs, with the same
+//! Runs a sale alternately on Stampede and on Valkey Cluster, on the same CPUs, with the same
 //! generator, the same search for the highest rate and the same audit.
 
 mod cluster;
+mod connection;
 mod data;
+mod feeds;
 mod resp;
 mod session;
 mod trial;
@@ -11,6 +13,7 @@ use std::path::PathBuf;
 
 use anyhow::{bail, ensure};
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use stampede_workload::bench::options::{
     BenchOptions, GeneratorOptions, LocalClusterOptions, Scenario,
@@ -29,10 +32,11 @@ const STAMPEDE: &str = "Stampede";
 /// Without `--rate`, the search starts at this rate per server CPU.
 const INITIAL_RATE_PER_CPU: u64 = 20_000;
 
-/// Runs flash-sale on Stampede and on Valkey Cluster. Both get the CPUs of Stampede's servers.
+/// Runs flash-sale, or with --mix production production-sale, on Stampede and on Valkey Cluster.
+/// Both get the CPUs of Stampede's servers.
 /// Without --rate, it searches for the highest rate of each within the latency bound.
 #[derive(Parser)]
-#[command(mut_arg("durability", |argument| argument.default_value("memory")))]
+#[command(mut_arg("durability", |argument| argument.default_value("memory").default_value_if("mix", "production", "disk")))]
 struct Arguments {
     /// The valkey-server binary, version 8 or later
     #[arg(long, env = "VALKEY_SERVER", default_value = "valkey-server")]
@@ -41,7 +45,7 @@ struct Arguments {
     #[arg(long)]
     stampede: Option<PathBuf>,
     /// Valkey configurations to try: shards, threads per primary, and write batches in flight per
-    /// generator thread and shard. Later rounds repeat only the fastest [default: by CPU count]
+    /// client and shard. Later rounds repeat only the fastest [default: by CPU count]
     #[arg(long, value_name = "SHARDSxTHREADSxBATCHES", value_delimiter = ',')]
     valkey: Vec<Tuning>,
     /// Run only Valkey, to tune it
@@ -65,6 +69,9 @@ type NamedReport = (String, Report);
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
+    ensure!(arguments.local.round_trip_us.is_none(), "--round-trip-us does not apply to Valkey");
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let mut termination = signal(SignalKind::terminate())?;
     let reports = tokio::select! {
         reports = run_rounds(&arguments) => reports?,
@@ -91,6 +98,12 @@ async fn run_rounds(arguments: &Arguments) -> anyhow::Result<Vec<NamedReport>> {
     let rate = *generator.rate.get_or_insert(INITIAL_RATE_PER_CPU * cpu_count as u64);
     let options =
         BenchOptions { generator, local: arguments.local.clone(), ..BenchOptions::default() };
+    let scenario = if options.generator.features.is_production() {
+        Scenario::ProductionSale
+    } else {
+        Scenario::FlashSale
+    };
+    let options = options.add_implied_options(scenario);
     let sibling = std::env::current_exe()?.with_file_name("stampede");
     let source = ClusterSource::Executable(arguments.stampede.clone().unwrap_or(sibling));
     let mut tunings = arguments.valkey.clone();
@@ -102,14 +115,15 @@ async fn run_rounds(arguments: &Arguments) -> anyhow::Result<Vec<NamedReport>> {
     for round in 1..=arguments.rounds {
         if !arguments.valkey_only {
             eprintln!("round {round}: {STAMPEDE}");
-            let result = run_benchmark(Scenario::FlashSale, &options, &source, &progress).await?;
+            let result = run_benchmark(scenario, &options, &source, &progress).await?;
             reports.push((STAMPEDE.to_owned(), Report::new(&result)));
         }
         let mut scores = Vec::new();
         for tuning in tunings {
             eprintln!("round {round}: Valkey {tuning}");
-            let (executable, options) = (&arguments.valkey_server, &options.generator);
-            let bench = ValkeyBench { executable, tuning, options, cpu_plan: &cpu_plan };
+            let (executable, cpu_plan) = (&arguments.valkey_server, &cpu_plan);
+            let bench = ValkeyBench { executable, scenario, tuning, options: &options, cpu_plan };
+            let options = &options.generator;
             let run_trial = async |rate, duration| bench.run_trial(rate, duration).await;
             let result = match options.find_max {
                 true => find_max_rate(rate, options.duration, &progress, run_trial).await,

@@ -2,6 +2,10 @@
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+
+use rustls::{ClientConfig, ClientConnection, StreamOwned};
+use stampede_credentials::get_tls_server_name;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -84,20 +88,19 @@ impl ReplyReader {
         Self { buffer: vec![0; READ_BUFFER_BYTES], filled_length: 0 }
     }
 
-    /// Reads once, and passes on each complete reply. Returns whether the read filled the buffer.
+    /// Calls `read_input` once, and passes on each complete reply.
     pub fn read_replies(
         &mut self,
-        stream: &mut impl Read,
+        read_input: impl FnOnce(&mut [u8]) -> io::Result<usize>,
         mut handle_reply: impl FnMut(Reply),
-    ) -> io::Result<bool> {
+    ) -> io::Result<()> {
         if self.filled_length == self.buffer.len() {
             self.buffer.resize(2 * self.filled_length, 0);
         }
-        self.filled_length += match stream.read(&mut self.buffer[self.filled_length..])? {
+        self.filled_length += match read_input(&mut self.buffer[self.filled_length..])? {
             0 => return Err(io::Error::other("Valkey closed the connection")),
             length => length,
         };
-        let is_full = self.filled_length == self.buffer.len();
         let mut input = &self.buffer[..self.filled_length];
         let mut parsed_length = 0;
         while let Some(reply) = Reply::parse(&mut input)? {
@@ -106,22 +109,40 @@ impl ReplyReader {
         }
         self.buffer.copy_within(parsed_length..self.filled_length, 0);
         self.filled_length -= parsed_length;
-        Ok(is_full)
+        Ok(())
     }
 }
 
-/// A blocking connection for setup, the load and the audit.
+/// How to reach one server.
+#[derive(Clone)]
+pub struct Endpoint {
+    pub address: SocketAddr,
+    pub tls: Option<Arc<ClientConfig>>,
+}
+
+trait ByteStream: Read + Write {}
+
+impl<T: Read + Write> ByteStream for T {}
+
+/// A blocking connection for setup, the load, the feeds and the audit.
 pub struct Pipeline {
-    stream: TcpStream,
+    stream: Box<dyn ByteStream>,
     reader: ReplyReader,
     output: Vec<u8>,
     queued_count: usize,
 }
 
 impl Pipeline {
-    pub fn connect(address: SocketAddr) -> io::Result<Self> {
-        let stream = TcpStream::connect(address)?;
-        stream.set_nodelay(true)?;
+    pub fn connect(endpoint: &Endpoint) -> io::Result<Self> {
+        let socket = TcpStream::connect(endpoint.address)?;
+        socket.set_nodelay(true)?;
+        let stream: Box<dyn ByteStream> = match &endpoint.tls {
+            Some(config) => {
+                let session = ClientConnection::new(config.clone(), get_tls_server_name());
+                Box::new(StreamOwned::new(session.map_err(io::Error::other)?, socket))
+            }
+            None => Box::new(socket),
+        };
         Ok(Self { stream, reader: ReplyReader::new(), output: Vec::new(), queued_count: 0 })
     }
 
@@ -136,7 +157,8 @@ impl Pipeline {
         self.stream.write_all(&self.output)?;
         self.output.clear();
         while self.queued_count > 0 {
-            self.reader.read_replies(&mut self.stream, |reply| {
+            let read_input = |buffer: &mut [u8]| self.stream.read(buffer);
+            self.reader.read_replies(read_input, |reply| {
                 self.queued_count -= 1;
                 handle_reply(reply);
             })?;
@@ -168,7 +190,10 @@ mod tests {
             let (mut reader, mut expected) = (ReplyReader::new(), expected.iter());
             for mut part in [&bytes[..split], &bytes[split..]] {
                 reader
-                    .read_replies(&mut part, |reply| assert_eq!(Some(&reply), expected.next()))
+                    .read_replies(
+                        |buffer| part.read(buffer),
+                        |reply| assert_eq!(Some(&reply), expected.next()),
+                    )
                     .unwrap();
             }
             assert_eq!(expected.next(), None);
