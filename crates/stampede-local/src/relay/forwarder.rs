@@ -185,7 +185,7 @@ impl Forwarder {
         let now = Instant::now();
         first.deliver_input(&second.stream, now);
         second.deliver_input(&first.stream, now);
-        let due_time = now + self.delay;
+        let due_time = Instant::now() + self.delay;
         if first.read_input(&mut self.buffer, due_time)
             | second.read_input(&mut self.buffer, due_time)
         {
