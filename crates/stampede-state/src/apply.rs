@@ -117,6 +117,7 @@ impl<'a, 'input> Batch<'a, 'input> {
                 space => self.add_write(record, index, space, mutation.group, mutation.sort_key),
             },
             LogRecord::Access(access) => self.add_access(access, index),
+            LogRecord::Timestamp(timestamp) => self.stores.apply_timestamp(timestamp),
             LogRecord::Outcome(outcome) => {
                 self.add_write(record, index, Space::Outcomes, outcome.group, &[])
             }

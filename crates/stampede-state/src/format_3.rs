@@ -7,6 +7,7 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::time::CommitTimestamp;
 
 use crate::intent::{Decision, Intent, IntentBody, IntentHeader};
 use crate::pending::PendingTable;
@@ -32,7 +33,12 @@ pub(crate) fn apply_keyed_item(
         let attempt = AttemptId { issuer, number };
         if let Some(value) = mutation.value {
             let StoredPrepare { order, operations, .. } = decode(value).ok()?;
-            let header = IntentHeader { home, attempt, order: u64::from_le_bytes(order) };
+            let header = IntentHeader {
+                home,
+                attempt,
+                order: u64::from_le_bytes(order),
+                vote: CommitTimestamp::ZERO,
+            };
             Intent { header, body: IntentBody::Operations(operations) }.write(&mut payload);
         }
         table.iterate().find(|(_, other)| {
@@ -44,7 +50,8 @@ pub(crate) fn apply_keyed_item(
         let (issuer, number) = decode(mutation.group).ok()?;
         let attempt = AttemptId { issuer, number };
         if let Some(value) = mutation.value {
-            Decision { attempt, intents: decode(value).ok()? }.write(&mut payload);
+            Decision { attempt, timestamp: CommitTimestamp::UNDATED, intents: decode(value).ok()? }
+                .write(&mut payload);
         }
         table.iterate().find(|(_, other)| {
             Decision::decode(other).is_some_and(|other| other.attempt == attempt)

@@ -15,6 +15,7 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::split_group;
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
+use stampede_protocol::time::CommitTimestamp;
 
 use crate::cursor::StateCursor;
 use crate::log_record::LogRecord;
@@ -56,7 +57,9 @@ impl ImageReader {
             .iterate_at(commit_index)
             .map(|(index, payload)| (index, LogRecord::Decision(payload)));
         let (mut chunks, mut bytes) = (VecDeque::new(), Vec::new());
-        for (index, record) in intents.chain(decisions) {
+        let timestamp = (state.get_max_timestamp() > CommitTimestamp::ZERO)
+            .then(|| (commit_index, LogRecord::Timestamp(state.get_max_timestamp())));
+        for (index, record) in intents.chain(decisions).chain(timestamp) {
             bytes.clear();
             record.write(&mut bytes);
             write_image_changes(index, &bytes, get_open_chunk(&mut chunks, chunk_bytes));

@@ -1,16 +1,26 @@
 //! The replicated records of two-phase commit: a participant's intent and a home's decision.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_store::Key;
 use zerocopy::little_endian::{U16, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::AccessRecord;
+
+/// The bit of the first byte of an intent that says that a vote precedes the body. Formats without
+/// timestamps never set it.
+const VOTE_FLAG: u8 = 0x80;
+/// Takes the position of a participant in a decision, and precedes its timestamp. Formats without
+/// timestamps lack both.
+const TIMESTAMP_MARK: PartitionId = PartitionId::NONE;
 
 /// The locks and the pending writes of one attempt in one participant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +40,8 @@ pub struct IntentHeader {
     pub attempt: AttemptId,
     /// The position of the transaction in wait queues.
     pub order: u64,
+    /// The participant's clock when it admitted the intent. The commit timestamp is higher (R24).
+    pub vote: CommitTimestamp,
 }
 
 /// What an intent locks and writes.
@@ -43,8 +55,8 @@ pub enum IntentBody<'a> {
 }
 
 impl<'a> Intent<'a> {
-    /// Appends the encoding to `output`. Its first byte is twice the offset of the body, plus 1 if that
-    /// holds operations. The body comes last, so the caller may extend it.
+    /// Appends the encoding to `output`. Its first byte is twice the offset of the vote, plus 128, plus 1
+    /// if the body holds operations. The body follows the vote and comes last, so the caller may extend it.
     #[inline(always)]
     pub fn write(&self, output: &mut Vec<u8>) {
         self.write_with_id(output, None);
@@ -55,14 +67,15 @@ impl<'a> Intent<'a> {
     pub fn write_with_id(&self, output: &mut Vec<u8>, id: Option<&TransactionId>) {
         let (IntentBody::Accesses(body) | IntentBody::Operations(body)) = self.body;
         let has_operations = matches!(self.body, IntentBody::Operations(_));
-        let IntentHeader { home, attempt, order } = self.header;
+        let IntentHeader { home, attempt, order, vote } = self.header;
         let start = output.len();
         output.extend_from_slice(
             FixedFields { format: 0, home: home.0.into(), order: order.into() }.as_bytes(),
         );
         write_attempt(output, attempt);
         id.inspect(|id| encode(output, id));
-        output[start] = ((output.len() - start) as u8) << 1 | u8::from(has_operations);
+        output[start] = VOTE_FLAG | ((output.len() - start) as u8) << 1 | u8::from(has_operations);
+        output.extend_from_slice(&vote.0.to_le_bytes());
         append_bytes(output, body);
     }
 
@@ -71,14 +84,22 @@ impl<'a> Intent<'a> {
         let (FixedFields { format, home, order }, mut varints) =
             FixedFields::read_from_prefix(bytes).ok()?;
         let attempt = read_attempt(&mut varints)?;
-        let header = IntentHeader { home: PartitionId(home.get()), attempt, order: order.get() };
+        let vote_range = locate_vote(format);
+        let vote = U64::read_from_bytes(bytes.get(vote_range.clone())?).map_or(0, U64::get);
+        let header = IntentHeader {
+            home: PartitionId(home.get()),
+            attempt,
+            order: order.get(),
+            vote: CommitTimestamp(vote),
+        };
         let to_body = if format & 1 == 0 { IntentBody::Accesses } else { IntentBody::Operations };
-        Some(Self { header, body: to_body(bytes.get(usize::from(format >> 1)..)?) })
+        Some(Self { header, body: to_body(bytes.get(vote_range.end..)?) })
     }
 
     /// Returns the id that [`Self::write_with_id`] has put in `bytes`, if any.
     pub fn decode_transaction_id(bytes: &[u8]) -> Option<TransactionId> {
-        let mut varints = bytes.get(size_of::<FixedFields>()..usize::from(bytes.first()? >> 1))?;
+        let mut varints =
+            bytes.get(size_of::<FixedFields>()..locate_vote(*bytes.first()?).start)?;
         read_attempt(&mut varints)?;
         decode(varints).ok()
     }
@@ -101,8 +122,15 @@ impl<'a> Intent<'a> {
     #[inline(always)]
     pub fn decode_accesses(bytes: &'a [u8]) -> &'a [u8] {
         let format = bytes.first().filter(|&format| format & 1 == 0);
-        format.and_then(|format| bytes.get(usize::from(format >> 1)..)).unwrap_or_default()
+        format.and_then(|&format| bytes.get(locate_vote(format).end..)).unwrap_or_default()
     }
+}
+
+/// Returns the bytes of the vote in an intent whose first byte is `format`. The body follows them.
+#[inline(always)]
+fn locate_vote(format: u8) -> Range<usize> {
+    let start = usize::from((format & !VOTE_FLAG) >> 1);
+    start..start + usize::from(format & VOTE_FLAG != 0) * size_of::<u64>()
 }
 
 /// The start of an encoded intent. The attempt follows.
@@ -122,6 +150,8 @@ pub type IntentList = SmallVec<[(PartitionId, LogIndex); 2]>;
 pub struct Decision {
     /// The attempt.
     pub attempt: AttemptId,
+    /// The commit timestamp (R24).
+    pub timestamp: CommitTimestamp,
     /// The intents that commit.
     pub intents: IntentList,
 }
@@ -131,6 +161,8 @@ impl Decision {
     #[inline(always)]
     pub fn write(&self, output: &mut Vec<u8>) {
         write_attempt(output, self.attempt);
+        output.extend_from_slice(&TIMESTAMP_MARK.0.to_le_bytes());
+        output.extend_from_slice(&self.timestamp.0.to_le_bytes());
         for &(participant, intent_index) in &self.intents {
             output.extend_from_slice(&participant.0.to_le_bytes());
             write_varint(output, intent_index);
@@ -139,7 +171,13 @@ impl Decision {
 
     /// Returns `None` if `bytes` are malformed.
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
-        let mut decision = Self { attempt: read_attempt(&mut bytes)?, intents: IntentList::new() };
+        let (attempt, mut timestamp) = (read_attempt(&mut bytes)?, CommitTimestamp::UNDATED);
+        if let Some(remainder) = bytes.strip_prefix(&TIMESTAMP_MARK.0.to_le_bytes()) {
+            let number;
+            (number, bytes) = U64::read_from_prefix(remainder).ok()?;
+            timestamp = CommitTimestamp(number.get());
+        }
+        let mut decision = Self { attempt, timestamp, intents: IntentList::new() };
         while let Some((participant, remainder)) = bytes.split_first_chunk() {
             bytes = remainder;
             let participant = PartitionId(u16::from_le_bytes(*participant));

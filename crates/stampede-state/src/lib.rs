@@ -31,6 +31,7 @@ use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 use stampede_store::{Key, Record, Store};
 
@@ -97,6 +98,20 @@ impl PartitionState {
     #[inline]
     pub fn get_decisions(&self) -> &PendingTable {
         &self.decisions
+    }
+
+    /// Returns at least the timestamp of every entry that the state includes.
+    #[inline]
+    pub fn get_max_timestamp(&self) -> CommitTimestamp {
+        self.stores.max_timestamp
+    }
+
+    /// Returns the lowest vote of the intents that write. Each of them commits above its vote.
+    pub fn find_lowest_vote(&self) -> Option<CommitTimestamp> {
+        let payloads = self.intents.iterate().map(|(_, payload)| payload);
+        let is_writing = |payload: &&[u8]| Intent::iterate_written_keys(payload).next().is_some();
+        // Votes ascend with the log.
+        Some(Intent::decode({ payloads }.find(is_writing)?)?.header.vote)
     }
 
     /// Returns the recorded outcome of `id`.

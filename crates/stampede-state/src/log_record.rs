@@ -2,12 +2,13 @@
 
 use stampede_protocol::encoding::{read_varint, write_varint};
 use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::time::CommitTimestamp;
 
 use crate::access::{AccessKind, AccessRecord};
 use crate::outcome::OutcomeRecord;
 use crate::tag::{
-    ABORT_CODE, COMMIT_CODE, COMPLETION_CODE, DECISION_CODE, INTENT_CODE, OUTCOME_CODE, from_tag,
-    to_tag,
+    ABORT_CODE, COMMIT_CODE, COMPLETION_CODE, DECISION_CODE, INTENT_CODE, OUTCOME_CODE,
+    TIMESTAMP_CODE, from_tag, to_tag,
 };
 
 /// One change to the replicated state.
@@ -32,6 +33,9 @@ pub enum LogRecord<'a> {
     Completion(u64),
     /// The outcome of one transaction id.
     Outcome(OutcomeRecord<'a>),
+    /// The commit timestamp of the changes to rows that follow it in the entry, if any do. Every later
+    /// primary issues only higher timestamps (R28).
+    Timestamp(CommitTimestamp),
 }
 
 impl<'a> LogRecord<'a> {
@@ -48,6 +52,11 @@ impl<'a> LogRecord<'a> {
             Self::Commit(distance) => write_reference(output, COMMIT_CODE, distance),
             Self::Abort(distance) => write_reference(output, ABORT_CODE, distance),
             Self::Completion(distance) => write_reference(output, COMPLETION_CODE, distance),
+            Self::Timestamp(timestamp) => {
+                let mut bytes = [to_tag(TIMESTAMP_CODE); 1 + size_of::<u64>()];
+                bytes[1..].copy_from_slice(&timestamp.0.to_le_bytes());
+                output.extend_from_slice(&bytes);
+            }
             Self::Outcome(outcome) => {
                 output.push(to_tag(OUTCOME_CODE));
                 outcome.write(output);
@@ -71,6 +80,10 @@ impl<'a> LogRecord<'a> {
             DECISION_CODE => read_payload(input).map(Self::Decision),
             COMPLETION_CODE => read_varint(input).map(Self::Completion),
             OUTCOME_CODE => OutcomeRecord::read(input).map(Self::Outcome),
+            TIMESTAMP_CODE => {
+                let bytes = input.split_off(..size_of::<u64>())?.try_into().ok()?;
+                Some(Self::Timestamp(CommitTimestamp(u64::from_le_bytes(bytes))))
+            }
             _ => None,
         }
     }
@@ -81,7 +94,7 @@ impl<'a> LogRecord<'a> {
             Self::Mutation(mutation) => mutation.space,
             Self::Access(_) => Space::Rows,
             Self::Intent(_) | Self::Commit(_) | Self::Abort(_) => Space::Intents,
-            Self::Decision(_) | Self::Completion(_) => Space::Decisions,
+            Self::Decision(_) | Self::Completion(_) | Self::Timestamp(_) => Space::Decisions,
             Self::Outcome(_) => Space::Outcomes,
         }
     }

@@ -6,6 +6,7 @@ use stampede_protocol::RowRef;
 use stampede_protocol::encoding::ShortBuffer;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::{GroupHash, Key, Record, Store};
 
@@ -49,6 +50,8 @@ pub(crate) struct Stores {
     pub overdue_ranges: RefCell<OverdueRanges>,
     /// No row has had a higher version.
     pub max_version: LogIndex,
+    /// No entry has had a higher timestamp. An undo does not lower it, so copies may differ in it.
+    pub max_timestamp: CommitTimestamp,
     /// The value of `max_version` when the newest pass of an image began.
     pub pass_start_version: Cell<LogIndex>,
     pub stores: [Store; STORE_SPACES.len()],
@@ -61,6 +64,7 @@ impl Stores {
             digest: None,
             overdue_ranges: RefCell::default(),
             max_version: 0,
+            max_timestamp: CommitTimestamp::ZERO,
             pass_start_version: Cell::new(0),
             stores: STORE_SPACES.map(|_| Store::new(hash_seed)),
             keys: KeyTable::default(),
@@ -70,6 +74,11 @@ impl Stores {
     #[inline(always)]
     pub fn get_store(&self, space: Space) -> &Store {
         &self.stores[get_store_index(space)]
+    }
+
+    #[inline(always)]
+    pub fn apply_timestamp(&mut self, timestamp: CommitTimestamp) {
+        self.max_timestamp = self.max_timestamp.max(timestamp);
     }
 
     /// Returns the hash of `group` in any of the stores.

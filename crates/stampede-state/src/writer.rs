@@ -2,6 +2,7 @@
 
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::time::CommitTimestamp;
 
 use crate::PartitionState;
 use crate::access::AccessRecord;
@@ -31,6 +32,13 @@ impl<'a> EntryWriter<'a> {
     ) -> Self {
         state.undo.reclaim_buffers(commit_index);
         Self { state, payload, index, commit_index }
+    }
+
+    /// Writes the commit timestamp of the changes that follow, or a reading of the clock.
+    #[inline]
+    pub fn write_timestamp(&mut self, timestamp: CommitTimestamp) {
+        LogRecord::Timestamp(timestamp).write(self.payload);
+        self.state.stores.apply_timestamp(timestamp);
     }
 
     /// Writes an after-image or a deletion to a store.
@@ -124,6 +132,7 @@ pub(crate) fn apply_inherited_record(
         LogRecord::Outcome(outcome) => {
             stores.apply_outcome(&outcome, stores.hash_group(outcome.group), index, undo);
         }
+        LogRecord::Timestamp(timestamp) => stores.apply_timestamp(timestamp),
         LogRecord::Intent(payload) => intents.insert_item(index, payload),
         LogRecord::Decision(payload) => decisions.insert_item(index, payload),
         LogRecord::Commit(distance) => {

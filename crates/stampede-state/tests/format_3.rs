@@ -3,6 +3,7 @@
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Decision, Intent, IntentBody, IntentHeader, PartitionState};
 
 const ATTEMPT: AttemptId = AttemptId { issuer: 2, number: 300 };
@@ -33,7 +34,12 @@ fn keyed_intent_is_converted_and_deleted() {
     let (mut state, value) = (PartitionState::new(1), Some(&b"\x04\0\0\0\0\0\0\0\0\x03abc"[..]));
     let mutation = Mutation { space: Space::Intents, group: INTENT_GROUP, sort_key: &[], value };
     apply_mutation(&mut state, 10, mutation);
-    let header = IntentHeader { home: PartitionId(5), attempt: ATTEMPT, order: 4 };
+    let header = IntentHeader {
+        home: PartitionId(5),
+        attempt: ATTEMPT,
+        order: 4,
+        vote: CommitTimestamp::ZERO,
+    };
     assert_eq!(
         state.get_intents().get_payload(10).and_then(Intent::decode),
         Some(Intent { header, body: IntentBody::Operations(b"abc") })

@@ -9,6 +9,7 @@ use stampede_protocol::Row;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::{
     AccessKind, AccessRecord, Decision, EntryWriter, ImageReader, Intent, IntentBody, IntentHeader,
@@ -97,6 +98,7 @@ impl Primary {
         for _ in 0..entry_count {
             let (index, accesses) = (self.history.len() as LogIndex, self.draw_accesses());
             let attempt = AttemptId { issuer: 1, number: index };
+            let timestamp = CommitTimestamp(index);
             let [intent_index, decision_index] =
                 [self.state.get_intents(), self.state.get_decisions()]
                     .map(|table| table.iterate().map(|(index, _)| index).choose(&mut self.rng));
@@ -108,13 +110,19 @@ impl Primary {
                 (3..5, _, Some(decision_index)) => writer.complete_decision(decision_index),
                 (5..7, ..) => {
                     let id = format!("1-2-3-{}", self.rng.random_range(0..40)).parse().unwrap();
+                    writer.write_timestamp(timestamp);
                     writer.write_outcome(id, Outcome::Committed);
                     writer.write_accesses(|output| output.extend(&accesses));
                     let intents = [(PartitionId(1), index)].into_iter().collect();
-                    writer.write_decision(&Decision { attempt, intents });
+                    writer.write_decision(&Decision { attempt, timestamp, intents });
                 }
                 _ => {
-                    let header = IntentHeader { home: PartitionId(2), attempt, order: index };
+                    let header = IntentHeader {
+                        home: PartitionId(2),
+                        attempt,
+                        order: index,
+                        vote: timestamp,
+                    };
                     let intent = Intent { header, body: IntentBody::Accesses(&accesses) };
                     writer.write_intent(|output| intent.write(output));
                 }

@@ -6,12 +6,13 @@ use rustc_hash::FxHashMap;
 use stampede_protocol::client::NOTIFICATION_ID;
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{PartitionId, TransactionId};
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
 use stampede_store::Key;
 
 use crate::caller::Caller;
+use crate::changes::CommitStamp;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
 use crate::execution::Execution;
 use crate::marks::Mark;
@@ -61,6 +62,36 @@ impl Context<'_> {
     #[inline]
     pub fn get_clock_ms(&self) -> u64 {
         self.service.expiry.get_clock_ms(self.now)
+    }
+
+    /// Returns a timestamp above all that this worker has issued or seen.
+    #[inline]
+    pub fn issue_timestamp(&mut self) -> CommitTimestamp {
+        self.messenger.turn.commit_clock.issue_timestamp()
+    }
+
+    /// Returns the stamp of a change that this partition decides now (R24).
+    #[inline]
+    pub fn issue_stamp(&mut self) -> CommitStamp {
+        let timestamp = self.issue_timestamp();
+        CommitStamp { timestamp, home: self.service.partition, vote: timestamp }
+    }
+
+    /// Promises that the partition admits no more writes at or below `timestamp`. The promise binds all of
+    /// its later primaries once an output that is held after this call has left (R27, R28).
+    #[inline]
+    pub fn close_through(&mut self, timestamp: CommitTimestamp) {
+        self.messenger.turn.commit_clock.close_through(timestamp);
+    }
+
+    /// Returns the highest timestamp at or below which the partition has applied every commit (R27). It may
+    /// leave only in an output that is held after this call.
+    #[allow(dead_code, reason = "feeds will call it")]
+    pub fn resolve_timestamp(&mut self) -> CommitTimestamp {
+        let latest = self.messenger.turn.commit_clock.get_latest();
+        let resolved = self.primary.get_state().find_lowest_vote().unwrap_or(latest);
+        self.close_through(resolved);
+        resolved
     }
 
     pub fn record_mark(&mut self, mark: Mark) {
@@ -130,6 +161,7 @@ impl Context<'_> {
         keys: impl IntoIterator<Item = Key<'a>>,
         removal_kind: ChangeKind,
         id: Option<TransactionId>,
+        _stamp: CommitStamp,
     ) {
         let partition_count = self.get_partition_count();
         if let Some(feeds) = self.service.feeds.get_feeds_mut()

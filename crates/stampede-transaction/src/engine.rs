@@ -142,6 +142,11 @@ impl Engine {
         key_coverage::record_history_start(&mut context);
         context.finish_entry();
         context.service.attach_index = context.primary.get_next_index();
+        context
+            .messenger
+            .turn
+            .commit_clock
+            .raise_to(context.primary.get_state().get_max_timestamp());
         participant.recover_intents(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
@@ -303,6 +308,7 @@ impl Engine {
     ) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         let context = &mut context;
+        context.messenger.turn.commit_clock.raise_to(message.timestamp);
         log_marker(context, message.marker);
         if relay.hop_count > 0 {
             let Messenger { peers, turn, .. } = &mut context.messenger;
@@ -317,7 +323,7 @@ impl Engine {
                 participant.handle_prepare(context, sender, prepare)
             }
             CommitBody::Commit(intent_index) => {
-                participant.handle_commit(context, sender, intent_index)
+                participant.handle_commit(context, sender, intent_index, message.timestamp)
             }
             CommitBody::Abort => participant.handle_abort(context, sender),
             CommitBody::Running => participant.handle_running(context, sender),

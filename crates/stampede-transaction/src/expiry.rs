@@ -207,7 +207,9 @@ pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
         delete_record(&mut context.primary, Space::Rows, key);
     } else if state.get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;
+        let stamp = context.issue_stamp();
+        context.primary.open_entry().write_timestamp(stamp.timestamp);
         delete_record(&mut context.primary, Space::Rows, key);
-        context.queue_changes([key], ChangeKind::Expire, None);
+        context.queue_changes([key], ChangeKind::Expire, None, stamp);
     }
 }

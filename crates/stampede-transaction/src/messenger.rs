@@ -7,6 +7,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::routing::Route;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 use stampede_replication::{Delivery, PrimaryHandle};
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
@@ -29,8 +30,8 @@ pub(crate) enum GatedMessage<'a> {
     Oversized {
         result_bytes: u32,
     },
-    Commit(LogIndex),
-    RepeatedCommit(LogIndex),
+    Commit(LogIndex, CommitTimestamp),
+    RepeatedCommit(LogIndex, CommitTimestamp),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.
@@ -119,8 +120,7 @@ impl<'a> Messenger<'a> {
         let own_server = self.turn.member.server;
         let server = home.server.unwrap_or(own_server);
         let relay = Relay { server, partition: home.partition, hop_count: 0 };
-        let message =
-            CommitMessage { marker: 0, attempt: home.attempt, body: CommitBody::Prepare(prepare) };
+        let message = CommitMessage::new(home.attempt, CommitBody::Prepare(prepare));
         self.outbox.send(Destination::Server(own_server), partition, &(relay, message));
     }
 
@@ -129,8 +129,7 @@ impl<'a> Messenger<'a> {
     pub(crate) fn abort_unstartable_attempt(&mut self, home: PartitionId, address: Address) {
         if let Some(destination) = self.select_destination(address) {
             let relay = Relay { server: self.turn.member.server, partition: home, hop_count: 0 };
-            let message =
-                CommitMessage { marker: 0, attempt: address.attempt, body: CommitBody::Abort };
+            let message = CommitMessage::new(address.attempt, CommitBody::Abort);
             self.outbox.send(destination, address.partition, &(relay, message));
         }
     }
@@ -193,7 +192,8 @@ impl<'a> Messenger<'a> {
             ImmediateMessage::Wound(intent_index) => CommitBody::Wound(intent_index),
         };
         if let Some(destination) = self.select_destination(address) {
-            let message = self.create_message(sender, address.attempt, body);
+            let timestamp = self.turn.commit_clock.get_latest();
+            let message = self.create_message(sender, address.attempt, timestamp, body);
             self.outbox.send(destination, address.partition, &message);
         }
     }
@@ -209,12 +209,13 @@ impl<'a> Messenger<'a> {
         let delivery = match message {
             // The home repeats a transaction under an attempt of its own.
             GatedMessage::Prepared { .. } if address.attempt.is_direct() => Delivery::Forwardable,
-            GatedMessage::Commit(_) => Delivery::Forwardable,
+            GatedMessage::Commit(..) => Delivery::Forwardable,
             GatedMessage::Acknowledge => Delivery::Deferred,
             // Resent transactions wait for the intents that their first attempts have left.
             GatedMessage::Aborted if primary.is_awaiting_barrier() => Delivery::Forwardable,
             _ => Delivery::Direct,
         };
+        let mut timestamp = self.turn.commit_clock.get_latest();
         let body = match message {
             GatedMessage::Prepared { intent_index, digest, results } => {
                 CommitBody::Prepared { intent_index, digest, results }
@@ -222,7 +223,9 @@ impl<'a> Messenger<'a> {
             GatedMessage::Rejected { error, digest } => {
                 CommitBody::Rejected { error, digest: Some(digest) }
             }
-            GatedMessage::Commit(intent_index) | GatedMessage::RepeatedCommit(intent_index) => {
+            GatedMessage::Commit(intent_index, commit_timestamp)
+            | GatedMessage::RepeatedCommit(intent_index, commit_timestamp) => {
+                timestamp = commit_timestamp;
                 CommitBody::Commit(intent_index)
             }
             GatedMessage::Oversized { result_bytes } => CommitBody::Oversized { result_bytes },
@@ -231,7 +234,7 @@ impl<'a> Messenger<'a> {
             GatedMessage::Acknowledge => CommitBody::Acknowledge,
         };
         let Some(destination) = self.select_destination(address) else { return };
-        let message = self.create_message(sender, address.attempt, body);
+        let message = self.create_message(sender, address.attempt, timestamp, body);
         primary.hold_for_delivery(delivery, destination, address.partition, &message);
     }
 
@@ -252,10 +255,11 @@ impl<'a> Messenger<'a> {
         &self,
         sender: &PartitionService,
         attempt: AttemptId,
+        timestamp: CommitTimestamp,
         body: CommitBody<'body>,
     ) -> (Relay, CommitMessage<'body>) {
         let relay =
             Relay { server: self.turn.member.server, partition: sender.partition, hop_count: 0 };
-        (relay, CommitMessage { marker: sender.marker, attempt, body })
+        (relay, CommitMessage { marker: sender.marker, timestamp, attempt, body })
     }
 }

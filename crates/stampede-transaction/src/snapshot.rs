@@ -19,10 +19,11 @@ use stampede_protocol::operation::{
     iterate_operations, split_group, validate_logged_operations, validate_row,
 };
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
 use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
-    PartitionState, decode_expiry_key,
+    PartitionState, decode_expiry_key, write_image_changes,
 };
 use stampede_store::Key;
 
@@ -48,6 +49,7 @@ pub struct CommittedIntent {
     index: LogIndex,
     home: PartitionId,
     attempt: AttemptId,
+    timestamp: CommitTimestamp,
 }
 
 /// The records of a snapshot are not those of a partition.
@@ -77,7 +79,8 @@ pub struct SnapshotRow<'a> {
 
 /// Returns whether `mutation`, from an untrusted source, can be a record of a settled snapshot.
 /// A primary relies on the form of its records, so a restore admits no others.
-pub fn is_settled_record(Mutation { space, group, sort_key, value }: Mutation) -> bool {
+pub fn is_settled_record(mutation: Mutation) -> bool {
+    let Mutation { space, group, sort_key, value } = mutation;
     let Some(value) = value else { return true };
     let is_valid_row = |stored: StoredRow| validate_row(stored.row).is_ok();
     let is_valid_key = |group, sort_key: &[u8]| {
@@ -90,7 +93,11 @@ pub fn is_settled_record(Mutation { space, group, sort_key, value }: Mutation) -
         Space::Rows => {
             is_valid_key(group, sort_key) && StoredRow::decode(value).is_ok_and(is_valid_row)
         }
-        Space::Intents | Space::Decisions => false,
+        Space::Intents => false,
+        Space::Decisions => matches!(
+            LogRecord::from_image(mutation),
+            Some(LogRecord::Timestamp(timestamp)) if timestamp <= CommitTimestamp::MAX
+        ),
         // Each copy derives the expiry index, and ignores these records.
         Space::Expiry => decode_expiry_key(sort_key).is_some(),
         Space::Metadata if group == AWAITING_RESTORE_GROUP => decode::<bool>(value).is_ok(),
@@ -117,6 +124,8 @@ pub struct Snapshot {
     settled_changes: Vec<(Option<LogIndex>, ChangeRecord)>,
     /// The group and sort key of each row that an intent without a decision writes.
     prepared_keys: BTreeSet<[Vec<u8>; 2]>,
+    /// The image record of a timestamp that no commit in the snapshot exceeds, once it is settled.
+    timestamp_record: Vec<u8>,
 }
 
 impl Snapshot {
@@ -130,6 +139,7 @@ impl Snapshot {
             tail: None,
             settled_changes: Vec::new(),
             prepared_keys: BTreeSet::new(),
+            timestamp_record: Vec::new(),
         }
     }
 
@@ -151,10 +161,10 @@ impl Snapshot {
     pub fn list_committed_intents(&self) -> Result<Vec<CommittedIntent>, SnapshotError> {
         let (home, mut committed) = (self.partition, Vec::new());
         for (_, payload) in self.state.get_decisions().iterate() {
-            let Decision { attempt, intents } =
+            let Decision { attempt, timestamp, intents } =
                 Decision::decode(payload).ok_or(SnapshotError::Invalid(Space::Decisions))?;
             for (participant, index) in intents {
-                committed.push(CommittedIntent { participant, index, home, attempt });
+                committed.push(CommittedIntent { participant, index, home, attempt, timestamp });
             }
         }
         Ok(committed)
@@ -175,15 +185,15 @@ impl Snapshot {
         // Intents that share a row commute (R13), so their order matters only to their changes.
         let mut intents = Vec::from_iter(intents.iterate());
         intents.sort_by_key(|&(index, _)| tail.get_resolution_index(index));
+        let mut max_timestamp = self.state.get_max_timestamp();
         for (index, payload) in intents {
             let Intent { header: IntentHeader { home, attempt, .. }, body } =
                 Intent::decode(payload).ok_or(SnapshotError::Invalid(Space::Intents))?;
-            if committed.contains(&CommittedIntent {
-                participant: self.partition,
-                index,
-                home,
-                attempt,
-            }) {
+            let [first, last] = [0, u64::MAX].map(CommitTimestamp).map(|timestamp| {
+                CommittedIntent { participant: self.partition, index, home, attempt, timestamp }
+            });
+            if let Some(&CommittedIntent { timestamp, .. }) = committed.range(first..=last).next() {
+                max_timestamp = max_timestamp.max(timestamp);
                 let accesses = match body {
                     IntentBody::Accesses(accesses) => accesses,
                     IntentBody::Operations(operations) => {
@@ -209,6 +219,9 @@ impl Snapshot {
                 self.prepared_keys.extend(Intent::iterate_written_keys(payload).map(copy_key));
             }
         }
+        let mut payload = Vec::new();
+        LogRecord::Timestamp(max_timestamp).write(&mut payload);
+        write_image_changes(self.settled_version, &payload, &mut self.timestamp_record);
         if let Some(mut feeds) = feeds {
             self.settled_changes = feeds.create_settled_records(changes);
         }
@@ -242,7 +255,8 @@ impl Snapshot {
             version: index.unwrap_or(restore_index),
             mutation: change.to_mutation(),
         });
-        let records = self.state.iterate_records();
+        let timestamp = VersionedMutation::iterate(&self.timestamp_record).flatten();
+        let records = timestamp.chain(self.state.iterate_records());
         records.filter(|record| record.mutation.space != Space::Expiry).chain(changes)
     }
 
@@ -364,7 +378,14 @@ mod tests {
         let mut snapshot = Snapshot::new(participant, index + 1, 0);
         snapshot.apply_record(VersionedMutation { version: index, mutation }).unwrap();
 
-        let committed = [CommittedIntent { participant, index, home, attempt }].into();
+        let committed = [CommittedIntent {
+            participant,
+            index,
+            home,
+            attempt,
+            timestamp: CommitTimestamp::UNDATED,
+        }]
+        .into();
         snapshot.settle_intents(&committed, &[]).unwrap();
         let rows: Vec<_> = snapshot.iterate_rows().map(|row| row.unwrap().row).collect();
         assert_eq!(rows, [Row::new().with("refunds", 2).to_ref().as_bytes()]);

@@ -8,6 +8,7 @@ use crate::encoding::append_bytes;
 use crate::frame::{FrameBody, decode, decode_next, encode};
 use crate::id::{PartitionId, ServerId};
 use crate::peer::Relay;
+use crate::time::CommitTimestamp;
 
 /// The first byte of the body. No other message between servers starts with it.
 pub(crate) const COMMIT_MESSAGE_TAG: u8 = 0x70;
@@ -37,6 +38,7 @@ struct Header {
     partition: U16,
     server: U32,
     marker: U64,
+    timestamp: U64,
     issuer: U64,
     number: U64,
     /// The first field of the body, if it is a number.
@@ -83,6 +85,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             partition: relay.partition.0.into(),
             server: relay.server.0.into(),
             marker: message.marker.into(),
+            timestamp: message.timestamp.0.into(),
             issuer: message.attempt.issuer.into(),
             number: message.attempt.number.into(),
             argument: argument.into(),
@@ -160,7 +163,8 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         hop_count: header.hop_count,
     };
     let attempt = AttemptId { issuer: header.issuer.get(), number: header.number.get() };
-    Some((relay, CommitMessage { marker: header.marker.get(), attempt, body }))
+    let timestamp = CommitTimestamp(header.timestamp.get());
+    Some((relay, CommitMessage { marker: header.marker.get(), timestamp, attempt, body }))
 }
 
 #[cfg(test)]
@@ -206,8 +210,13 @@ mod tests {
         ] {
             let relay = Relay { server: ServerId(10), partition: PartitionId(11), hop_count: 12 };
             let attempt = AttemptId { issuer: 13, number: 14 };
-            let (message, mut bytes) =
-                ((relay, CommitMessage { marker: 15, attempt, body }), Vec::new());
+            let (message, mut bytes) = (
+                (
+                    relay,
+                    CommitMessage { marker: 15, timestamp: CommitTimestamp(18), attempt, body },
+                ),
+                Vec::new(),
+            );
             message.write_body(&mut bytes);
             assert_eq!(
                 format!("{:?}", read_commit_message(&bytes).unwrap()),

@@ -11,16 +11,27 @@ pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
 use crate::error::Error;
 use crate::id::{LogIndex, TransactionId};
+use crate::time::CommitTimestamp;
 
 /// A message from the primary of one data partition to the primary of another.
 #[derive(Clone, Debug)]
 pub struct CommitMessage<'a> {
     /// The sender's newest backup marker. The receiver logs it first if it is newer than its own.
     pub marker: u64,
+    /// The commit timestamp in a `Commit`, and else the sender's clock, which is at least the vote or the
+    /// timestamp that the message concerns. The receiver raises its clock to it first (R24, R25).
+    pub timestamp: CommitTimestamp,
     /// The attempt that the message concerns.
     pub attempt: AttemptId,
     /// The content.
     pub body: CommitBody<'a>,
+}
+
+impl<'a> CommitMessage<'a> {
+    /// Creates a message that depends on no state, and so has neither a marker nor a timestamp.
+    pub fn new(attempt: AttemptId, body: CommitBody<'a>) -> Self {
+        Self { marker: 0, timestamp: CommitTimestamp::ZERO, attempt, body }
+    }
 }
 
 /// The kinds of [`CommitMessage`].

@@ -312,7 +312,7 @@ fn deposed_primary_aborts_no_attempt_of_its_successor() {
     simulation.execute(1, &create_transfer(&simulation)).unwrap();
     let attempt = attempt.get().filter(|attempt| attempt.is_direct()).unwrap();
     let relay = Relay { server: participant, partition: PARTICIPANT, hop_count: 0 };
-    let inquiry = CommitMessage { marker: 0, attempt, body: CommitBody::Inquire(0) };
+    let inquiry = CommitMessage::new(attempt, CommitBody::Inquire(0));
     simulation.resume_server(deposed);
     simulation.inject_message((participant, deposed), HOME, &PeerMessage::Commit(relay, inquiry));
     let initial_count = simulation.count_marks("inquiry answered abort");

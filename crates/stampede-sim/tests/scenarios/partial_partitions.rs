@@ -247,7 +247,7 @@ fn relay_that_is_cut_off_from_the_primary_turns_to_a_backup() {
     });
     let relay = Relay { server: creator, partition: HOME, hop_count: 0 };
     let attempt = AttemptId { issuer: 1, number: 1 };
-    let inquiry = CommitMessage { marker: 0, attempt, body: CommitBody::Inquire(1) };
+    let inquiry = CommitMessage::new(attempt, CommitBody::Inquire(1));
     let message = PeerMessage::Commit(relay, inquiry);
     for _ in 0..10 {
         simulation.inject_message((creator, relay_server), HOME, &message);

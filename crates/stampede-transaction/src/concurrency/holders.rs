@@ -1,6 +1,7 @@
 //! The claims of intents and reservations on their locks.
 
 use smallvec::SmallVec;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
 use super::addition::ClaimNumber;
@@ -16,7 +17,8 @@ use crate::slots::Slot;
 /// Who holds locks.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Holder {
-    Intent(Slot),
+    /// An intent, with its vote.
+    Intent(Slot, CommitTimestamp),
     Reservation(u64),
 }
 
@@ -36,6 +38,7 @@ pub(super) struct Claim {
     pub mode: Mode,
     /// Whether the holder is a reservation, or an intent that has replaced one.
     pub was_reserved: bool,
+    vote: CommitTimestamp,
     number: ClaimNumber,
     previous: Option<u32>,
     next: Option<u32>,
@@ -71,7 +74,10 @@ impl Holders {
         let claim = &mut self.claims[claim_index];
         let mode = access.mode;
         let next = lock.get_first_claim_mut(mode).replace(claim_index);
-        claim.intent = if let Holder::Intent(slot) = holder { Some(slot) } else { None };
+        (claim.intent, claim.vote) = match holder {
+            Holder::Intent(slot, vote) => (Some(slot), vote),
+            Holder::Reservation(_) => (None, CommitTimestamp::ZERO),
+        };
         claim.rank = requester.rank;
         claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();
         claim.mode = mode;
@@ -91,7 +97,7 @@ impl Holders {
         match next {
             Some(next) => self.claims[next].previous = Some(claim_index),
             None if mode == Mode::Guard => {}
-            None => lock.oldest_claim_number = self.next_number,
+            None => (lock.oldest_claim_number, lock.oldest_vote) = (self.next_number, claim.vote),
         }
         self.next_number += 1;
         if let Holder::Reservation(reservation) = holder {
@@ -122,6 +128,7 @@ impl Holders {
             self.claims[next].previous = previous;
         } else if let Some(previous) = previous.filter(|_| mode != Mode::Guard) {
             lock.oldest_claim_number = self.claims[previous].number;
+            lock.oldest_vote = self.claims[previous].vote;
         }
         self.claims.free_item(claim_index);
         Some((id, mode))

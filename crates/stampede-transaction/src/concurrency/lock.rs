@@ -1,6 +1,7 @@
 //! The state of one locked or awaited row or range.
 
 use smallvec::SmallVec;
+use stampede_protocol::time::CommitTimestamp;
 
 use super::addition::{ClaimNumber, LatestAddition};
 use super::escrow::Ledger;
@@ -29,6 +30,8 @@ pub(super) struct Lock {
     pub first_claim: Option<u32>,
     /// The number of the last claim in that list, if there is one.
     pub oldest_claim_number: ClaimNumber,
+    /// The vote of that claim.
+    pub oldest_vote: CommitTimestamp,
     /// No holder is younger.
     pub youngest_rank: Rank,
     /// Empty for a range.
@@ -98,6 +101,14 @@ impl Lock {
     #[inline]
     pub fn has_pending_additions(&self) -> bool {
         self.holder_counts[Mode::Add as usize] > 0
+    }
+
+    /// Returns the lowest vote of the intents that may write the row. Votes ascend with their claims, and
+    /// only guards share a row with such an intent.
+    #[inline]
+    pub fn get_lowest_vote(&self) -> Option<CommitTimestamp> {
+        (self.has_pending_additions() || self.holder_counts[Mode::Write as usize] > 0)
+            .then_some(self.oldest_vote)
     }
 
     /// Returns whether an applied addition may have passed a different pending one, which leaves a

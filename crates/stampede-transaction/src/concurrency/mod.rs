@@ -20,6 +20,8 @@ use std::time::Duration;
 
 use smallvec::smallvec;
 
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_store::GroupHash;
 
 pub(crate) use self::client_clock::ClientClock;
@@ -28,6 +30,7 @@ pub(crate) use self::holders::{HeldLocks, Holder};
 use self::lock_table::LockTable;
 pub(crate) use self::rank::{PeriodEstimator, Rank};
 pub(crate) use self::requester::{Requester, Verdict};
+use self::target::{Extent, GroupId};
 use self::wait_queue::WaiterClass;
 pub(crate) use self::wait_queue::WaiterId;
 use self::waiters::{Demand, Waiters};
@@ -142,6 +145,22 @@ impl LockManager {
                         && self.holders.iterate_claims(lock).any(is_older));
         });
         is_found
+    }
+
+    /// Returns the lowest vote of the intents that may write the row `sort_key` of the group with `hash`.
+    #[inline]
+    #[allow(dead_code, reason = "the row history will call it")]
+    pub fn find_lowest_vote(
+        &self,
+        partition: PartitionId,
+        hash: GroupHash,
+        sort_key: &[u8],
+    ) -> Option<CommitTimestamp> {
+        let mut vote = None;
+        self.table.visit_extent(GroupId { partition, hash }, Extent::Row(sort_key), |id| {
+            vote = vote.or(self.table[id].get_lowest_vote());
+        });
+        vote
     }
 
     /// Adds the locks of `execution` to `held`.

@@ -44,7 +44,12 @@ impl Contender {
         let requester = Requester { partition, rank, keeps_locks: true, ..Requester::default() };
         let is_free = locks.test_execution(&mut execution, &requester) == Verdict::Free;
         if is_free {
-            locks.acquire_locks(&execution, &requester, Holder::Intent(slot), &mut self.held);
+            locks.acquire_locks(
+                &execution,
+                &requester,
+                Holder::Intent(slot, Default::default()),
+                &mut self.held,
+            );
             locks.remove_waiter(&mut self.waiter);
         } else {
             let job = Job { partition, slot, kind: JobKind::ResumeIntent };

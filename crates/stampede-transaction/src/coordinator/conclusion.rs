@@ -64,7 +64,9 @@ pub(super) fn conclude_transaction(
             return false;
         }
         if let Some(execution) = execution {
-            write_changes(context, execution, None, Some(id));
+            // The clock has passed every vote, which raised it on arrival (R24).
+            let stamp = context.issue_stamp();
+            write_changes(context, execution, None, Some(id), stamp);
         }
         delete_confirmed_replies(context, id, identity.confirmed_sequence);
     }

@@ -23,10 +23,11 @@ impl PendingDecision {
         Self { index, decision, timer: RetryTimer::new(now) }
     }
 
-    /// Returns the intent that `participant` has to commit, unless it has acknowledged that.
-    pub fn find_intent(&self, participant: PartitionId) -> Option<LogIndex> {
+    /// Returns the `Commit` for `participant`, unless it has acknowledged that.
+    pub fn find_commit(&self, participant: PartitionId) -> Option<GatedMessage<'static>> {
         let mut intents = self.decision.intents.iter();
-        intents.find(|(partition, _)| *partition == participant).map(|&(_, index)| index)
+        let &(_, index) = intents.find(|(partition, _)| *partition == participant)?;
+        Some(GatedMessage::Commit(index, self.decision.timestamp))
     }
 
     /// Returns whether every participant has now acknowledged.
@@ -51,7 +52,10 @@ impl PendingDecision {
                     .report_timeout(context.messenger.locate_primary(partition, attempt));
             }
             let address = context.messenger.locate_primary(partition, attempt);
-            context.hold_message(address, GatedMessage::RepeatedCommit(intent_index));
+            context.hold_message(
+                address,
+                GatedMessage::RepeatedCommit(intent_index, self.decision.timestamp),
+            );
         }
     }
 }

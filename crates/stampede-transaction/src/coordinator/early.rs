@@ -24,13 +24,13 @@ impl EarlyMessages {
         Self { attempt, deadline, byte_count: 0, messages: Vec::new() }
     }
 
-    /// Keeps a copy of `body`, whose marker the home has logged. Returns the memory that it takes.
+    /// Keeps a copy of `body`, whose marker and timestamp the home has adopted. Returns the memory that it
+    /// takes.
     pub fn push_message(&mut self, sender: Address, body: &CommitBody) -> usize {
         let server = sender.server.unwrap_or_default();
         let relay = Relay { server, partition: sender.partition, hop_count: 0 };
         let mut bytes = Vec::new();
-        (relay, CommitMessage { marker: 0, attempt: self.attempt, body: body.clone() })
-            .write_body(&mut bytes);
+        (relay, CommitMessage::new(self.attempt, body.clone())).write_body(&mut bytes);
         let byte_count = bytes.len() + MESSAGE_OVERHEAD_BYTES;
         self.messages.push((sender, bytes));
         self.byte_count += byte_count;

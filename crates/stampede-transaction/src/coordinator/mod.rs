@@ -245,7 +245,7 @@ impl Coordinator {
     #[inline]
     pub fn handle_message(&mut self, context: &mut Context, sender: Address, body: &CommitBody) {
         let slot = self.attempts.find_attempt(context.service.partition, sender.attempt);
-        let listed_index = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
+        let commit = match slot.map(|slot| (slot, &mut self.attempts.slots[slot])) {
             Some((slot, Attempt::Running(task))) => {
                 let Some(index) = task.votes.find_voter(sender.partition) else { return };
                 if task.stalled_participant.is_none() {
@@ -281,7 +281,7 @@ impl Coordinator {
             {
                 return context.send_message(sender, ImmediateMessage::Running);
             }
-            Some((_, Attempt::Decided(pending))) => pending.find_intent(sender.partition),
+            Some((_, Attempt::Decided(pending))) => pending.find_commit(sender.partition),
             Some((_, Attempt::Early(_))) => return self.keep_early_message(context, sender, body),
             None if self.tokens.is_open(context.service.partition, sender.attempt) => {
                 return self.keep_early_message(context, sender, body);
@@ -294,14 +294,11 @@ impl Coordinator {
             body,
             CommitBody::Prepared { .. } | CommitBody::Queued { .. } | CommitBody::Inquire(_)
         ) {
-            match listed_index {
+            match commit {
                 Some(_) => context.record_mark(Mark::InquiryAnsweredCommit),
                 None => context.record_mark(Mark::InquiryAnsweredAbort),
             }
-            context.hold_message(
-                sender,
-                listed_index.map_or(GatedMessage::Aborted, GatedMessage::Commit),
-            );
+            context.hold_message(sender, commit.unwrap_or(GatedMessage::Aborted));
         }
     }
 

@@ -491,7 +491,10 @@ impl Task {
         }
         let has_participants = !self.votes.get_voters().is_empty();
         context.statistics.counters.multi_partition_count += u64::from(has_participants);
-        let decision = Decision { attempt: self.votes.attempt, intents: self.votes.list_intents() };
+        // The conclusion has issued the commit timestamp last.
+        let timestamp = context.messenger.turn.commit_clock.get_latest();
+        let decision =
+            Decision { attempt: self.votes.attempt, timestamp, intents: self.votes.list_intents() };
         let mut progress = Progress::Ended;
         if !decision.intents.is_empty() {
             let index = context.primary.get_next_index();
@@ -501,7 +504,7 @@ impl Task {
         if self.identity.id.is_some() {
             context.finish_entry();
         }
-        self.votes.send_commits(context);
+        self.votes.send_commits(context, timestamp);
         Ok(progress)
     }
 

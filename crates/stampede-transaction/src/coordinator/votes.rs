@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::IntentList;
 
 use super::plan::{Plan, Share};
@@ -270,15 +270,16 @@ impl Votes {
         intents
     }
 
-    /// Sends the decision to commit, which is logged.
+    /// Sends the decision to commit at `timestamp`, which is logged.
     #[inline]
-    pub fn send_commits(&self, context: &mut Context) {
+    pub fn send_commits(&self, context: &mut Context, timestamp: CommitTimestamp) {
         for voter in &self.voters {
             let address = voter.get_address(self.attempt);
             if voter.share.has_writes {
-                context.hold_message(address, GatedMessage::Commit(voter.intent_index));
+                context.hold_message(address, GatedMessage::Commit(voter.intent_index, timestamp));
             } else {
-                // Locks that only read have done their work at the serialization point.
+                // Locks that only read have done their work at the serialization point. The message carries
+                // the clock, so the next writer of their rows sorts after `timestamp` (R25).
                 context.send_message(address, ImmediateMessage::Abort);
             }
         }

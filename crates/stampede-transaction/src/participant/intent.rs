@@ -5,10 +5,11 @@ use stampede_protocol::commit::Prepare;
 use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
-use crate::changes::{watch_expiring_rows, write_changes};
+use crate::changes::{CommitStamp, watch_expiring_rows, write_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
 use crate::execution::{Execution, Source};
@@ -35,8 +36,8 @@ pub(crate) struct InstalledIntent {
     pub work_bytes: u32,
     unanswered_count: u32,
     is_wounded: bool,
-    /// Whether its `Commit` waits for a turn with budget.
-    pub is_commit_deferred: bool,
+    /// The timestamp of its `Commit`, if that waits for a turn with budget.
+    pub deferred_commit: Option<CommitTimestamp>,
     /// Whether its body is [`IntentBody::Operations`].
     has_operations: bool,
 }
@@ -50,6 +51,7 @@ impl InstalledIntent {
         requester: &Requester,
         slot: Slot,
         index: LogIndex,
+        vote: CommitTimestamp,
     ) -> Self {
         let mut intent = Self {
             index,
@@ -61,10 +63,15 @@ impl InstalledIntent {
             work_bytes: if execution.is_large() { execution.get_work_bytes() as u32 } else { 0 },
             unanswered_count: 0,
             is_wounded: false,
-            is_commit_deferred: false,
+            deferred_commit: None,
             has_operations: needs_operations(execution),
         };
-        context.locks.acquire_locks(execution, requester, Holder::Intent(slot), &mut intent.held);
+        context.locks.acquire_locks(
+            execution,
+            requester,
+            Holder::Intent(slot, vote),
+            &mut intent.held,
+        );
         let writes = execution.get_accesses().iter().filter(|access| access.is_write());
         for access in writes.take(intent.written_groups.capacity()) {
             intent.written_groups.push((access.hash, !access.key.sort_key.is_empty()));
@@ -72,10 +79,10 @@ impl InstalledIntent {
         intent
     }
 
-    /// Retakes the locks of the intent with `body`, which an earlier primary logged.
+    /// Retakes the locks of an intent that an earlier primary logged.
     pub fn recover_locks(
         context: &mut Context,
-        body: IntentBody,
+        Intent { header, body }: Intent,
         requester: &Requester,
         slot: Slot,
         index: LogIndex,
@@ -94,30 +101,40 @@ impl InstalledIntent {
         }
         context.charge_execution(&execution);
         let has_operations = matches!(body, IntentBody::Operations(_));
-        Self { has_operations, ..Self::new(context, &execution, requester, slot, index) }
+        Self {
+            has_operations,
+            ..Self::new(context, &execution, requester, slot, index, header.vote)
+        }
     }
 
     /// Logs and applies the writes, and releases the locks.
     #[inline]
-    pub fn commit_writes(&mut self, context: &mut Context) {
+    pub fn commit_writes(&mut self, context: &mut Context, stamp: CommitStamp) {
         let lifetime_us = self.timer.get_age_us(context.now);
         context.policies.period.record_lifetime(lifetime_us);
         context.policies.timeouts.record_intent_lifetime(lifetime_us);
         context.policies.budget.charge_work(self.work_bytes as usize);
         if self.has_operations {
-            return self.commit_operations(context);
+            return self.commit_operations(context, stamp);
         }
         let feed_payload = if context.service.feeds.is_none() {
             None
         } else {
             self.copy_payload_for_feeds(context)
         };
-        if let Some(expiry_ms) = context.primary.open_entry().commit_intent(self.index) {
+        let mut entry = context.primary.open_entry();
+        entry.write_timestamp(stamp.timestamp);
+        if let Some(expiry_ms) = entry.commit_intent(self.index) {
             watch_expiry(context, expiry_ms);
         }
         if let Some(payload) = feed_payload {
             let id = Intent::decode_transaction_id(&payload);
-            context.queue_changes(Intent::iterate_written_keys(&payload), ChangeKind::Delete, id);
+            context.queue_changes(
+                Intent::iterate_written_keys(&payload),
+                ChangeKind::Delete,
+                id,
+                stamp,
+            );
         }
         context.finish_entry();
         context.locks.release_locks(&mut self.held);
@@ -125,6 +142,13 @@ impl InstalledIntent {
 
     /// Logs the end of the intent without its writes, and releases the locks.
     pub fn discard_writes(&mut self, context: &mut Context) {
+        // An intent that only reads may belong to a commit, and later writers must sort after it (R25).
+        let timestamp = context.messenger.turn.commit_clock.get_latest();
+        context.primary.open_entry().write_timestamp(timestamp);
+        self.remove_intent(context);
+    }
+
+    fn remove_intent(&mut self, context: &mut Context) {
         context.primary.open_entry().abort_intent(self.index);
         context.finish_entry();
         context.locks.release_locks(&mut self.held);
@@ -163,7 +187,7 @@ impl InstalledIntent {
 
     /// Asks the home about an old intent (R10).
     pub fn check_timeout(&mut self, context: &mut Context, header: &IntentHeader) {
-        if !self.is_commit_deferred
+        if self.deferred_commit.is_none()
             && self.timer.poll_due(context.now, context.policies.timeouts.get_retry_interval())
         {
             // A wound may have been lost.
@@ -218,7 +242,7 @@ impl InstalledIntent {
     }
 
     #[cold]
-    fn commit_operations(&mut self, context: &mut Context) {
+    fn commit_operations(&mut self, context: &mut Context, stamp: CommitStamp) {
         let payload = context.primary.get_state().get_intents().get_payload(self.index);
         let Some(Intent { body: IntentBody::Operations(operations), .. }) =
             payload.and_then(Intent::decode)
@@ -229,8 +253,8 @@ impl InstalledIntent {
         let (operations, mut results) = (operations.to_vec(), Vec::new());
         let mut execution = Execution::new(&mut results);
         repeat_operations(context, &mut execution, &operations, self.index);
-        write_changes(context, &execution, Some(self.index), id);
-        self.discard_writes(context);
+        write_changes(context, &execution, Some(self.index), id, stamp);
+        self.remove_intent(context);
     }
 }
 

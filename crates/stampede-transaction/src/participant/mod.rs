@@ -11,7 +11,7 @@ use stampede_protocol::commit::Prepare;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::operation::{iterate_operations, validate_operations};
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionState};
 use stampede_store::Key;
@@ -25,6 +25,7 @@ use crate::admission::{
 };
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
+use crate::changes::CommitStamp;
 use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
@@ -114,13 +115,19 @@ impl Participant {
 
     /// Applies the intent at `intent_index` and acknowledges. Any other intent of the attempt stays (R9).
     #[inline]
-    pub fn handle_commit(&mut self, context: &mut Context, home: Address, intent_index: LogIndex) {
+    pub fn handle_commit(
+        &mut self,
+        context: &mut Context,
+        home: Address,
+        intent_index: LogIndex,
+        timestamp: CommitTimestamp,
+    ) {
         if let Some(slot) = self.entries.find_slot(context.service.partition, home)
             && let Stage::Installed(intent) = &self.entries.slots[slot].stage
             && intent.index == intent_index
         {
-            if !intent.is_commit_deferred {
-                self.commit_intent(context, home, slot);
+            if intent.deferred_commit.is_none() {
+                self.commit_intent(context, home, slot, timestamp);
             }
         } else {
             context.record_mark(Mark::DuplicateCommitIgnored);
@@ -161,8 +168,10 @@ impl Participant {
                     context.send_message(home, ImmediateMessage::Queued { is_stalled });
                 }
             }
-            (JobKind::ResumeIntent, Stage::Installed(intent)) if intent.is_commit_deferred => {
-                self.commit_intent(context, home, job.slot);
+            (JobKind::ResumeIntent, Stage::Installed(intent))
+                if let Some(timestamp) = intent.deferred_commit =>
+            {
+                self.commit_intent(context, home, job.slot, timestamp);
             }
             (JobKind::ResumeIntent, Stage::Queued(_)) => self.resume_prepare(context, job.slot),
             _ => {}
@@ -196,11 +205,13 @@ impl Participant {
         let intents: Vec<_> = intents.map(|(index, payload)| (index, payload.to_vec())).collect();
         for (index, payload) in intents {
             context.record_mark(Mark::IntentRecovered);
-            let Intent { header, body } =
+            let logged @ Intent { header, .. } =
                 Intent::decode(&payload).expect("a primary logs valid intents");
+            context.messenger.turn.commit_clock.raise_to(header.vote);
             let (requester, slot) =
                 (create_requester(context, &header, None), self.entries.slots.get_next_slot());
-            let mut intent = InstalledIntent::recover_locks(context, body, &requester, slot, index);
+            let mut intent =
+                InstalledIntent::recover_locks(context, logged, &requester, slot, index);
             intent.send_inquiry(context, &header);
             self.entries
                 .insert_entry(context.service, Entry { header, stage: Stage::Installed(intent) });
@@ -221,7 +232,7 @@ impl Participant {
             match stage {
                 Stage::Installed(intent) if keeps_intents => {
                     // A paused primary drops its jobs. If it resumes, the home repeats the `Commit`.
-                    intent.is_commit_deferred = false;
+                    intent.deferred_commit = None;
                     continue;
                 }
                 Stage::Installed(intent) => locks.release_locks(&mut intent.held),
@@ -293,28 +304,40 @@ impl Participant {
         }
         check_restored(context)?;
         check_congestion(context)?;
-        let header =
-            IntentHeader { home: home.partition, attempt: home.attempt, order: prepare.order };
+        let vote = context.issue_timestamp();
+        let header = IntentHeader {
+            home: home.partition,
+            attempt: home.attempt,
+            order: prepare.order,
+            vote,
+        };
         let (slot, mut waiter) = (self.entries.slots.get_next_slot(), None);
-        let stage =
-            match evaluate_prepare(context, &mut self.results, home, prepare, slot, &mut waiter) {
-                Preparation::Installed(intent) => Stage::Installed(intent),
-                Preparation::Rejected => return Ok(()),
-                Preparation::Queued { is_stalled } => {
-                    check_queue(context, is_stalled)
-                        .inspect_err(|_| context.locks.remove_waiter(&mut waiter))?;
-                    context.send_message(home, ImmediateMessage::Queued { is_stalled });
-                    Stage::Queued(QueuedPrepare {
-                        home_server: home.server,
-                        transaction_id: prepare.transaction_id,
-                        reservation: prepare.reservation,
-                        max_result_bytes: prepare.max_result_bytes,
-                        operations: prepare.operations.into(),
-                        notice_deadline: context.now + MIN_RETRY_INTERVAL,
-                        waiter,
-                    })
-                }
-            };
+        let stage = match evaluate_prepare(
+            context,
+            &mut self.results,
+            home,
+            header,
+            prepare,
+            slot,
+            &mut waiter,
+        ) {
+            Preparation::Installed(intent) => Stage::Installed(intent),
+            Preparation::Rejected => return Ok(()),
+            Preparation::Queued { is_stalled } => {
+                check_queue(context, is_stalled)
+                    .inspect_err(|_| context.locks.remove_waiter(&mut waiter))?;
+                context.send_message(home, ImmediateMessage::Queued { is_stalled });
+                Stage::Queued(QueuedPrepare {
+                    home_server: home.server,
+                    transaction_id: prepare.transaction_id,
+                    reservation: prepare.reservation,
+                    max_result_bytes: prepare.max_result_bytes,
+                    operations: prepare.operations.into(),
+                    notice_deadline: context.now + MIN_RETRY_INTERVAL,
+                    waiter,
+                })
+            }
+        };
         self.entries.insert_entry(context.service, Entry { header, stage });
         Ok(())
     }
@@ -335,7 +358,8 @@ impl Participant {
             needs_validation: false,
             operations,
         };
-        match evaluate_prepare(context, &mut self.results, home, &prepare, slot, waiter) {
+        header.vote = context.issue_timestamp();
+        match evaluate_prepare(context, &mut self.results, home, *header, &prepare, slot, waiter) {
             Preparation::Installed(intent) => {
                 self.entries.install_intent(context.service, slot, intent)
             }
@@ -345,14 +369,23 @@ impl Participant {
     }
 
     #[inline]
-    fn commit_intent(&mut self, context: &mut Context, home: Address, slot: Slot) {
-        let Stage::Installed(intent) = &mut self.entries.slots[slot].stage else { return };
+    fn commit_intent(
+        &mut self,
+        context: &mut Context,
+        home: Address,
+        slot: Slot,
+        timestamp: CommitTimestamp,
+    ) {
+        let Entry { header, stage: Stage::Installed(intent) } = &mut self.entries.slots[slot]
+        else {
+            return;
+        };
         if intent.work_bytes > 0
             && (context.policies.budget.is_exhausted()
                 || find_write_deferral(context) != Deferral::None)
         {
             context.record_mark(Mark::LargeCommitDeferred);
-            intent.is_commit_deferred = true;
+            intent.deferred_commit = Some(timestamp);
             let partition = context.service.partition;
             return context.policies.budget.defer_job(Job {
                 partition,
@@ -361,7 +394,10 @@ impl Participant {
             });
         }
         context.policies.budget.logged_bytes += u64::from(intent.work_bytes);
-        intent.commit_writes(context);
+        intent.commit_writes(
+            context,
+            CommitStamp { timestamp, home: header.home, vote: header.vote },
+        );
         self.entries.remove_entry(context.service, slot);
         context.hold_message(home, GatedMessage::Acknowledge);
     }
@@ -404,11 +440,11 @@ fn evaluate_prepare(
     context: &mut Context,
     results: &mut Vec<u8>,
     home: Address,
+    header: IntentHeader,
     prepare: &Prepare,
     slot: Slot,
     waiter: &mut Option<WaiterId>,
 ) -> Preparation {
-    let header = IntentHeader { home: home.partition, attempt: home.attempt, order: prepare.order };
     let requester = create_requester(context, &header, prepare.reservation);
     let job = Job { partition: requester.partition, slot, kind: JobKind::ResumeIntent };
     let mut execution = Execution::new(results);
@@ -435,8 +471,14 @@ fn evaluate_prepare(
                 home,
                 GatedMessage::Prepared { intent_index, digest, results: execution.results },
             );
-            let mut intent =
-                InstalledIntent::new(context, &execution, &requester, slot, intent_index);
+            let mut intent = InstalledIntent::new(
+                context,
+                &execution,
+                &requester,
+                slot,
+                intent_index,
+                header.vote,
+            );
             intent.home_server = home.server;
             // The owner of a reservation may have passed older waiters.
             if requester.reservation.is_some() {
