@@ -70,3 +70,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: StampedeFeedBehind
+        expr: max by (feed) (stampede_feed_excess_seconds) > 15
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "The consumer of feed {{ $labels.feed }} is behind. The feed drops changes at 60 s."
+      - alert: StampedeFeedLostChanges
+        expr: sum by (feed) (stampede_feed_lost_changes) > 0
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "Feed {{ $labels.feed }} has dropped {{ $value }} changes."
+      - alert: StampedeFeedDroppingChanges
+        expr: sum(increase(stampede_feed_dropped_changes_total[5m])) > 0
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "A feed has dropped changes in the last 5 minutes. `stampede feed list` names it."
+      - alert: StampedeFeedSuspended
+        expr: sum by (feed) (stampede_feed_suspended_partitions) > 0
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "Feed {{ $labels.feed }} awaits `stampede feed resume` after a restore or a lossy recovery."

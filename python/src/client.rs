@@ -171,6 +171,13 @@ impl Client {
         self.runtime.create_request(future, export_feed_page)
     }
 
+    fn resume_feed(&self, name: String, segment: u16, segment_count: u16) -> Request {
+        let client = self.client.clone();
+        let future =
+            async move { client.resume_feed(&name, Segment::new(segment, segment_count)?).await };
+        self.runtime.create_request(future, |py, ()| Ok(py.None().into_bound(py)))
+    }
+
     fn begin(&self, py: Python, options: &Options) -> PyResult<Handle> {
         Handle::new(
             py,

@@ -173,6 +173,10 @@ class AsyncClient(BaseClient):
         """
         return await _run_request(self._client.read_feed(name, cursor, segment, segment_count))
 
+    async def resume_feed(self, name: str, *, segment: int = 0, segment_count: int = 1) -> None:
+        """Make a suspended feed readable again: see `Client.resume_feed`."""
+        await _run_request(self._client.resume_feed(name, segment, segment_count))
+
     async def prepare(self, transaction: Transaction) -> AsyncPreparedTransaction:
         """Give `transaction` its id without sending it, so that another process can settle it."""
         prepared = await _run_request(self._client.prepare(transaction._operations))

@@ -128,6 +128,14 @@ class Client(BaseClient):
         """
         return self._client.read_feed(name, cursor, segment, segment_count).wait()
 
+    def resume_feed(self, name: str, *, segment: int = 0, segment_count: int = 1) -> None:
+        """Make feed `name` readable again after a restore or a lossy recovery.
+
+        Until then `read_feed` raises `FeedSuspendedError`, because the consumer may hold changes
+        that the cluster has lost. Correct its data from `scan_table` first.
+        """
+        self._client.resume_feed(name, segment, segment_count).wait()
+
     def prepare(self, transaction: Transaction) -> PreparedTransaction:
         """Give `transaction` its id without sending it, so that another process can settle it."""
         return PreparedTransaction(self._client.prepare(transaction._operations).wait())

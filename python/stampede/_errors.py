@@ -82,6 +82,10 @@ class ClusterChangedError(AbortedError):
     """The addresses lead to another cluster. The client continues once it is restored."""
 
 
+class FeedSuspendedError(AbortedError):
+    """The cluster may have lost changes that the feed had delivered: see `Client.resume_feed`."""
+
+
 _ERROR_CLASSES: dict[str, type[StampedeError]] = {
     "condition_failed": ConditionFailedError,
     "invalid_request": InvalidRequestError,
@@ -98,6 +102,7 @@ _ERROR_CLASSES: dict[str, type[StampedeError]] = {
     "already_committed": AlreadyCommittedError,
     "function_failed": FunctionFailedError,
     "cluster_changed": ClusterChangedError,
+    "feed_suspended": FeedSuspendedError,
 }
 
 

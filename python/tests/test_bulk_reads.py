@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import stampede
-from conftest import BINARY
+from conftest import BINARY, run_cluster
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 
@@ -42,6 +42,24 @@ def test_async_client_reads_a_table_and_its_feed(cluster, table):
             assert (await client.read_feed(table, page.cursor)).changes == []
 
     asyncio.run(run_reads())
+
+
+def test_restored_feed_raises_until_it_is_resumed(private_servers, tmp_path, table):
+    def run_command(servers, *arguments):
+        subprocess.check_call([BINARY, *arguments, "--cluster", servers[0]["address"]])
+
+    run_command(private_servers, "feed", "create", table, "--table", table)
+    with stampede.Client(private_servers[0]["address"]) as client:
+        client.execute(stampede.Transaction().put(table, "kept", row={}))
+        run_command(private_servers, "backup", "--output", tmp_path / "backup")
+        client.execute(stampede.Transaction().put(table, "lost", row={}))
+    with run_cluster(tmp_path / "restored") as servers:
+        run_command(servers, "restore", "--input", tmp_path / "backup")
+        with stampede.Client(servers[0]["address"]) as client:
+            with pytest.raises(stampede.FeedSuspendedError):
+                client.read_feed(table)
+            client.resume_feed(table)
+            assert [change.key for change in client.read_feed(table).changes] == [b"kept"]
 
 
 def test_paid_orders_of_the_shop_are_shipped_and_archived(private_servers, tmp_path):

@@ -165,21 +165,8 @@ async fn close_remaining_partitions(
             }
             result => *own_id.insert(result?),
         };
-        // While a partition is closed, no feed can be listed, created or deleted. The command that
-        // closed it has checked them.
-        if inspections.iter().all(|state| !state.is_awaiting_restore) {
-            match client.list_feeds().await {
-                // Another command may have closed a partition since its inspection.
-                Err(error)
-                    if error.code == ErrorCode::Unavailable
-                        && attempt_count < MAX_ATTEMPT_COUNT =>
-                {
-                    attempt_count += 1;
-                    continue;
-                }
-                result => contents.check_feeds(result?)?,
-            }
-        }
+        // Each partition repeats this check with its image, but by then the cluster is closed.
+        contents.check_feeds(client.list_feeds().await?)?;
         report("preparing", 0, 1);
         let (restored, remaining): (Vec<_>, _) =
             inspections.iter().partition(|state| state.get_restore_id() == Some(restore_id));

@@ -19,7 +19,7 @@ pub(crate) use self::clock::fetch_median_time;
 /// Trusted disks lose entries only if one was rolled back. At 100,000 a second, this is 12 hours.
 const TRUSTED_SKIPPED_COUNT: Range<u64> = 1 << 32..1 << 33;
 /// The entries of 63 days, or 64 recoveries from trusted disks.
-const LOSSY_SKIPPED_COUNT: u64 = 1 << 39;
+const LOSSY_SKIPPED_COUNT: u64 = stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 /// The entries of 2.8 years, or seven lossy recoveries. Through a chain of 400 restores, versions stay
 /// below 2^53, so that every JSON parser reads them exactly.
 const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;

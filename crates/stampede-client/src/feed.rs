@@ -102,6 +102,7 @@ impl FeedConsumer {
         })
         .await
         .map(drop)
+        .map_err(convert_read_error)
     }
 }
 
@@ -157,6 +158,20 @@ impl Client {
     /// Returns a consumer of `segment` of the feed `name`, which continues at the feed's cursor.
     pub fn open_feed(&self, name: &str, segment: Segment) -> FeedConsumer {
         FeedConsumer { client: self.clone(), name: name.to_owned(), segment, cursor: None }
+    }
+
+    /// Makes `segment` of the feed `name` readable again after a restore or a lossy recovery.
+    ///
+    /// Until then its reads fail with [`ErrorCode::FeedSuspended`], because the consumer may hold changes
+    /// that the cluster has lost. Correct its data from a scan of the tables first.
+    pub async fn resume_feed(&self, name: &str, segment: Segment) -> Result<(), Error> {
+        validate_feed_name(name)?;
+        let partitions = segment.iterate_partitions(self.get_partition_count().await?);
+        let resume_in_partition = |partition| {
+            let (client, request) = (self.clone(), FeedRequest::Resume(name.to_owned()));
+            async move { client.call_feed(partition, &request).await }
+        };
+        run_bounded(partitions, resume_in_partition).await.map(drop)
     }
 
     /// Acknowledges the page that returned `cursor`, if any, and reads the next one.
@@ -243,6 +258,14 @@ impl Client {
         let mut bytes = Vec::new();
         encode(&mut bytes, request);
         self.call_partition(partition, TransactionRequest::Feed(&bytes)).await
+    }
+}
+
+/// Gives the `error` of a [`FeedRequest::Advance`] its final code.
+fn convert_read_error(error: Error) -> Error {
+    match error.code {
+        ErrorCode::ConditionFailed => Error { code: ErrorCode::FeedSuspended, ..error },
+        _ => error,
     }
 }
 

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::response::Response;
 use stampede_client::{Error, Segment, TableQuery};
 use stampede_json::{
-    FeedReadRequest, FeedReadResponse, TableScanRequest, TableScanResponse, parse_json,
+    FeedReadRequest, FeedReadResponse, FeedResumeRequest, FeedResumeResponse, TableScanRequest,
+    TableScanResponse, TransactionResponse, parse_json,
 };
 use stampede_protocol::handshake::AccessLevel;
 
@@ -14,7 +16,7 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, run_blocking};
-use crate::response::{ApiError, create_charged_response};
+use crate::response::{ApiError, create_charged_response, create_json_response};
 
 /// What a page of ordinary rows occupies while its response is built.
 const SCAN_CHARGE_BYTES: usize = 1 << 20;
@@ -57,13 +59,16 @@ fn parse_scan(body: &[u8]) -> Result<(TableQuery, Segment, Option<Vec<u8>>), Err
 /// Read the next changes of a feed
 ///
 /// Sending the returned `cursor` acknowledges them. Until then they are returned again. Requires a
-/// read-write token.
+/// read-write token. After a restore or a lossy recovery it fails with `feed_suspended`.
 #[utoipa::path(
     post,
     path = "/v1/feeds/read",
     request_body = FeedReadRequest,
     security(("token" = [])),
-    responses((status = 200, body = FeedReadResponse, description = "One page")),
+    responses(
+        (status = 200, body = FeedReadResponse, description = "One page"),
+        (status = 409, body = TransactionResponse, description = "The feed is suspended"),
+    ),
 )]
 pub(crate) async fn read_feed(
     State(gateway): State<Arc<Gateway>>,
@@ -84,4 +89,26 @@ pub(crate) async fn read_feed(
     };
     let page = request.read_page(&gateway.client, reserve_bytes).await?;
     Ok(run_blocking(move || create_charged_response(&FeedReadResponse::from(&page), charge)).await)
+}
+
+/// Resume a suspended feed
+///
+/// A restore or a lossy recovery suspends a feed, because its consumer may hold changes that the cluster
+/// has lost. Correct the consumer's data from a scan of the tables first. Requires a read-write token.
+#[utoipa::path(
+    post,
+    path = "/v1/feeds/resume",
+    request_body = FeedResumeRequest,
+    security(("token" = [])),
+    responses((status = 200, body = FeedResumeResponse, description = "The segment is readable")),
+)]
+pub(crate) async fn resume_feed(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(access): Caller,
+    body: JsonBody,
+) -> Result<Response, ApiError> {
+    access.require_level(AccessLevel::ReadWrite)?;
+    let (request, _body_charge) =
+        body.parse_with(|body| parse_json::<FeedResumeRequest>(body)).await?;
+    Ok(create_json_response(StatusCode::OK, &request.resume_feed(&gateway.client).await?))
 }

@@ -91,7 +91,7 @@ impl From<Failure> for ApiError {
             InvalidRequest => StatusCode::BAD_REQUEST,
             Unauthenticated => StatusCode::UNAUTHORIZED,
             PermissionDenied => StatusCode::FORBIDDEN,
-            ConditionFailed | Cancelled | FunctionFailed => StatusCode::CONFLICT,
+            ConditionFailed | Cancelled | FeedSuspended | FunctionFailed => StatusCode::CONFLICT,
             AlreadyCommitted => StatusCode::UNPROCESSABLE_ENTITY,
             LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
             Conflict | Unavailable | Overloaded | OutOfMemory | Timeout | ClusterChanged => {

@@ -94,6 +94,7 @@ fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(transactions::query_status))
         .routes(routes!(bulk_reads::scan_table))
         .routes(routes!(bulk_reads::read_feed))
+        .routes(routes!(bulk_reads::resume_feed))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::locate_key))
         .routes(routes!(cluster::migrate_partition))

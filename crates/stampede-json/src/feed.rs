@@ -1,4 +1,4 @@
-//! The request and the response that read a change feed.
+//! The requests and the responses of a change feed's consumer.
 
 use serde::{Deserialize, Serialize};
 use stampede_client::{Change, ChangeKind, Client, FeedPage, Segment};
@@ -35,6 +35,32 @@ impl FeedReadRequest {
         client.read_budgeted_feed_page(&self.feed, segment, cursor.as_deref(), reserve_bytes).await
     }
 }
+
+/// Ends the suspension of a feed.
+#[derive(Debug, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "an object with `feed`")]
+pub struct FeedResumeRequest {
+    /// The name of the feed.
+    feed: String,
+    /// Which of the `segment_count` shares of the feed to resume, from 0.
+    #[serde(default)]
+    segment: u16,
+    /// The number of shares. The default is 1.
+    #[schema(minimum = 1)]
+    segment_count: Option<u16>,
+}
+
+impl FeedResumeRequest {
+    /// Carries out the request.
+    pub async fn resume_feed(&self, client: &Client) -> Result<FeedResumeResponse, Error> {
+        let segment = Segment::new(self.segment, self.segment_count.unwrap_or(1))?;
+        client.resume_feed(&self.feed, segment).await.map(|()| FeedResumeResponse {})
+    }
+}
+
+/// An empty object.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct FeedResumeResponse {}
 
 /// The next changes of a feed.
 #[derive(Debug, Serialize, ToSchema)]

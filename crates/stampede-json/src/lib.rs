@@ -21,7 +21,9 @@ use stampede_protocol::error::{Error, ErrorCode};
 use strict::Strict;
 
 pub use bytes::{JsonBytes, decode_cursor, encode_cursor};
-pub use feed::{FeedReadRequest, FeedReadResponse, JsonChange};
+pub use feed::{
+    FeedReadRequest, FeedReadResponse, FeedResumeRequest, FeedResumeResponse, JsonChange,
+};
 pub use line::RowLine;
 pub use operation::{JsonCondition, JsonOperation, OperationName};
 pub use request::{StatusRequest, TransactionRequest};

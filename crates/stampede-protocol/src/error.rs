@@ -37,6 +37,9 @@ pub enum ErrorCode {
     FunctionFailed,
     /// The client's addresses lead to another cluster than before. Only a client creates this code.
     ClusterChanged,
+    /// A restore or a lossy recovery may have lost changes that a feed had delivered. Only a client
+    /// creates this code.
+    FeedSuspended,
 }
 
 impl ErrorCode {

@@ -17,6 +17,9 @@ pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
 /// The highest effective [`ReadOptions::max_bytes`], which every change fits.
 pub const MAX_CHANGE_PAGE_BYTES: u32 = MAX_ROW_BYTES as u32 + (64 << 10);
 
+/// A restore or a lossy recovery skips at least this many log indexes, and any other recovery far fewer.
+pub const MIN_DATA_LOSS_INDEX_GAP: u64 = 1 << 39;
+
 /// A random number that distinguishes a feed from others that have had its name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedId(pub u64);
@@ -37,7 +40,8 @@ pub enum FeedRequest {
     Delete(String, FencingToken),
     /// The result is the [`FeedStatus`] of each feed.
     List,
-    /// Advances the feed's cursor. The result is the next [`ChangePage`], if `needs_page`.
+    /// Advances the feed's cursor. The result is the next [`ChangePage`], if `needs_page`. A suspended
+    /// feed answers `condition_failed`.
     Advance {
         /// The feed.
         name: String,
@@ -51,6 +55,8 @@ pub enum FeedRequest {
     },
     /// The result is a [`FencingToken`] above all that the partition has issued.
     IssueToken,
+    /// Ends the suspension of the named feed, which follows a restore or a lossy recovery.
+    Resume(String),
 }
 
 /// The incarnation that [`FeedRequest::Create`] starts.
@@ -130,6 +136,14 @@ pub struct FeedStatus {
     pub backlog_bytes: u64,
     /// The number of changes that were ever dropped before they were acknowledged.
     pub lost_count: u64,
+}
+
+impl FeedStatus {
+    /// Iterates over the pairs of the feed's name and one of its tables.
+    pub fn into_tables(self) -> impl Iterator<Item = (String, String)> {
+        let FeedDefinition { name, tables, .. } = self.definition;
+        tables.into_iter().map(move |table| (name.clone(), table))
+    }
 }
 
 /// Orders the changes of one partition. No two have the same, even after a restore.

@@ -1,5 +1,6 @@
 //! The server's metrics in the OpenMetrics text format, which Prometheus reads.
 
+mod feeds;
 mod writer;
 
 use std::collections::BTreeMap;
@@ -59,6 +60,7 @@ const WORKER_METRICS: &[WorkerMetric] = &[
     ("attempt_restarts_total", "Attempts started again", |s| s.core.transactions.restart_count),
     ("reservations_total", "Reservations granted", |s| s.core.transactions.reservation_count),
     ("expired_rows_total", "Rows deleted by expiry", |s| s.core.transactions.expired_row_count),
+    ("feed_dropped_changes_total", "Changes that feeds dropped", |s| s.core.transactions.dropped_change_count),
     ("turns_total", "Loop turns", |s| s.io.turn_count),
     ("socket_reads_total", "Reads from sockets", |s| s.io.read_count),
     ("socket_writes_total", "Writes to sockets", |s| s.io.write_count),
@@ -101,6 +103,7 @@ impl Collector for ServerCollector {
         write_disk(writer, state)?;
         write_workers(writer, &statuses)?;
         write_partitions(writer, &statuses)?;
+        feeds::write_feeds(writer, &statuses)?;
         write_failures(writer, &statuses)?;
         write_latencies(writer, &statuses)
     }

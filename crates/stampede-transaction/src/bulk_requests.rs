@@ -55,9 +55,13 @@ pub(crate) fn handle_feed_request(
         FeedRequest::Create(..) | FeedRequest::Delete(..) | FeedRequest::IssueToken => {
             AccessLevel::Admin
         }
-        FeedRequest::Advance { .. } => AccessLevel::ReadWrite,
+        FeedRequest::Advance { .. } | FeedRequest::Resume(_) => AccessLevel::ReadWrite,
         FeedRequest::List => AccessLevel::ReadOnly,
     })?;
+    // A feed that the backup lacks blocks its restore, so it must be possible to find and delete it.
+    if !matches!(request, FeedRequest::List | FeedRequest::Delete(..) | FeedRequest::IssueToken) {
+        check_restored(context)?;
+    }
     check_capacity(context)?;
     let result = FeedSlot::handle_request(context, request);
     hold_result(context, caller, result);

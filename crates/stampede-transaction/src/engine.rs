@@ -416,6 +416,7 @@ fn check_request(
         request,
         TransactionRequest::SetAwaitingRestore { .. }
             | TransactionRequest::IsAwaitingRestore
+            | TransactionRequest::Feed(_)
             | TransactionRequest::RecordKeyLoss
     ) {
         return Ok(());

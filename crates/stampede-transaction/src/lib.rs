@@ -48,6 +48,7 @@ use std::time::Duration;
 pub use bulk_requests::{is_awaiting_restore, is_open_to_restore};
 pub use caller::Caller;
 pub use engine::{Engine, ServingPartition};
+pub use feed::{FeedMetrics, check_restored_feeds};
 pub use job::Job;
 pub use messenger::Messenger;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};

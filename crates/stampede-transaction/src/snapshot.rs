@@ -178,7 +178,7 @@ impl Snapshot {
         tables: &[String],
     ) -> Result<(), SnapshotError> {
         let clock_ms = self.read_clock_ms()?;
-        let feeds = Feeds::load(&self.state);
+        let feeds = Feeds::load(&self.state, 0);
         let mut tail =
             self.tail.take().unwrap_or_else(|| Tail::new(&self.state, self.settled_version));
         let (intents, mut changes) = (self.state.take_intents(), Vec::new());
@@ -236,7 +236,7 @@ impl Snapshot {
 
     /// Returns the status of each feed.
     pub fn list_feeds(&self) -> Vec<FeedStatus> {
-        Feeds::load(&self.state).map(|feeds| feeds.list_statuses()).unwrap_or_default()
+        Feeds::load(&self.state, 0).map(|feeds| feeds.list_statuses()).unwrap_or_default()
     }
 
     /// Returns the memory that the records occupy.

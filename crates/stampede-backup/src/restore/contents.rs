@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::TryStreamExt;
-use stampede_protocol::feed::{FeedDefinition, FeedStatus};
+use stampede_protocol::feed::FeedStatus;
 
 use crate::{Backup, BackupError, ReportProgress};
 
@@ -31,7 +31,7 @@ impl BackupContents {
             report("checking", loaded.partition.0.into(), partition_count.into());
             let (byte_count, feeds) = loaded.value;
             contents.partition_sizes.push(byte_count);
-            contents.feed_tables.extend(iterate_feed_tables(feeds));
+            contents.feed_tables.extend(feeds.into_iter().flat_map(FeedStatus::into_tables));
             std::future::ready(Ok(contents))
         });
         contents.await
@@ -40,16 +40,10 @@ impl BackupContents {
     /// Fails unless the backup has each of `cluster_feeds` with all of its tables, because an image
     /// replaces the feeds of its partition.
     pub fn check_feeds(&self, cluster_feeds: Vec<FeedStatus>) -> Result<(), BackupError> {
-        match iterate_feed_tables(cluster_feeds).find(|pair| !self.feed_tables.contains(pair)) {
+        let mut pairs = cluster_feeds.into_iter().flat_map(FeedStatus::into_tables);
+        match pairs.find(|pair| !self.feed_tables.contains(pair)) {
             Some((name, table)) => Err(BackupError::FeedNotInBackup { name, table }),
             None => Ok(()),
         }
     }
-}
-
-fn iterate_feed_tables(feeds: Vec<FeedStatus>) -> impl Iterator<Item = (String, String)> {
-    feeds.into_iter().flat_map(|feed| {
-        let FeedDefinition { name, tables, .. } = feed.definition;
-        tables.into_iter().map(move |table| (name.clone(), table))
-    })
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::page_cursor::{
     Backlog, POLLED_PARTITION_COUNT, PageCursor, PartitionRequest, RESPONSE_TIMEOUT,
 };
-use super::{FeedPage, decode_changes, decode_results};
+use super::{FeedPage, convert_read_error, decode_changes, decode_results};
 use crate::table_scan::PARTITION_TIMEOUT;
 use crate::{Client, Segment};
 
@@ -237,7 +237,7 @@ impl<'a> PageReader<'a> {
                     self.cursor.failed_partitions.push(partition);
                     self.last_error = Some(error);
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(convert_read_error(error)),
             }
         }
         if let Some(duration) = fetch_duration {

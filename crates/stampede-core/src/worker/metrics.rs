@@ -43,6 +43,8 @@ pub struct WorkerMetrics {
     pub suspected_peer_count: u64,
     /// How often each rare event, such as an election, has occurred.
     pub events: BTreeMap<&'static str, u64>,
+    /// The feeds of the primaries, by name.
+    pub feeds: BTreeMap<String, transaction::FeedMetrics>,
     /// The counters of the transaction layer.
     pub transactions: transaction::Counters,
     /// The latencies and the failures of transactions.
@@ -106,6 +108,11 @@ impl Worker {
                 }
                 metrics.primary_count += 1;
                 metrics.intent_count += count_records(Space::Intents);
+            }
+        }
+        for partition in self.partitions.iterate() {
+            if let Some(service) = partition.service.get_transactions() {
+                service.add_feed_metrics(&mut metrics.feeds, environment.turn.now);
             }
         }
         metrics

@@ -25,7 +25,7 @@ use crate::{ClientHandle, Environment, Origin, Replica};
 /// One partition on the worker that owns it.
 #[repr(C, align(64))]
 pub struct Partition {
-    service: ServiceSlot,
+    pub(super) service: ServiceSlot,
     pub(super) is_dirty: bool,
     /// The last result of [`Self::update_in_flight_count`].
     pub(super) in_flight_count: u32,

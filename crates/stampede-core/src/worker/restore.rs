@@ -7,7 +7,9 @@ use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use stampede_replication::{Replica, apply_restore_request};
 
-use crate::transaction::{SnapshotError, is_open_to_restore, is_settled_record};
+use crate::transaction::{
+    SnapshotError, check_restored_feeds, is_open_to_restore, is_settled_record,
+};
 use crate::{ClientHandle, Destination, Environment};
 
 /// The unsynced batches at which a restore is refused, so that the disk paces the client.
@@ -76,7 +78,10 @@ fn check_request(
             format!("server {server} is at its {limit}"),
         ));
     }
-    let RestorePart::Records(records) = request.part else { return Ok(()) };
+    let RestorePart::Records(records) = request.part else {
+        let image = replica.get_local_copy().get_staged_state();
+        return image.map_or(Ok(()), |image| check_restored_feeds(state, image));
+    };
     for record in VersionedMutation::iterate(records) {
         let mutation = record.map_err(|error| create_invalid_error(error.to_string()))?.mutation;
         if !is_settled_record(mutation) {

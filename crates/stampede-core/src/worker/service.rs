@@ -77,6 +77,13 @@ impl ServiceSlot {
         }
     }
 
+    pub fn get_transactions(&self) -> Option<&PartitionService> {
+        match (self.role, &self.service) {
+            (Role::Serving(_), Some(Service::Transactions(service))) => Some(service),
+            _ => None,
+        }
+    }
+
     /// Ends the service's turn.
     #[inline(always)]
     pub fn flush_service(&mut self, replica: &mut Replica, environment: &mut Environment) {

@@ -110,7 +110,12 @@ impl Stream {
 impl LocalCopy {
     /// Returns the memory of the image that is being fetched or restored.
     pub fn count_staged_bytes(&self) -> u64 {
-        self.receiver.fetch.as_ref().map_or(0, |fetch| fetch.image.state.get_byte_count())
+        self.get_staged_state().map_or(0, PartitionState::get_byte_count)
+    }
+
+    /// Returns the part of an incoming image that has arrived.
+    pub fn get_staged_state(&self) -> Option<&PartitionState> {
+        Some(&self.receiver.fetch.as_ref()?.image.state)
     }
 }
 

@@ -3,6 +3,7 @@
 use stampede_client::Target;
 use stampede_client::machine::Reply;
 use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::feed::{
     ChangePage, ChangePosition, CreateOptions, FeedDefinition, FeedId, FeedRequest, FencingToken,
     QueuedChange, ReadOptions,
@@ -46,6 +47,24 @@ pub fn create_feed(simulation: &mut Simulation, name: &str, tables: &[&str], max
 pub fn issue_fencing_token(simulation: &mut Simulation) -> FencingToken {
     decode(&call_feed(simulation, PartitionId(0), &FeedRequest::IssueToken))
         .expect("the token is valid")
+}
+
+/// Returns whether the feed `name` is suspended in `partition`.
+pub fn is_feed_suspended(simulation: &mut Simulation, partition: PartitionId, name: &str) -> bool {
+    let (name, options) = (name.to_owned(), ReadOptions::default());
+    let request = FeedRequest::Advance { name, receipt: None, needs_page: false, options };
+    let ticket = start_feed_call(simulation, partition, &request);
+    let Reply::Call(Ok(response)) = simulation.wait_for_reply(ticket) else {
+        panic!("partition {partition} does not answer {request:?}")
+    };
+    matches!(response.decode(), ResponseBody::Transaction(TransactionResponse::Aborted(error))
+        if error.code == ErrorCode::ConditionFailed)
+}
+
+/// Resumes the feed `name` in `partition`, where it must be suspended.
+pub fn resume_feed(simulation: &mut Simulation, partition: PartitionId, name: &str) {
+    assert!(is_feed_suspended(simulation, partition, name), "feed {name:?} is not suspended");
+    call_feed(simulation, partition, &FeedRequest::Resume(name.to_owned()));
 }
 
 /// Reads and acknowledges all changes of the feed `name` in `partition`.

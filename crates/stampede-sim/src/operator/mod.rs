@@ -14,7 +14,10 @@ use stampede_client::Target;
 use stampede_protocol::client::RequestBody;
 
 pub use self::backup::{Backup, Capture, PartitionImage};
-pub use self::feed::{FeedContent, call_feed, create_feed, drain_feed, issue_fencing_token};
+pub use self::feed::{
+    FeedContent, call_feed, create_feed, drain_feed, is_feed_suspended, issue_fencing_token,
+    resume_feed,
+};
 pub(crate) use self::feed::{start_feed_call, wait_for_feed_results};
 pub use self::recover::{Recovery, recover_partition};
 pub use self::restore::RestoreStream;

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
 use stampede_protocol::feed::{
-    ChangePage, FeedDefinition, FeedId, FeedStatus, FencingToken, MAX_CHANGE_PAGE_BYTES, Receipt,
+    ChangePage, FeedDefinition, FeedId, FeedStatus, FencingToken, MAX_CHANGE_PAGE_BYTES,
+    MIN_DATA_LOSS_INDEX_GAP, Receipt,
 };
 use stampede_protocol::frame::{encode, read_trailing_field};
 use stampede_protocol::id::LogIndex;
@@ -20,6 +21,7 @@ use stampede_state::{Intent, PartitionState};
 use stampede_store::Key;
 
 use super::item::{QueueItem, QueuePoint};
+use super::metrics::FeedMetrics;
 use super::queue::{PREFETCHED_COUNT, Queue, StepLimit};
 use crate::records::write_record;
 
@@ -52,10 +54,14 @@ pub(super) struct FeedCursor {
     pub definition: FeedDefinition,
     /// For each table of the definition, the last change in its queue that the feed does not need.
     points: SmallVec<[QueuePoint; 1]>,
-    lost_count: u64,
+    pub lost_count: u64,
     acknowledged_lost_count: u64,
     #[serde(deserialize_with = "read_trailing_field")]
     pub incarnation: Incarnation,
+    /// Whether reads fail until the consumer resumes the feed. It may have received changes that the
+    /// partition has lost, and the acknowledgements that would show this are lost with them.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub is_suspended: bool,
     /// The size of the changes after `points`.
     #[serde(skip)]
     pub backlog_bytes: u64,
@@ -90,6 +96,7 @@ impl FeedCursor {
             lost_count: 0,
             acknowledged_lost_count: 0,
             incarnation,
+            is_suspended: false,
             backlog_bytes: 0,
             excess_start: None,
             old_backlog_bytes: 0,
@@ -130,6 +137,21 @@ impl FeedCursor {
     pub fn get_status(&self) -> FeedStatus {
         let Self { ref definition, backlog_bytes, lost_count, .. } = *self;
         FeedStatus { definition: definition.clone(), backlog_bytes, lost_count }
+    }
+
+    pub fn get_metrics(&self, now: Timestamp) -> FeedMetrics {
+        FeedMetrics {
+            backlog_bytes: self.backlog_bytes,
+            excess_duration: self.excess_start.map_or(Duration::ZERO, |start| now - start),
+            lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
+            suspended_count: self.is_suspended.into(),
+        }
+    }
+
+    /// Suspends the feed if a restore or a lossy recovery has followed `logged_index`, the last entry
+    /// that wrote the cursor.
+    pub fn detect_data_loss(&mut self, logged_index: LogIndex, recovery_index: LogIndex) {
+        self.is_suspended |= recovery_index.saturating_sub(logged_index) >= MIN_DATA_LOSS_INDEX_GAP;
     }
 
     /// Moves the cursor forward to `point`, in the queue of that point.

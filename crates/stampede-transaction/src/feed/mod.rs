@@ -9,6 +9,7 @@ mod cursor;
 mod deletions;
 mod item;
 mod lifecycle;
+mod metrics;
 mod queue;
 mod retention;
 mod settlement;
@@ -23,7 +24,7 @@ use stampede_protocol::feed::{
     QueuedChange, ReadOptions,
 };
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::TransactionId;
+use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
@@ -38,6 +39,7 @@ use self::deletions::DeletionRun;
 use self::item::QueuePoint;
 pub(crate) use self::item::{ChangeRecord, decode_new_changes};
 use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
+pub use self::metrics::FeedMetrics;
 use self::queue::{Queue, StepLimit};
 pub(crate) use self::retention::enforce_retention;
 pub(crate) use self::settlement::SettledChange;
@@ -59,13 +61,16 @@ pub(crate) struct Feeds {
 }
 
 impl Feeds {
-    /// Reads the feeds from `state`. Returns `None` if there are none.
-    pub fn load(state: &PartitionState) -> Option<Box<Self>> {
+    /// Reads the feeds from `state`, whose last restore or forced recovery is at `recovery_index`. Returns
+    /// `None` if there are none.
+    pub fn load(state: &PartitionState, recovery_index: LogIndex) -> Option<Box<Self>> {
         let range = (Bound::Unbounded, Bound::Unbounded);
         let records = state.get_store(Space::Metadata).scan(CURSOR_GROUP, range, false);
         let mut feeds: Option<Box<Self>> = None;
         for record in records {
-            feeds.get_or_insert_default().load_cursor(state, decode_record(record.value));
+            let mut cursor: FeedCursor = decode_record(record.value);
+            cursor.detect_data_loss(record.version, recovery_index);
+            feeds.get_or_insert_default().load_cursor(state, cursor);
         }
         feeds
     }
@@ -195,9 +200,18 @@ impl Feeds {
                 encode(&mut results, &self.delete_feed(primary, &name, token)?)
             }
             FeedRequest::List => encode(&mut results, &self.list_statuses()),
+            FeedRequest::Resume(name) => {
+                let index = self.find_readable_cursor(primary, &name, ReadOptions::default())?;
+                if std::mem::take(&mut self.cursors[index].is_suspended) {
+                    self.cursors[index].log_state(primary);
+                }
+            }
             FeedRequest::Advance { name, receipt, needs_page, options } => {
                 let index = self.find_readable_cursor(primary, &name, options)?;
                 let cursor = &mut self.cursors[index];
+                if cursor.is_suspended {
+                    return Err(create_suspension_error(primary, &name));
+                }
                 if receipt.is_some() || options.max_bytes != Some(0) {
                     for queue in &self.queues {
                         cursor
@@ -284,6 +298,30 @@ impl Feeds {
     fn find_cursor(&self, name: &str) -> Option<usize> {
         self.cursors.iter().position(|cursor| cursor.definition.name == name)
     }
+}
+
+fn create_suspension_error(primary: &PrimaryHandle, name: &str) -> Error {
+    let message = format!(
+        "feed {name:?} is suspended: a restore or a lossy recovery of partition {} may have lost \
+         changes that it had delivered; compare the consumer's data with a scan of the feed's tables, \
+         and then resume the feed (stampede feed resume)",
+        primary.get_partition()
+    );
+    Error::new(ErrorCode::ConditionFailed, message)
+}
+
+/// Fails unless `image`, which is to replace `state`, has each feed of `state` with all of its tables.
+pub fn check_restored_feeds(state: &PartitionState, image: &PartitionState) -> Result<(), Error> {
+    let [own_tables, image_tables] = [state, image].map(|state| {
+        let statuses = Feeds::load(state, 0).map(|feeds| feeds.list_statuses());
+        Vec::from_iter(statuses.into_iter().flatten().flat_map(FeedStatus::into_tables))
+    });
+    own_tables.iter().find(|pair| !image_tables.contains(pair)).map_or(Ok(()), |(name, table)| {
+        let message = format!(
+            "it has the feed {name:?} of table {table:?}, which the backup lacks; delete the feed"
+        );
+        Err(Error::new(ErrorCode::InvalidRequest, message))
+    })
 }
 
 /// Returns whether `mutation` writes or deletes the cursor of a feed.

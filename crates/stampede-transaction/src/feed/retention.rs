@@ -26,12 +26,15 @@ pub(crate) fn enforce_retention(context: &mut Context) {
     {
         let pressure = &context.messenger.turn.pressure;
         let is_server_full = pressure.is_out_of_memory || pressure.is_out_of_disk_space;
+        let previous_lost_count = feeds.count_lost_changes();
         deadline = deadline.max(feeds.drop_changes(
             &mut context.primary,
             partition_count,
             is_server_full,
             context.now,
         ));
+        context.statistics.counters.dropped_change_count +=
+            feeds.count_lost_changes().saturating_sub(previous_lost_count);
         context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
         context.primary.finish_entry();
     }
@@ -40,6 +43,11 @@ pub(crate) fn enforce_retention(context: &mut Context) {
 }
 
 impl Feeds {
+    fn count_lost_changes(&self) -> u64 {
+        let cursors = self.cursors.iter().filter(|cursor| !cursor.incarnation.is_deleted);
+        cursors.map(|cursor| cursor.lost_count).fold(0, u64::saturating_add)
+    }
+
     /// Returns when further changes are to be dropped or deleted.
     fn drop_changes(
         &mut self,

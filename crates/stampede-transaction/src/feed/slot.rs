@@ -43,6 +43,10 @@ impl FeedSlot {
         self.feeds.is_none()
     }
 
+    pub fn get_feeds(&self) -> Option<&Feeds> {
+        self.feeds.as_deref()
+    }
+
     #[inline]
     pub fn get_feeds_mut(&mut self) -> Option<&mut Feeds> {
         self.feeds.as_deref_mut()

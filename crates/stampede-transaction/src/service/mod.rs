@@ -113,7 +113,7 @@ impl PartitionService {
         Self {
             partition: primary.get_partition(),
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
-            feeds: FeedSlot::new(Feeds::load(primary.get_state())),
+            feeds: FeedSlot::new(Feeds::load(primary.get_state(), primary.get_recovery_index())),
             epoch: primary.get_epoch(),
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,

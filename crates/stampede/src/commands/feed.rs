@@ -33,6 +33,17 @@ pub enum Action {
     },
     /// Prints the changes as JSON Lines, and acknowledges them once they are written.
     Read(ReadArguments),
+    /// Makes a feed readable again after a restore or a lossy recovery.
+    ///
+    /// Its consumer may hold changes that the cluster has lost. Correct its data with scan-table first.
+    Resume {
+        /// The name of the feed
+        name: String,
+        #[command(flatten)]
+        segment: SegmentArguments,
+        #[command(flatten)]
+        cluster: ClusterArguments,
+    },
     /// Shows each feed with its backlog.
     List {
         /// Print the result as JSON
@@ -61,14 +72,27 @@ pub struct ReadArguments {
     /// Go on if changes were dropped because the consumer fell behind, and report each loss on standard error
     #[arg(long)]
     accept_lost_changes: bool,
-    /// Which share of the partitions to read, from 0
+    #[command(flatten)]
+    segment: SegmentArguments,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+/// The share of a feed that one process consumes.
+#[derive(Args)]
+pub struct SegmentArguments {
+    /// Which share of the partitions, from 0
     #[arg(long, value_name = "INDEX", default_value_t = 0)]
     segment: u16,
     /// The number of processes that share the feed
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     segment_count: u16,
-    #[command(flatten)]
-    cluster: ClusterArguments,
+}
+
+impl SegmentArguments {
+    fn build_segment(&self) -> anyhow::Result<Segment> {
+        Ok(Segment::new(self.segment, self.segment_count)?)
+    }
 }
 
 /// Runs one subcommand of `feed`.
@@ -80,6 +104,10 @@ pub async fn run(action: Action) -> anyhow::Result<()> {
             print_line(format!("feed {name:?} holds every change from now on"))
         }
         Action::Read(arguments) => read_feed(arguments).await,
+        Action::Resume { name, segment, cluster } => {
+            cluster.connect().await?.resume_feed(&name, segment.build_segment()?).await?;
+            print_line(format!("feed {name:?} continues at its cursor"))
+        }
         Action::List { json, cluster } => {
             let feeds = cluster.connect().await?.list_feeds().await?;
             if json { print_json(&feeds) } else { feeds.iter().try_for_each(print_status) }
@@ -92,7 +120,7 @@ pub async fn run(action: Action) -> anyhow::Result<()> {
 }
 
 async fn read_feed(arguments: ReadArguments) -> anyhow::Result<()> {
-    let segment = Segment::new(arguments.segment, arguments.segment_count)?;
+    let segment = arguments.segment.build_segment()?;
     let mut consumer = arguments.cluster.connect().await?.open_feed(&arguments.name, segment);
     let mut output = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
     let (is_file, mut own_length) = (output.metadata()?.is_file(), 0);

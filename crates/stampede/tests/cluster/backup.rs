@@ -392,9 +392,7 @@ async fn restore_refuses_only_feeds_that_the_backup_lacks() {
     assert_eq!(client.list_feeds().await.unwrap()[0].definition.name, "sales");
 }
 
-/// An open bug: see `journal/restore-deleted-a-feed.md`.
 #[tokio::test]
-#[should_panic(expected = "the restore deleted the feed")]
 async fn restore_keeps_or_refuses_a_feed_that_is_created_after_its_check() {
     let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = get_path(directory.path(), "backup");
@@ -419,11 +417,12 @@ async fn restore_keeps_or_refuses_a_feed_that_is_created_after_its_check() {
     let result = restore.await;
     let feeds = client.list_feeds().await.unwrap();
     assert!(!feeds.is_empty(), "the restore deleted the feed, and returned {result:?}");
+    assert!(format!("{:#}", anyhow::Error::from(result.unwrap_err())).contains("\"audit\""));
+    client.delete_feed("audit").await.unwrap();
+    restore_backup(&client, &backup, &|_, _, _| ()).await.unwrap();
 }
 
-/// An open bug: see `journal/restore-deleted-a-feed.md`.
 #[tokio::test]
-#[should_panic(expected = "the restore deleted the feed")]
 async fn restore_keeps_or_refuses_a_feed_after_an_interrupted_restore_of_another_backup() {
     let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = get_path(directory.path(), "backup");

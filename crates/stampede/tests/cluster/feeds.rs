@@ -110,6 +110,7 @@ async fn feeds_have_their_own_cursors_and_survive_a_restore() {
     drop(cluster);
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", path.to_str().unwrap()]).await;
+    run_on_cluster(&target, &["feed", "resume", "second"]).await;
     let output = run_on_cluster(&target, &["feed", "read", "second"]).await;
     let lines: Vec<Value> = output.lines().map(|line| line.parse().unwrap()).collect();
     assert!(lines.len() == 40 && lines.iter().all(|line| line["row"]["count"] == 1), "{output}");
@@ -175,4 +176,28 @@ async fn invalid_or_unauthorized_requests_change_no_feed() {
     assert_eq!(error.code, ErrorCode::PermissionDenied);
     let feeds = reader.list_feeds().await.unwrap();
     assert!(feeds.len() == 1 && feeds[0].definition == definition, "{feeds:?}");
+}
+
+#[tokio::test]
+async fn metrics_show_the_backlog_of_a_feed_and_then_its_loss() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect().await;
+    client.create_feed(define_feed("unread", "notes", 16)).await.unwrap();
+    let sum_metric = async |name: &str| {
+        let values = (0..3).map(|index| cluster.read_metric(index, name));
+        futures_util::future::join_all(values).await.into_iter().sum::<f64>()
+    };
+    let mut put = Transaction::new();
+    put.put(("notes", "key"), &Row::new().with("note", &*"x".repeat(1_000_000)));
+    client.execute(&put).await.unwrap();
+    let has_excess = async || sum_metric(r#"feed_excess_seconds{feed="unread"}"#).await > 0.0;
+    wait_until("the metrics show the excess", has_excess).await;
+    let has_backlog = async || sum_metric("feed_backlog_bytes").await > 1e6;
+    wait_until("the metrics show the backlog", has_backlog).await;
+    for _ in 0..70 {
+        wait_until("the put commits", async || client.execute(&put).await.is_ok()).await;
+    }
+    for name in ["feed_lost_changes", "feed_dropped_changes_total"] {
+        wait_until("the metrics show the loss", async || sum_metric(name).await > 0.0).await;
+    }
 }

@@ -2,17 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use stampede_backup::recovery::Remedy;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::feed::{ChangePage, ChangePosition, FeedRequest, ReadOptions};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{
-    Capture, FeedContent, RestoreStream, call_feed, create_feed, drain_feed,
+    Capture, FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended,
+    resume_feed,
 };
-use stampede_sim::{Options, Simulation, Verdict};
+use stampede_sim::{DiskDamage, Options, Simulation, Verdict};
 
-use super::{capture_backup_of, count_whole_deposits, create_source_cluster, send_image};
+use super::{
+    capture_backup_of, count_whole_deposits, create_source_cluster, force_recovery, send_image,
+};
 use crate::support::*;
 
 #[test]
@@ -32,6 +36,7 @@ fn restored_feed_has_a_change_for_each_deposit_of_the_backup() {
         let mut change_count = 0;
         for image in &backup.images {
             assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+            resume_feed(&mut target, image.partition, "deposits");
             let FeedContent { positions, rows, .. } =
                 drain_feed(&mut target, image.partition, "deposits");
             let balances = rows.iter().map(|row| row.as_ref()?.get_integer(FIELD));
@@ -68,6 +73,7 @@ fn transaction_in_flight_at_the_cut_keeps_its_position() {
 
     let (mut target, image) = (create_cluster(Options::new(1, 3)), &backup.images[1]);
     assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+    resume_feed(&mut target, image.partition, "deposits");
     let positions = drain_feed(&mut target, PARTICIPANT, "deposits").positions;
     assert_eq!((positions.len(), expected_positions.len()), (1, 1));
     assert_eq!(positions, expected_positions, "the restored change has a new position");
@@ -127,6 +133,7 @@ fn position_names_the_same_change_in_the_source_and_after_a_restore() {
         let (backup, mut target) = (capture.finish(), create_cluster(Options::new(seed, 3)));
         for image in &backup.images {
             assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+            resume_feed(&mut target, image.partition, "deposits");
             let source_changes = read_changes(&mut source, image.partition);
             let changes = read_changes(&mut target, image.partition);
             let first_lost =
@@ -164,6 +171,7 @@ fn receipt_from_the_source_acknowledges_no_loss_of_the_restored_feed() {
     let mut target = create_cluster(Options::new(1, 3));
     for image in &backup.images {
         assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+        resume_feed(&mut target, image.partition, "orders");
     }
     let mut receipt = None;
     for mut simulation in [source, target] {
@@ -181,5 +189,32 @@ fn receipt_from_the_source_acknowledges_no_loss_of_the_restored_feed() {
         assert!(page.lost_count > 0, "receipt {receipt:?}");
         assert_eq!(content.positions.len() as u64 + content.lost_count, 300);
         receipt = Some(page.receipt);
+    }
+}
+
+#[test]
+fn only_a_lossy_recovery_suspends_a_feed() {
+    for (remedy, is_lossy) in [(Remedy::TrustDisks, false), (Remedy::AcceptDataLoss, true)] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        create_feed(&mut simulation, "deposits", &[TABLE], 4);
+        let [first, second, absent] = simulation.get_members(HOME);
+        simulation.run_for(to_millis(1000));
+        [first, second, absent].into_iter().for_each(|server| simulation.cut_power(server));
+        if is_lossy {
+            simulation.damage_disk(second, DiskDamage::Erase);
+        }
+        [first, second].into_iter().for_each(|server| simulation.start_server(server));
+        force_recovery(&mut simulation, &[first, second], remedy);
+        simulation.restart_client(1, 0);
+        simulation.start_server(absent);
+        simulation.wait_until_healthy();
+        // The retention drops this change, and so writes the cursor after the recovery.
+        simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
+        simulation.run_for(to_millis(62_000));
+        simulation.migrate(HOME, simulation.get_members(HOME)[1]);
+        assert_eq!(is_feed_suspended(&mut simulation, HOME, "deposits"), is_lossy);
+        call_feed(&mut simulation, HOME, &FeedRequest::Resume("deposits".into()));
+        simulation.kill_server(simulation.get_members(HOME)[0]);
+        assert_eq!(drain_feed(&mut simulation, HOME, "deposits").lost_count, 1);
     }
 }

@@ -1,11 +1,15 @@
-//! The feed of a backup that was taken under load.
+//! The feeds of a restored cluster.
 
 use std::collections::BTreeMap;
 
-use serde_json::Value;
+use serde_json::{Value, json};
+use stampede_client::{ErrorCode, Segment};
 
 use super::{CheckoutLoad, get_path};
-use crate::harness::{TestCluster, run_on_cluster};
+use crate::harness::{
+    TestCluster, assert_command_fails, create_increment, run_on_cluster, wait_until,
+};
+use crate::http::HttpClient;
 
 /// Returns the changes of the feed `orders` by their row, each of which is written once.
 async fn read_changes(cluster: &TestCluster) -> BTreeMap<String, Value> {
@@ -27,10 +31,53 @@ async fn restored_feed_repeats_changes_with_their_positions_and_versions() {
 
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
+    run_on_cluster(&target, &["feed", "resume", "orders"]).await;
     let changes = read_changes(&target).await;
     assert!(!changes.is_empty());
     for (row_name, change) in changes {
         assert_eq!(change, source_changes[&row_name]);
     }
     assert!(read_changes(&target).await.is_empty());
+}
+
+#[tokio::test]
+async fn restored_feed_fails_in_every_interface_until_its_segment_is_resumed() {
+    const NAME: &str = "a \"quoted\"\nname";
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (path, client) = (get_path(directory.path(), "backup"), source.connect().await);
+    run_on_cluster(&source, &["feed", "create", NAME, "--table", "counters"]).await;
+    client.execute(&create_increment("kept")).await.unwrap();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    client.execute(&create_increment("lost")).await.unwrap();
+    let source_page = client.read_feed_page(NAME, Segment::ALL, None).await.unwrap();
+    drop(source);
+
+    let mut target = TestCluster::start().await;
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    target.restart_all_and_wait().await;
+    let (client, http_client) = (target.connect().await, HttpClient::connect(&target, 0).await);
+    for cursor in [None, Some(&source_page.cursor[..])] {
+        let error = client.read_feed_page(NAME, Segment::ALL, cursor).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FeedSuspended, "{error}");
+    }
+    let count_suspended = async || {
+        let name = r#"feed_suspended_partitions{feed="a \"quoted\"\nname"}"#;
+        let counts = (0..3).map(|index| target.read_metric(index, name));
+        futures_util::future::join_all(counts).await.into_iter().sum::<f64>()
+    };
+    wait_until("the metrics show the suspension", async || count_suspended().await == 16.0).await;
+
+    let [first_segment, second_segment] =
+        [0, 1].map(|segment| json!({"feed": NAME, "segment": segment, "segment_count": 2}));
+    assert_eq!(http_client.post("/v1/feeds/resume", first_segment.clone()).await.0, 200);
+    assert_eq!(http_client.post("/v1/feeds/read", first_segment).await.0, 200);
+    let (status, body) = http_client.post("/v1/feeds/read", second_segment).await;
+    assert_eq!((status, &body["error"]["code"]), (409, &json!("feed_suspended")), "{body}");
+    let addresses = target.get_addresses().join(",");
+    assert_command_fails(&["feed", "read", NAME, "--cluster", &addresses], "feed resume").await;
+    assert_command_fails(&["feed", "resume", "absent", "--cluster", &addresses], "not exist").await;
+
+    run_on_cluster(&target, &["feed", "resume", NAME]).await;
+    let change: Value = run_on_cluster(&target, &["feed", "read", NAME]).await.parse().unwrap();
+    assert_eq!(change["key"], "kept");
 }

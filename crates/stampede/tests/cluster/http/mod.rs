@@ -28,7 +28,7 @@ const STATUS: &str = "/v1/transactions/status";
 
 /// Sends each request on a new connection.
 #[derive(Clone)]
-struct HttpClient {
+pub struct HttpClient {
     address: String,
     tls: Option<Arc<ClientConfig>>,
     headers: Vec<(&'static str, String)>,
@@ -42,7 +42,7 @@ impl HttpClient {
         Self { address: address.into(), tls: None, headers, description: Arc::default() }
     }
 
-    async fn connect(cluster: &TestCluster, index: usize) -> Self {
+    pub async fn connect(cluster: &TestCluster, index: usize) -> Self {
         let mut client = Self::new(&cluster.get_servers()[index].http_address);
         client.tls =
             cluster.get_credentials().map(|credentials| credentials.get_client_tls_config());
@@ -72,7 +72,7 @@ impl HttpClient {
         response
     }
 
-    async fn post(&self, path: &str, body: Value) -> (u16, Value) {
+    pub async fn post(&self, path: &str, body: Value) -> (u16, Value) {
         self.send("POST", path, body.to_string()).await
     }
 
