@@ -2,6 +2,7 @@
 
 mod crashed_cluster;
 mod false_conditions;
+mod format_5;
 
 use std::fs;
 

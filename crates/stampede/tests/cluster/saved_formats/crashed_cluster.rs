@@ -17,6 +17,7 @@ use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FIXTURE_DIRECTORY;
+use super::format_5::{FORMAT_5_FIXTURE, audit_inventory_feed, audit_keys, audit_ledger_feed};
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
 use crate::harness::{TEST_TIMEOUT, TestCluster, run_on_cluster, wait_until};
@@ -171,16 +172,23 @@ async fn settle_checkouts(
     orders
 }
 
-/// Asserts that the feed of `fixture`, if it has one, holds each unacknowledged one of `orders` once.
-async fn audit_feed(fixture: &str, cluster: &TestCluster, orders: &BTreeSet<usize>) {
+/// Asserts that the feeds of `fixture` hold each unacknowledged one of `orders` once, and that its
+/// other idempotency keys have their outcomes.
+async fn audit_feeds_and_keys(fixture: &str, cluster: &TestCluster, orders: &BTreeSet<usize>) {
     if fixture == FORMAT_3_FIXTURE {
         return;
     }
-    let changes = drain_feed(&cluster.connect().await, "fulfilment", Segment::ALL).await;
+    let client = cluster.connect().await;
+    let changes = drain_feed(&client, "fulfilment", Segment::ALL).await;
     let rows = changes.iter().map(|change| change.row.as_ref().unwrap());
     let mut numbers: Vec<_> = rows.map(|row| row.get_integer("number").unwrap() as usize).collect();
     numbers.sort_unstable();
     assert_eq!(numbers, Vec::from_iter(orders.range(FIRST_FEED_ORDER..).copied()));
+    if fixture == FORMAT_5_FIXTURE {
+        audit_inventory_feed(&client, &numbers).await;
+        audit_ledger_feed(&client).await;
+        audit_keys(cluster).await;
+    }
 }
 
 async fn check_upgrade(fixture: &str, mut cluster: TestCluster) {
@@ -207,7 +215,7 @@ async fn check_upgraded_cluster(fixture: &str, mut cluster: TestCluster) {
     cluster.restart_all_and_wait().await;
     assert_eq!(audit_rows(&cluster).await, orders);
     assert_eq!(settle_checkouts(fixture, &cluster.connect().await, orders.clone()).await, orders);
-    audit_feed(fixture, &cluster, &orders).await;
+    audit_feeds_and_keys(fixture, &cluster, &orders).await;
 }
 
 #[tokio::test]
@@ -218,6 +226,11 @@ async fn crashed_cluster_opens_whole() {
 #[tokio::test]
 async fn crashed_cluster_of_format_4_opens_whole() {
     check_upgrade(FORMAT_4_FIXTURE, install_fixture(FORMAT_4_FIXTURE).await).await;
+}
+
+#[tokio::test]
+async fn crashed_cluster_of_format_5_opens_whole() {
+    check_upgrade(FORMAT_5_FIXTURE, install_fixture(FORMAT_5_FIXTURE).await).await;
 }
 
 #[tokio::test]
@@ -265,11 +278,14 @@ async fn check_restore(fixture: &str) {
     let cluster = start_empty_cluster().await;
     let backup = copy_backup_with_current_time(fixture);
     run_on_cluster(&cluster, &["restore", "--input", backup.path().to_str().unwrap()]).await;
+    for feed in cluster.connect().await.list_feeds().await.unwrap() {
+        run_on_cluster(&cluster, &["feed", "resume", &feed.definition.name]).await;
+    }
     let orders = audit_rows(&cluster).await;
     assert_eq!(orders, select_numbers(fixture, &["saved"]));
     let orders = settle_checkouts(fixture, &cluster.connect().await, orders).await;
     assert_eq!(audit_rows(&cluster).await, orders);
-    audit_feed(fixture, &cluster, &orders).await;
+    audit_feeds_and_keys(fixture, &cluster, &orders).await;
 }
 
 #[tokio::test]
@@ -280,4 +296,9 @@ async fn backup_with_transactions_in_flight_is_restored_whole() {
 #[tokio::test]
 async fn backup_of_format_2_is_restored_whole() {
     check_restore(FORMAT_4_FIXTURE).await;
+}
+
+#[tokio::test]
+async fn backup_of_format_3_is_restored_whole() {
+    check_restore(FORMAT_5_FIXTURE).await;
 }
