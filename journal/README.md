@@ -174,7 +174,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [feed-rows-of-large-transactions](feed-rows-of-large-transactions.md), [feed-throughput-of-one-partition](feed-throughput-of-one-partition.md),
   [feed-timer-dropped-a-constant-backlog](feed-timer-dropped-a-constant-backlog.md), [feed-torn-line](feed-torn-line.md),
   [feed-unavailable-partition](feed-unavailable-partition.md), [paced-consumer-lost-changes](paced-consumer-lost-changes.md),
-  [restored-feed-hides-a-loss](restored-feed-hides-a-loss.md), [restored-feed-repeats-a-change](restored-feed-repeats-a-change.md)
+  [restored-feed-hides-a-loss](restored-feed-hides-a-loss.md), [restored-feed-repeats-a-change](restored-feed-repeats-a-change.md), [suspended-feeds](suspended-feeds.md)
 - **Scans, export and archive:** [archive-directory-renamed](archive-directory-renamed.md), [archive-file-size](archive-file-size.md),
   [archive-names-after-clock-step](archive-names-after-clock-step.md),
   [archive-stalled-beside-an-unavailable-partition](archive-stalled-beside-an-unavailable-partition.md), [export-after-restart](export-after-restart.md),

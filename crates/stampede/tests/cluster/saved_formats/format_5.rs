@@ -39,7 +39,7 @@ async fn resend_payment(
     let options = TransactionOptions::default().with_idempotency_key(key);
     let result = if is_interactive {
         let result = client.transact_with(options, |handle| async move {
-            handle.write(|writes| _ = writes.append(payment))
+            handle.write(|writes| writes.append(payment))
         });
         result.await.map(|interactive| interactive.commit)
     } else {
