@@ -39,6 +39,8 @@ pub enum AgentMessage {
     UpdateTable(Box<TableUpdate>),
     /// Asks a peer for its table, while the planner's location is unknown or the planner is silent.
     QueryTable(TableVersion),
+    /// Asks for a [`Self::PeerTable`] with the known routes that do not name the sender.
+    QueryRoutes,
     /// The answer to [`Self::QueryTable`].
     PeerTable(Box<TableUpdate>),
     /// Asks a peer for the addresses of these servers, while the planner is silent.

@@ -49,6 +49,8 @@ pub enum ReplicationMessage {
         member: Member,
         /// The primary's commit position.
         position: LogPosition,
+        /// The last round that the primary had started when it decided the removal.
+        round: u64,
     },
     /// A step of the comparison of the copies.
     Comparison(ComparisonMessage),

@@ -40,7 +40,7 @@ pub struct Consensus {
 impl Consensus {
     /// Creates a follower without a primary, on a starting server.
     pub fn new(copy: &LocalCopy, view: View<'_>) -> Self {
-        let timer = ElectionTimer::new(copy.get_partition(), &copy.log, view);
+        let timer = ElectionTimer::new(&copy.log, view);
         Self { role: Role::Follower(Follower::default()), timer }
     }
 
@@ -108,7 +108,6 @@ impl Consensus {
         } else if self.timer.is_vote_unsynced {
             self.timer.wait_for_votes(&copy.log, context);
         } else {
-            self.timer.query_membership(copy, context);
             self.start_pre_vote(copy, context);
         }
     }
@@ -316,8 +315,17 @@ impl Consensus {
             return;
         }
         if candidate.kind == ElectionKind::PreVote {
-            if let Some(kind) = candidate.find_winnable_kind() {
-                self.start_election(Candidate::new(kind, copy), copy, context);
+            // A new process first gives its peers time to name the witnesses (R36).
+            let restart_time =
+                self.timer.last_primary_contact + context.turn.settings.failure_timeout;
+            match candidate.find_winnable_kind() {
+                Some(ElectionKind::Restart(_)) if context.turn.now < restart_time => {
+                    self.timer.deadline = restart_time;
+                }
+                Some(ElectionKind::Restart(_))
+                    if candidate.query_witnesses(copy.get_partition(), context) => {}
+                Some(kind) => self.start_election(Candidate::new(kind, copy), copy, context),
+                None => {}
             }
         } else if let Some(configuration) = candidate.find_result(context.turn.member) {
             if matches!(candidate.kind, ElectionKind::Restart(_)) {
@@ -443,9 +451,11 @@ impl Consensus {
 
     fn start_pre_vote(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         if !copy.log.has_copy() {
-            // The timer may be off now. A new primary or a finished image starts it again.
+            // A new primary or a finished image starts the timer again.
+            self.timer.deadline = Timestamp::NEVER;
             return self.step_down(copy, context);
         }
+        self.timer.query_membership(copy, context);
         self.timer.record_campaign(context.turn);
         if copy.has_current_lineage() {
             self.request_votes(Candidate::new(ElectionKind::PreVote, copy), copy, context);

@@ -27,6 +27,9 @@ pub struct Follower {
     pub primary: Option<Member>,
     /// Whether that primary has answered the last query that this server may stop.
     pub is_stop_safe: bool,
+    /// The low half of the last round that the follower has accepted from that primary. An overflow
+    /// delays a removal at most, until the replica asks again.
+    pub round: u32,
     /// When to apply a batch of entries that is not full.
     apply_deadline: Timestamp,
 }
@@ -56,6 +59,7 @@ impl Follower {
         if !is_acceptable {
             return false;
         }
+        self.round = append.round as u32;
         let index = copy.log.accept_entries(previous_index, append.entry_epoch, append.entries);
         if copy.advance_commit_index(append.commit_index.min(index), context) {
             copy.publish_route(server, context);

@@ -132,15 +132,18 @@ impl ReplicaReplay {
     /// Starts the timers of `replica`, after its last record.
     pub fn finish_replay(Replica { consensus, copy }: &mut Replica, context: &mut Context<'_>) {
         let partition = copy.get_partition();
+        // An old disk has a tombstone from before any number of later memberships (R5).
+        copy.hard_state.is_no_state |= !copy.log.has_copy();
         copy.clock.estimates =
             context.shared.disk.replayed_clocks.take_clock(partition, context.turn.now);
         copy.clock.write_estimates(partition, context);
         consensus.watch_peers(copy, context);
         *consensus = Consensus::new(copy, context.get_view());
         if copy.log.has_copy() {
-            // The primary of the replayed epoch is unknown, and any real route must replace this one.
-            // Its lineage fences the servers that a recovery has left out (R19).
-            let epoch = copy.get_epoch().get_lineage().get_first_epoch();
+            // The primary is unknown, and any real route of this epoch must replace this one. It fences
+            // the servers that a recovery has left out (R19), and names witnesses to older copies (R36).
+            let first_epoch = copy.get_epoch().get_lineage().get_first_epoch();
+            let epoch = first_epoch.max(copy.log.get_commit_position().epoch);
             let route = Route {
                 version: LogPosition { epoch, index: 0 },
                 ..copy.create_route(None, context.get_view())

@@ -29,8 +29,8 @@ use crate::{
 
 /// What one server holds of one partition.
 ///
-/// Every server has a replica of every partition. One without a copy is either a tombstone, whose
-/// log base is the position of its removal, or no-state. Both still answer candidates.
+/// Every server has a replica of every partition. One without a copy is a tombstone, whose log base is
+/// the position of its removal, if any. It is no-state unless this process has received that notice (R5).
 #[repr(C)]
 pub struct Replica {
     pub(crate) consensus: Consensus,
@@ -247,8 +247,15 @@ impl Replica {
             {
                 send_rejection(sender.server, 0, copy, context);
             }
-            Message::Removed { member, position } if member == context.turn.member => {
-                if self.admit_epoch(sender.server, position.epoch, context) {
+            Message::Removed { member, position, round } if member == context.turn.member => {
+                // A learner can acknowledge a new copy while the notice waits for its round. The primary
+                // may then add a member without a copy, which would block a restart election (R6).
+                let is_overtaken = position.epoch == copy.get_epoch()
+                    && !copy.hard_state.is_no_state
+                    && consensus
+                        .get_follower_mut()
+                        .is_some_and(|follower| follower.round > round as u32);
+                if !is_overtaken && self.admit_epoch(sender.server, position.epoch, context) {
                     self.handle_removal(position, context);
                 }
             }

@@ -196,9 +196,8 @@ async fn recover_partition(
     let target = Target::Replica(server, plan.partition);
     let body = RequestBody::Replica(ReplicaRequest::ForceElection(election));
     // A drain can remove the copy between two polls. Its tombstone holds a committed position (R4).
-    let is_removed_by_new_primary = |status: &ReplicaStatus| {
-        status.configuration.is_none() && !status.is_no_state && status.last.epoch > last.epoch
-    };
+    let is_removed_by_new_primary =
+        |status: &ReplicaStatus| status.configuration.is_none() && status.last.epoch > last.epoch;
     wait_until("the inspected servers elected a primary", ELECTION_TIMEOUT, async || {
         match call_replica(client, target, &body, None).await {
             Err(error) if error.code == ErrorCode::InvalidRequest => {

@@ -127,7 +127,7 @@ impl Worker {
         }
         let member = Member { server: peer.info.id, incarnation: peer.incarnation };
         environment.peers.record_pong(member, environment.turn.now);
-        agent::announce_recovered_planner(member.server, environment);
+        agent::exchange_routes(member.server, environment);
     }
 
     /// Reports a reset or refused connection, which is an immediate suspicion.

@@ -1,4 +1,4 @@
-//! Counting the votes of one election (R3, R6, R19).
+//! Counting the votes of one election (R3, R6, R19, R36).
 
 use smallvec::SmallVec;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
@@ -36,6 +36,8 @@ pub struct Candidate {
     pub predecessor: Option<Member>,
     /// The processes that granted their vote, each with whether it is no-state.
     pub grants: SmallVec<[(Member, bool); 4]>,
+    /// The servers outside the configuration whose logs do not pass `last` (R36).
+    pub witnesses: SmallVec<[ServerId; 4]>,
     /// During a pre-vote, the election of the current epoch that has timed out. A voter may take any
     /// time to sync its vote, so that election can still be won.
     pub overdue_election: Option<Box<Self>>,
@@ -55,6 +57,7 @@ impl Candidate {
             is_slow: false,
             predecessor: None,
             grants: SmallVec::new(),
+            witnesses: SmallVec::new(),
             overdue_election: None,
             has_yielded: false,
         }
@@ -62,29 +65,55 @@ impl Candidate {
 
     /// The candidate asks itself too, so that its own vote counts only once it is durable.
     pub fn send_vote_requests(&self, partition: PartitionId, context: &mut Context<'_>) {
-        let is_slow = self.is_slow;
-        let request =
-            VoteRequest { epoch: self.epoch, last: self.last, kind: self.kind.clone(), is_slow };
         // After a long pause it needs both other members, one of which may know of a recovery (R19).
         let is_abstaining = self.kind == ElectionKind::PreVote
             && context.turn.now < context.cluster.voting_resumes_at;
         let skipped_server = is_abstaining.then_some(context.turn.member.server);
         for server in self.configuration.iterate_servers().filter(|&id| Some(id) != skipped_server)
         {
-            context.send_message(
-                server,
-                partition,
-                ReplicationMessage::RequestVote(request.clone()),
-            );
+            context.send_message(server, partition, self.create_request());
         }
+    }
+
+    /// Sends the pre-vote to each witness that is responsive and has not confirmed the log. Returns whether
+    /// there is one.
+    ///
+    /// The witnesses are the servers of the cached route outside the configuration. They may hold a later
+    /// configuration, which two old disks would hide (R36).
+    pub fn query_witnesses(&self, partition: PartitionId, context: &mut Context<'_>) -> bool {
+        let route = context.cluster.routing.get_route(partition);
+        let mut witnesses = route.map(|route| route.replicas.clone()).unwrap_or_default();
+        witnesses.retain(|server| {
+            !self.configuration.has_server(*server) && !self.witnesses.contains(server)
+        });
+        context.watch_peers(witnesses.iter().copied());
+        witnesses.retain(|server| !context.peers.is_suspected(*server));
+        for &server in &witnesses {
+            context.send_message(server, partition, self.create_request());
+        }
+        !witnesses.is_empty()
+    }
+
+    fn create_request(&self) -> ReplicationMessage {
+        let Self { epoch, last, is_slow, .. } = *self;
+        ReplicationMessage::RequestVote(VoteRequest {
+            epoch,
+            last,
+            kind: self.kind.clone(),
+            is_slow,
+        })
     }
 
     /// Counts `vote`, unless it belongs to another election. Returns whether it belongs to this one.
     pub fn record_vote(&mut self, voter: Member, vote: &Vote) -> bool {
         let is_relevant = vote.requested_epoch == self.epoch
             && vote.is_pre_vote == (self.kind == ElectionKind::PreVote)
-            && self.configuration.has_server(voter.server)
             && self.kind.is_addressed_to(voter);
+        if !self.configuration.has_server(voter.server) {
+            let is_confirmation = is_relevant && vote.is_pre_vote && vote.last <= self.last;
+            self.witnesses.extend(is_confirmation.then_some(voter.server));
+            return is_confirmation;
+        }
         if is_relevant {
             self.grants.retain(|(other, _)| other.server != voter.server);
             // In a handover the voter has compared its log with the old primary's, not with this one.

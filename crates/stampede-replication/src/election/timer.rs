@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
-use stampede_protocol::id::PartitionId;
 use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::time::Timestamp;
 
@@ -23,8 +22,6 @@ const SLOW_CAMPAIGN_COUNT: u32 = 10;
 const VOTE_TIMEOUT_FACTOR: u32 = 8;
 /// The number of failed campaigns after which a replica suspects that it was removed.
 const CAMPAIGNS_BEFORE_QUERY: u32 = 8;
-/// The interval between the first membership queries of successive partitions after a start.
-const QUERY_SPACING: Duration = Duration::from_micros(500);
 
 /// The timer of a follower or a candidate.
 pub struct ElectionTimer {
@@ -39,16 +36,14 @@ pub struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    /// Creates the timer of a replica of a starting server. The membership queries of the replicas
-    /// without a copy are spread over time.
-    pub fn new(partition: PartitionId, log: &ReplicatedLog, view: View<'_>) -> Self {
+    /// Creates the timer of a replica of a starting server. One without a copy needs none.
+    pub fn new(log: &ReplicatedLog, view: View<'_>) -> Self {
         let Turn { now, ref settings, .. } = *view.turn;
         let deadline = if log.has_copy() {
             now + settings.retransmit_interval
                 + settings.campaign_interval * compute_rank(log, view)
         } else {
-            let delay = settings.primary_timeout + QUERY_SPACING * partition.to_index() as u32;
-            (now + delay).round_up(TIMER_PERIOD)
+            Timestamp::NEVER
         };
         Self { deadline, last_primary_contact: now, campaign_count: 0, is_vote_unsynced: false }
     }
@@ -104,30 +99,19 @@ impl ElectionTimer {
         log.has_copy() && self.campaign_count >= max_count
     }
 
-    /// Asks the primary whether this server still has a role, if the replica has reason to doubt it,
-    /// and expires when to ask again. Otherwise it stops the timer.
-    pub fn query_membership(&mut self, copy: &LocalCopy, context: &mut Context<'_>) {
-        self.deadline = Timestamp::NEVER;
-        let has_copy = copy.log.has_copy();
-        let is_in_doubt = if has_copy {
-            self.campaign_count >= CAMPAIGNS_BEFORE_QUERY
-        } else {
-            copy.hard_state.is_no_state
-        };
-        if !is_in_doubt {
+    /// Asks the primary whether this server is still a member, once several campaigns have failed.
+    pub fn query_membership(&self, copy: &LocalCopy, context: &mut Context<'_>) {
+        if self.campaign_count < CAMPAIGNS_BEFORE_QUERY {
             return;
         }
         let partition = copy.get_partition();
         let now = context.turn.now;
-        self.deadline = (now + context.turn.settings.primary_timeout).round_up(TIMER_PERIOD);
         let route = context.cluster.routing.get_route(partition).cloned().unwrap_or_default();
         let other = route.replicas.get(self.campaign_count as usize % route.replicas.len().max(1));
         let primary = context.cluster.locate_primary(partition, context.peers, now);
-        let servers = primary.into_iter().chain(other.copied());
-        for server in servers.take(if self.campaign_count > 0 { 2 } else { 1 }) {
+        for server in primary.into_iter().chain(other.copied()) {
             context.send_message(server, partition, ReplicationMessage::QueryMembership);
         }
-        self.campaign_count += u32::from(!has_copy);
     }
 
     fn draw_campaign_interval(&self, turn: &mut Turn) -> Duration {

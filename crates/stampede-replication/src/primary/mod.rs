@@ -351,8 +351,9 @@ impl Primary {
     /// Tells `member` that no configuration names its server.
     fn send_removal(&mut self, member: Member, copy: &LocalCopy) {
         // The notice is held, so the position is committed and the primary current when it leaves.
-        let position = copy.log.get_last_position();
-        let notice = PeerMessage::Replication(ReplicationMessage::Removed { member, position });
+        let (position, round) = (copy.log.get_last_position(), self.schedule.get_round());
+        let notice =
+            PeerMessage::Replication(ReplicationMessage::Removed { member, position, round });
         let destination = Destination::Server(member.server);
         self.hold_output(destination, copy.get_partition(), &notice, Delivery::Direct, &copy.log);
     }

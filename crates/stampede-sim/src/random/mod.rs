@@ -14,7 +14,7 @@ use stampede_core::Settings;
 use stampede_protocol::id::ServerId;
 
 pub use self::batch::{BatchReport, run_seeds};
-use self::commands::run_random_command;
+use self::commands::{run_random_command, run_rollbacks};
 use self::faults::{FaultInjector, draw_direction};
 use crate::options::choose_value;
 use crate::{LIVENESS_TIMEOUT, Node, Options, Simulation, WorkloadOptions};
@@ -31,6 +31,8 @@ const LARGE_RUN_INTERVAL: u64 = 49;
 const MAX_LARGE_RUN_DURATION: Duration = Duration::from_secs(3);
 /// The share of the other seeds that end with an operator's command.
 const COMMAND_PROBABILITY: f64 = 0.25;
+/// The share of the remaining seeds that end with old disks on former members, if they have the servers.
+const ROLLBACK_PROBABILITY: f64 = 0.5;
 
 /// What a passing run did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -85,6 +87,9 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
     let has_command = !is_large && rng.random_bool(COMMAND_PROBABILITY);
     let second_cluster =
         has_command.then(|| run_random_command(&mut simulation, &mut rng)).flatten();
+    if !is_large && !has_command && rng.random_bool(ROLLBACK_PROBABILITY) {
+        run_rollbacks(&mut simulation, &mut rng);
+    }
     let mut marks = simulation.collect_marks();
     for (name, count) in second_cluster.iter().flat_map(Simulation::collect_marks) {
         *marks.entry(name).or_default() += count;

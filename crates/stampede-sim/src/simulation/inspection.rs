@@ -165,10 +165,14 @@ impl Simulation {
         partitions.all(|partition| self.is_partition_healthy(partition))
     }
 
-    /// Returns whether `server` runs and knows for each partition whether it is a member (R5).
+    /// Returns whether `server` runs, and has state for each partition of which it is a member (R5).
     pub fn has_recovered(&self, server: ServerId) -> bool {
         PartitionId::iterate_all(self.options.partition_count).all(|partition| {
-            self.get_replica_status(server, partition).is_some_and(|status| !status.is_no_state)
+            let is_outsider = (self.find_primary_replica(partition))
+                .is_some_and(|(primary, _)| primary.iterate_servers().all(|other| other != server));
+            self.get_replica_status(server, partition).is_some_and(|status| {
+                !status.is_no_state || is_outsider && status.configuration.is_none()
+            })
         })
     }
 

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage};
 use stampede_sim::{
@@ -107,7 +108,6 @@ fn removed_server_with_the_longest_log_wins_the_restart_election() {
     simulation.execute(1, &create_transfer(&simulation)).unwrap();
     let ([source, ..], target) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
     simulation.run_for(to_millis(20));
-    let old_disk = simulation.snapshot_disk(target);
     // After the barrier of the target, only the source receives entries: the final configuration.
     intercept(&mut simulation, Verdict::Drop, move |message| {
         message.source == target.into()
@@ -115,6 +115,8 @@ fn removed_server_with_the_longest_log_wins_the_restart_election() {
             && get_append(message, HOME).is_some_and(|append| append.previous.epoch == append.epoch)
     });
     simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
+    assert!(simulation.run_until_marked(FAILOVER_LIMIT, "joint configuration entered", 0));
+    let old_disk = simulation.snapshot_disk(target);
     simulation.wait_until("the source has the final configuration", |simulation| {
         let configuration = simulation.get_replica_status(source, HOME).unwrap().configuration;
         configuration.is_some_and(|configuration| !configuration.has_server(source))
@@ -127,7 +129,21 @@ fn removed_server_with_the_longest_log_wins_the_restart_election() {
 }
 
 #[test]
+fn obsolete_copy_gets_no_votes_from_former_members() {
+    assert_obsolete_copy_loses(|_, _| {});
+}
+
+#[test]
 fn obsolete_copy_gets_no_votes_from_former_members_that_lost_their_disks() {
+    assert_obsolete_copy_loses(|simulation, server| {
+        simulation.damage_disk(server, DiskDamage::Erase);
+        simulation.start_server(server);
+        simulation.run_for(3 * FAILOVER_LIMIT);
+    });
+}
+
+/// Moves the partition away while one member is down, and applies `inject_fault` to the other two.
+fn assert_obsolete_copy_loses(inject_fault: impl Fn(&mut Simulation, ServerId)) {
     let mut simulation = create_cluster(Options::new(1, 6));
     let [first, second, obsolete] = simulation.get_members(HOME);
     simulation.kill_server(obsolete);
@@ -140,13 +156,7 @@ fn obsolete_copy_gets_no_votes_from_former_members_that_lost_their_disks() {
             [first, second].into_iter().flat_map(|server| simulation.iterate_workers(server));
         simulation.is_healthy() && workers.all(|worker| worker.get_metrics().replica_count == 0)
     });
-    for server in [first, second] {
-        simulation.damage_disk(server, DiskDamage::Erase);
-        simulation.start_server(server);
-        simulation.wait_until("the server has its tombstones", |simulation| {
-            simulation.has_recovered(server)
-        });
-    }
+    [first, second].into_iter().for_each(|server| inject_fault(&mut simulation, server));
     for member in simulation.get_members(HOME) {
         simulation.disconnect(obsolete, member);
     }

@@ -27,7 +27,6 @@ pub(crate) use self::meter::PartitionMeter;
 use self::meter::{WorkerMeter, WorkerSample};
 use self::reporter::{Reporter, Urgency};
 use self::stalls::StallMeter;
-pub(crate) use self::table::announce_recovered_planner;
 use crate::worker::{LocalEvent, PartitionTable};
 use crate::{ClientHandle, Environment};
 use stampede_transaction::Engine;
@@ -65,6 +64,7 @@ pub(crate) enum ReporterEvent {
     Load(u64, Box<WorkerSample>, Option<ClientGeneration>),
     Changes(Vec<PartitionReport>, Vec<PartitionId>),
     RequestReport(Urgency),
+    PeerConnected(ServerId),
 }
 
 /// The agent of one worker.
@@ -256,8 +256,17 @@ impl Agent {
             ReporterEvent::Changes(partitions, resigned) => {
                 reporter.add_changes(partitions, resigned)
             }
+            ReporterEvent::PeerConnected(peer) => reporter.query_routes(peer, environment),
             ReporterEvent::RequestReport(urgency) => reporter.request_report(urgency, environment),
         }
+    }
+}
+
+/// Exchanges with the newly connected `peer` the routes that can fence an outdated copy.
+pub(crate) fn exchange_routes(peer: ServerId, environment: &mut Environment) {
+    table::announce_recovered_planner(peer, environment);
+    if environment.view.routing.routes.iter().any(|route| route.primary.is_none()) {
+        send_to_reporter(environment, ReporterEvent::PeerConnected(peer));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The server's link to the planner: it collects the workers' loads into one report, and spreads
 //! the planner's answers to the workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use stampede_protocol::control::{
 };
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
+use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::time::Timestamp;
 
@@ -49,6 +50,9 @@ const VERDICT_TIMEOUT: Duration =
 const SLOW_LOG_INTERVAL: Duration = Duration::from_millis(500);
 /// The largest number of clients that wait for one report.
 const MAX_READER_COUNT: usize = 256;
+/// The number of peers that a starting server asks for routes: twice the servers of a joint
+/// configuration, all of which may have started from old disks.
+const MAX_ROUTE_SOURCE_COUNT: usize = 2 * (REPLICA_COUNT + 1);
 
 /// Why a report should not wait for the period.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +72,8 @@ struct Collection {
 #[derive(Default)]
 pub(super) struct Reporter {
     table_version: TableVersion,
+    /// The peers that were asked for their routes.
+    route_sources: BTreeSet<ServerId>,
     collection: Option<Collection>,
     collection_number: u64,
     last_report_at: Timestamp,
@@ -114,6 +120,18 @@ impl Reporter {
     pub fn handle_initialization(&mut self) {
         self.table_version = self.table_version.max(TableVersion::INITIAL);
         self.started_at = None;
+    }
+
+    /// Asks `peer` where the partitions are, if this server knows that only from its disk (R36). The
+    /// saved location of the planner may be outdated too.
+    pub fn query_routes(&mut self, peer: ServerId, environment: &mut Environment) {
+        if self.has_loaded_cluster_record
+            && self.table_version == TableVersion::default()
+            && self.route_sources.len() < MAX_ROUTE_SOURCE_COUNT
+            && self.route_sources.insert(peer)
+        {
+            send_to_agent(environment, peer, AgentMessage::QueryRoutes);
+        }
     }
 
     pub fn request_report(&mut self, urgency: Urgency, environment: &Environment) {
@@ -196,6 +214,12 @@ impl Reporter {
             }
             AgentMessage::QueryTable(version) => {
                 let update = table::describe_table(environment, self.table_version, version);
+                send_to_agent(environment, sender, AgentMessage::PeerTable(Box::new(update)));
+            }
+            AgentMessage::QueryRoutes => {
+                let update = table::describe_routes(environment, |_, route| {
+                    !route.replicas.is_empty() && !route.replicas.contains(&sender)
+                });
                 send_to_agent(environment, sender, AgentMessage::PeerTable(Box::new(update)));
             }
             AgentMessage::PeerTable(update) => {

@@ -59,7 +59,7 @@ pub(super) fn has_recovered_route(update: &TableUpdate) -> bool {
 
 /// Tells the newly connected `peer` the routes of the planner and of the recovered partitions, if any.
 /// A peer that was left out may still have a planner of its own, and would then never ask (R19).
-pub(crate) fn announce_recovered_planner(peer: ServerId, environment: &mut Environment) {
+pub(super) fn announce_recovered_planner(peer: ServerId, environment: &mut Environment) {
     if environment.view.routing.routes.iter().any(is_recovered) {
         let update = describe_table(environment, TableVersion::INITIAL, TableVersion::INITIAL);
         send_to_agent(environment, peer, AgentMessage::PeerTable(Box::new(update)));
@@ -73,21 +73,27 @@ pub(super) fn describe_table(
     own_version: TableVersion,
     peer_version: TableVersion,
 ) -> TableUpdate {
-    let routing = &environment.view.routing;
-    let routes = routing.routes.iter().enumerate();
-    let routes = routes.map(|(index, route)| (PartitionId::from_index(index), route.clone()));
-    let update =
-        TableUpdate { client_generation: environment.view.client_generation, ..Default::default() };
-    if peer_version == TableVersion::default() {
-        let servers = routing.servers.values().cloned().collect();
-        TableUpdate { version: own_version, servers, routes: routes.collect(), ..update }
-    } else {
-        let routes: Vec<_> = routes
-            .filter(|(id, route)| *id == PartitionId::SYSTEM || is_recovered(route))
-            .collect();
-        let replicas = BTreeSet::from_iter(routes.iter().flat_map(|(_, route)| &route.replicas));
-        let servers =
-            replicas.into_iter().filter_map(|id| routing.servers.get(id).cloned()).collect();
-        TableUpdate { servers, routes, ..update }
+    if peer_version != TableVersion::default() {
+        return describe_routes(environment, |id, route| {
+            id == PartitionId::SYSTEM || is_recovered(route)
+        });
     }
+    let servers = environment.view.routing.servers.values().cloned().collect();
+    TableUpdate { version: own_version, servers, ..describe_routes(environment, |_, _| true) }
+}
+
+/// Returns an update without a version, with the routes that `is_selected` accepts and their servers.
+pub(super) fn describe_routes(
+    environment: &Environment,
+    is_selected: impl Fn(PartitionId, &Route) -> bool,
+) -> TableUpdate {
+    let routing = &environment.view.routing;
+    let routes: Vec<_> = (routing.routes.iter().enumerate())
+        .map(|(index, route)| (PartitionId::from_index(index), route.clone()))
+        .filter(|(id, route)| is_selected(*id, route))
+        .collect();
+    let replicas = BTreeSet::from_iter(routes.iter().flat_map(|(_, route)| &route.replicas));
+    let servers = replicas.into_iter().filter_map(|id| routing.servers.get(id).cloned()).collect();
+    let client_generation = environment.view.client_generation;
+    TableUpdate { servers, routes, client_generation, ..TableUpdate::default() }
 }

@@ -7,12 +7,18 @@ mod init;
 mod orders;
 mod race;
 mod recover;
+mod rollback;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::race::Race;
 use crate::{Options, Simulation};
+
+/// Returns former members of a partition to old disks on the healthy `simulation`, and audits the result.
+pub fn run_rollbacks(simulation: &mut Simulation, rng: &mut SmallRng) {
+    rollback::roll_back_former_members(&mut Race::new(simulation, SmallRng::from_rng(rng)));
+}
 
 /// Runs a random command on the healthy `simulation`, and audits the result. Returns the second
 /// cluster, if the command needed one.
