@@ -58,19 +58,20 @@ impl Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.cluster.to_client_options()?;
     // The second pass has a planner from its start.
-    if !run_pass(&arguments, options.clone(), 0).await? {
-        let is_complete = run_pass(&arguments, options, 1).await?;
+    let mut recovered = Vec::new();
+    if !run_pass(&arguments, options.clone(), &mut recovered).await? {
+        let is_complete = run_pass(&arguments, options, &mut recovered).await?;
         ensure!(is_complete, "the cluster has changed since the plan was shown; run recover again");
     }
     Ok(())
 }
 
-/// Plans and recovers once, after `earlier_count` partitions. Returns false if it has recovered only the
+/// Plans and recovers once, and adds to `recovered`. Returns false if it has recovered only the
 /// system partition, whose records have made the plan outdated.
 async fn run_pass(
     arguments: &Arguments,
     options: ClientOptions,
-    earlier_count: usize,
+    recovered: &mut Vec<PartitionPlan>,
 ) -> anyhow::Result<bool> {
     let plan = plan_recovery(&options, &create_progress_reporter()).await?;
     if !arguments.json {
@@ -92,6 +93,7 @@ async fn run_pass(
             forced.iter().partition(|plan| plan.partition == PartitionId::SYSTEM);
         if !system.is_empty() {
             force_recovery(&client, &system, &create_progress_reporter()).await?;
+            recovered.extend(system.into_iter().cloned());
             if wait_for_superseded_copies(&client, &data).await? {
                 eprintln!(
                     "The recovered system partition knows of an earlier recovery. Planning again."
@@ -100,12 +102,23 @@ async fn run_pass(
             }
         }
         force_recovery(&client, &data, &create_progress_reporter()).await?;
+        recovered.extend(data.into_iter().cloned());
     }
-    let recovered_count = earlier_count + forced.len();
+    let recovered_count = recovered.len();
+    let servers_to_empty = list_servers_to_empty(&plan, recovered);
     if arguments.json {
-        print_json(&json!({"plan": plan, "recovered_count": recovered_count}))?;
+        print_json(
+            &json!({"plan": plan, "recovered_count": recovered_count, "servers_to_empty": servers_to_empty}),
+        )?;
     } else if recovered_count > 0 {
         print_line(format!("Recovered {recovered_count} partitions."))?;
+        if !servers_to_empty.is_empty() {
+            print_line(format!(
+                "Stop these servers, and empty their data directories before they run again: {}.\n\
+                 The recovery has left them out, so together they could serve old rows.",
+                format_servers(servers_to_empty)
+            ))?;
+        }
     } else if !plan.partitions.is_empty() {
         print_line("Nothing was changed.")?;
     }
@@ -113,6 +126,18 @@ async fn run_pass(
         remaining.iter().filter(|partition| partition.remedy != Remedy::Wait).count();
     ensure!(!is_acting || blocked_count == 0, "{blocked_count} partitions are still unavailable");
     Ok(true)
+}
+
+/// Returns the servers that a loss of data in any of `partitions` leaves out. Every unreachable one may be
+/// a member of a later configuration than the surviving copy has. The result is empty while a
+/// partition of `plan` cannot be recovered, because those servers may hold its only copies.
+fn list_servers_to_empty<'a>(
+    plan: &'a RecoveryPlan,
+    partitions: &[PartitionPlan],
+) -> &'a [ServerId] {
+    let is_lossy = partitions.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss);
+    let is_complete = plan.partitions.iter().all(|other| other.remedy <= Remedy::AcceptDataLoss);
+    if is_lossy && is_complete { &plan.unreachable_servers } else { &[] }
 }
 
 async fn confirm_plan(
@@ -169,6 +194,10 @@ fn format_plan(plan: &RecoveryPlan) -> String {
              forcing a\nrecovery, make sure that they are stopped, not just cut off."
                 .to_owned(),
         );
+    }
+    if let servers @ [_, ..] = list_servers_to_empty(plan, &plan.partitions) {
+        let servers = format_servers(servers);
+        lines.push(format!("After --accept-data-loss, these servers must be emptied: {servers}."));
     }
     lines.join("\n")
 }
