@@ -330,7 +330,8 @@ impl Client {
         }
     }
 
-    async fn collect_snapshot(&self) -> Result<ClusterSnapshot, Error> {
+    /// Collects a report from every server that answers, without the planner.
+    pub async fn collect_snapshot(&self) -> Result<ClusterSnapshot, Error> {
         let listed = match self.call(Target::AnyServer, &RequestBody::GetRouting).await?.decode() {
             ResponseBody::Routing(table, _) => table.servers,
             body => return Err(create_transport_error(format!("unexpected response {body:?}"))),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_protocol::admin::snapshot::keep_hottest_rows;
+use stampede_protocol::admin::snapshot::{describe_split, keep_hottest_rows};
 use stampede_protocol::control::{PartitionLoad, PartitionReport, ServerReport};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
@@ -111,6 +111,16 @@ pub(crate) fn record_partition_load(cluster: &mut Cluster, id: PartitionId, load
 pub(crate) fn record_partition(cluster: &mut Cluster, report: &PartitionReport) {
     let id = report.partition;
     let Some(partition) = cluster.partitions.get_mut(id.to_index()) else { return };
+    if report.route.version <= partition.route.version
+        && let Some(known) = partition.get_report(cluster.now)
+        && let Some(description) = describe_split(known, report)
+    {
+        let was_split = partition.describe_split(cluster.now).is_some();
+        partition.record_split(description, cluster.now);
+        if let Some(groups) = partition.describe_split(cluster.now).filter(|_| !was_split) {
+            tracing::error!(partition = %id, groups, "a partition has two primaries");
+        }
+    }
     let known_time = partition.report.as_ref().map(|(known, _)| known.reported_at);
     if (report.route.version, Some(report.reported_at)) < (partition.route.version, known_time) {
         return;

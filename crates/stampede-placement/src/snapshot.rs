@@ -53,6 +53,9 @@ pub(crate) fn take_snapshot(
     };
     snapshot.partitions = cluster.partitions.iter().map(describe_partition).collect();
     add_blocked_repairs(cluster, &mut snapshot.partitions);
+    for (partition, known) in cluster.partitions.iter().zip(&mut snapshot.partitions) {
+        known.record_split(partition.describe_split(cluster.now));
+    }
     snapshot
 }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::latency::Stage;
-use super::snapshot::{AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX};
+use super::snapshot::{AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX, SPLIT_REASON};
 use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
 use crate::control::ServerDiagnostics;
 use crate::error::ErrorCode;
@@ -83,6 +83,9 @@ fn check_availability(status: &ClusterStatus) -> Option<Problem> {
 
 fn check_copies(status: &ClusterStatus) -> Option<Problem> {
     let summary = summarize_partitions(status, PartitionState::Degraded)?;
+    if let Some(problem) = check_splits(status) {
+        return Some(problem);
+    }
     let next_step = match list_missing_servers(status) {
         Some(servers) => format!("Start or replace {servers}"),
         None => "A copy is catching up, or does not answer its primary".to_owned(),
@@ -94,6 +97,23 @@ fn check_copies(status: &ClusterStatus) -> Option<Problem> {
         advice += &format!(" The repair is blocked: {cause}. Add servers or raise their limits.");
     }
     Some(Problem { severity: Severity::Warning, summary, advice })
+}
+
+fn check_splits(status: &ClusterStatus) -> Option<Problem> {
+    let (id, reason) = status.iterate_partitions().find_map(|partition| {
+        Some((
+            partition.id,
+            partition.reason.as_ref().filter(|text| text.starts_with(SPLIT_REASON))?,
+        ))
+    })?;
+    Some(Problem {
+        severity: Severity::Critical,
+        summary: "a partition has two primaries".to_owned(),
+        advice: format!(
+            "Partition {id} is split, and {reason}. One group has started from old data directories. \
+             Stop it at once, and empty those. `stampede verify` lists every such partition."
+        ),
+    })
 }
 
 fn check_capacity(status: &ClusterStatus) -> Option<Problem> {

@@ -31,6 +31,11 @@ pub(super) const BLOCKED_REPAIR_PREFIX: &str = "the repair is blocked: ";
 pub const AWAITED_RESTORE_MOVE_ID: u64 = u64::MAX;
 /// Starts the [`PartitionStatus::reason`] of such a partition.
 pub(super) const AWAITED_RESTORE_REASON: &str = "it awaits its restore";
+/// A [`PartitionReport::failure`] with this id, which no move has, names two groups of servers that both
+/// serve the partition.
+pub const SPLIT_MOVE_ID: u64 = u64::MAX - 1;
+/// Starts the [`PartitionStatus::reason`] of such a partition.
+pub(super) const SPLIT_REASON: &str = "two groups serve it";
 
 /// The number of hot rows that a server reports and that a status lists.
 pub const HOT_ROW_COUNT: usize = 10;
@@ -97,6 +102,7 @@ impl ClusterSnapshot {
         let to_server = |info| ServerSnapshot { info, state: ServerState::Down, workers: vec![] };
         let mut servers: BTreeMap<_, _> =
             routing.servers.into_iter().map(|(id, info)| (id, to_server(info))).collect();
+        let mut partition_reports = Vec::new();
         for ServerReport { info, workers, activity, failover_count, diagnostics, .. } in reports {
             snapshot.diagnostics.insert(info.id, diagnostics);
             snapshot.activity.merge_activity(&activity);
@@ -107,14 +113,14 @@ impl ClusterSnapshot {
             for worker in workers {
                 snapshot.hot_rows.extend(worker.hot_rows);
                 snapshot.in_doubt_rows.extend(worker.in_doubt_rows);
-                for (report, load) in worker.partitions {
-                    if let Some(known) = snapshot.partitions.get_mut(report.partition.to_index())
-                        && known.route.version <= report.route.version
-                    {
-                        known.route.clone_from(&report.route);
-                        (known.report, known.load) = (Some(report), load);
-                    }
-                }
+                partition_reports.extend(worker.partitions);
+            }
+        }
+        // A report that is older than the cached route is not kept, so it must follow the newest one.
+        partition_reports.sort_by_key(|(report, _)| Reverse(report.route.version));
+        for (report, load) in partition_reports {
+            if let Some(known) = snapshot.partitions.get_mut(report.partition.to_index()) {
+                known.add_report(report, load);
             }
         }
         Self { servers: servers.into_values().collect(), ..snapshot }
@@ -196,7 +202,47 @@ impl ServerSnapshot {
     }
 }
 
+/// Describes the groups behind two reports of one partition, if both have a quorum and they share no
+/// server. Two reports from the same time cannot be so in one history, whose quorums overlap (R4).
+pub fn describe_split(first: &PartitionReport, second: &PartitionReport) -> Option<String> {
+    let is_split = [first, second].iter().all(|report| report.current.len() > REPLICA_COUNT / 2)
+        && !first.current.iter().any(|server| second.current.contains(server));
+    is_split.then(|| {
+        let mut groups = [first, second].map(|report| format_servers(&report.current));
+        groups.sort();
+        format!("{SPLIT_REASON}: servers {}", groups.join(" and "))
+    })
+}
+
+fn format_servers(servers: &[ServerId]) -> String {
+    let names = BTreeSet::from_iter(servers).into_iter().map(ServerId::to_string);
+    format!("[{}]", Vec::from_iter(names).join(", "))
+}
+
 impl PartitionSnapshot {
+    /// Returns the description of the two groups that serve the partition, if there are two.
+    pub fn get_split(&self) -> Option<&str> {
+        let (move_id, description) = self.report.as_ref()?.failure.as_ref()?;
+        (*move_id == SPLIT_MOVE_ID).then_some(description)
+    }
+
+    /// Records the result of [`describe_split`], unless the partition has no report.
+    pub fn record_split(&mut self, description: Option<String>) {
+        if let Some((report, description)) = self.report.as_mut().zip(description) {
+            report.failure = Some((SPLIT_MOVE_ID, description));
+        }
+    }
+
+    fn add_report(&mut self, report: PartitionReport, load: PartitionLoad) {
+        let split = (self.report.as_ref().and_then(|known| describe_split(known, &report)))
+            .or_else(|| self.get_split().map(str::to_owned));
+        if self.route.version <= report.route.version {
+            self.route.clone_from(&report.route);
+            (self.report, self.load) = (Some(report), load);
+        }
+        self.record_split(split);
+    }
+
     fn to_status(
         &self,
         id: PartitionId,
@@ -218,7 +264,9 @@ impl PartitionSnapshot {
         let blocked_repair = failure
             .filter(|(move_id, _)| *move_id == BLOCKED_REPAIR_MOVE_ID)
             .map(|(_, cause)| format!("{BLOCKED_REPAIR_PREFIX}{cause}"));
-        let (state, reason) = if self.report.is_none() {
+        let (state, reason) = if let Some(split) = self.get_split() {
+            (PartitionState::Degraded, Some(split.to_owned()))
+        } else if self.report.is_none() {
             let reason: Vec<_> = std::iter::once(self.describe_outage()).chain(causes).collect();
             (PartitionState::Unavailable, Some(reason.join("; ")))
         } else if replicas.is_empty() {
@@ -251,9 +299,6 @@ impl PartitionSnapshot {
     }
 
     fn describe_outage(&self) -> String {
-        let mut servers = self.route.replicas.clone();
-        servers.sort_unstable();
-        let servers: Vec<_> = servers.iter().map(ServerId::to_string).collect();
-        format!("no primary has a quorum of servers [{}]", servers.join(", "))
+        format!("no primary has a quorum of servers {}", format_servers(&self.route.replicas))
     }
 }

@@ -7,6 +7,7 @@ use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use stampede_client::{Client, ErrorCode, Target};
+use stampede_protocol::admin::snapshot::PartitionSnapshot;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::comparison::{ComparisonOutcome, ComparisonStatus};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -40,6 +41,14 @@ struct Report {
     diverged: Vec<DivergedCopy>,
     no_majority: Vec<PartitionId>,
     not_compared: Vec<PartitionId>,
+    split: Vec<SplitPartition>,
+}
+
+/// A partition that two groups of servers serve.
+#[derive(Serialize)]
+struct SplitPartition {
+    partition: PartitionId,
+    reason: String,
 }
 
 #[derive(Serialize)]
@@ -68,8 +77,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .try_collect()
         .await?;
     drop(bar);
+    // Each group compares only its own copies, and may have its own planner.
+    let snapshot = client.collect_snapshot().await?;
     let mut report = Report::default();
     for (&partition, outcome) in partitions.iter().zip(outcomes) {
+        let split =
+            snapshot.partitions.get(partition.to_index()).and_then(PartitionSnapshot::get_split);
+        if let Some(reason) = split {
+            report.split.push(SplitPartition { partition, reason: reason.to_owned() });
+            continue;
+        }
         match outcome {
             Some(ComparisonOutcome::Equal) => report.equal_count += 1,
             Some(ComparisonOutcome::Diverged(member)) => {
@@ -125,6 +142,11 @@ async fn compare_copies(
 }
 
 fn print_report(report: &Report) -> anyhow::Result<()> {
+    for SplitPartition { partition, reason } in &report.split {
+        print_line(format!(
+            "partition {partition}: {reason}; stop the group that started from old data directories"
+        ))?;
+    }
     for DivergedCopy { partition, server } in &report.diverged {
         print_line(format!(
             "partition {partition}: the copy on server {server} differed and is rebuilt from the other two"
