@@ -110,7 +110,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [version-check-among-reservations](version-check-among-reservations.md), [wide-transaction-after-a-failover](wide-transaction-after-a-failover.md),
   [window-full-of-unanswered-prepares](window-full-of-unanswered-prepares.md)
 - **Elections and recovery:** [concurrent-recoveries](concurrent-recoveries.md), [deposed-primary-did-not-vote](deposed-primary-did-not-vote.md),
-  [empty-disk-vote](empty-disk-vote.md), [failover-during-an-overload](failover-during-an-overload.md), [new-addresses-after-power-cut](new-addresses-after-power-cut.md),
+  [empty-disk-vote](empty-disk-vote.md), [old-tombstones](old-tombstones.md), [failover-during-an-overload](failover-during-an-overload.md), [new-addresses-after-power-cut](new-addresses-after-power-cut.md),
   [recover-during-restore](recover-during-restore.md), [recover-failed-during-a-drain](recover-failed-during-a-drain.md),
   [recover-missed-servers](recover-missed-servers.md), [recover-reconnects-to-another-cluster](recover-reconnects-to-another-cluster.md),
   [recovery-commits-aborted-transaction](recovery-commits-aborted-transaction.md), [resigned-primary-was-still-followed](resigned-primary-was-still-followed.md),

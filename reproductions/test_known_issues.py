@@ -1,4 +1,4 @@
-"""Runs each script that the README's "Known issues" links to, as an expected failure.
+"""Runs the script of each known issue, and of each limit of `recover`, as an expected failure.
 
 A script starts real servers, and exits with 1 while its bug exists. Most depend on timing, so one
 that passes, or whose setup fails, is reported but does not fail the run.
@@ -16,8 +16,8 @@ from pathlib import Path
 import pytest
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-README = (ROOT_DIRECTORY / "README.md").read_text()
-SCRIPTS = sorted(set(re.findall(r"\((reproductions/\w+/\w+\.py)\)", README)))
+PAGES = "".join((ROOT_DIRECTORY / path).read_text() for path in ["README.md", "docs/storage.md"])
+SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
 CORES_PER_SCRIPT = 4
 TIMEOUT_S = 240
 # Each script has its own loopback interface, and its processes end with it.

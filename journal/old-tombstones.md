@@ -1,0 +1,72 @@
+# Old disks of former members elected a second primary
+
+**Found by** a model tester, on six real servers.
+
+**How it showed.** A partition moved from X, Y and Z to A, B and C, and back while A was down. B and C then restarted, minutes apart, from directories
+that predated the visit. When A returned, the three won a restart election. Once their epoch passed that of X, Y and Z, clients read a count of 10 instead of 110.
+`status` and `verify` reported nothing.
+
+**Cause.** R6 argues that two of three disks hold each later configuration, so one old disk hides none. That needs every rollback to be repaired before the next.
+A copy is repaired, because it campaigns and is then removed or updated. A replayed tombstone counted as state and did nothing, so its rollback lasted forever.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Ask the primary to confirm each tombstone after a start (the tester's patch) | The tombstone votes until the answer: for 2 to 4 s, or as long as the primary is unreachable. Each start costs a query and a round for each partition, or 4 million after a power cut of 1,000 servers |
+| Count only voters with a copy | An old tombstone can fetch a copy from a deposed primary, and then counts again |
+| Count a tombstone at or after the candidate's configuration | Safe, but it only helps a member that has just discarded a diverged copy, which is a damaged copy like any other |
+| **A replayed tombstone is no-state** | Chosen. It has no interval, and is one line |
+
+A primary already confirms a no-state learner before it sends an image, and a learner holds its copy durably before the joint configuration. So after a power cut every
+server of the newest configuration has a copy with state, and nothing needs a tombstone's vote. That also made the queries of absent replicas unnecessary, and they are deleted: a
+new server used to send one for each partition.
+
+One race could break that argument. The primary may hold a second notice of removal while the learner fetches its image. On an idle partition that notice had the learner's
+position, and deleted the acknowledged copy. A notice now names its round, and a follower that has accepted a later one ignores it.
+
+## Old copies
+
+The same three servers can return with old *copies*, from the time of their membership. No rule on their own state can refuse that election, but the rest of the cluster knows better.
+So a starting server asks its first peers for their routes, and a restart election asks the servers of the route too (R36). The route is only a hint. The witness's log decides, so an
+uncommitted or outdated route blocks nothing. A veto by the route alone was rejected: a route is published before its entry is durable, and would outlive the servers that it names.
+
+Wrong guesses:
+
+- The first campaign is scheduled 100 ms after a start, which seemed ample for the routes. A new connection starts it at once, and the simulator's old copies won after 1.7 ms, 0.6 ms ahead of the routes.
+  A restart election now waits for one failure timeout.
+- The first version sent every pre-vote to the witnesses, and needed their grants. Where two groups already exist, that invites the rival's notice of removal at each failover, and lets a rival with a shorter log block the right group.
+
+## What remains
+
+A second primary needs all of these at once:
+
+1. Every server of an earlier configuration has a copy, and at least two of them were rolled back. Two of the three held the next configuration.
+2. Neither rolled-back copy has heard from the current primary since.
+3. The candidate reaches no current member, or no peer has given it the route within the failure timeout.
+
+No protocol can refuse that election and keep P6 without waiting for other servers. Stop the three servers at the time of their snapshots, and lose all others: the partition has three intact copies and must resume.
+Now let the cluster go on instead, move the partition, return the three disks to the snapshots, and cut them off. The three servers read the same bytes and receive the same messages in both histories. Waiting for a majority of
+the cluster would not help either, because the saved server list is as old as the disk, and may name only those three. `old_copies_that_reach_no_member_elect_a_second_primary` shows the case.
+
+Two quorums that share no server are proof of it, so the planner logs an error and `status` has a critical problem once both have reported for 3.5 s. `verify` asks every server directly, because each group may have its own
+planner. Nothing is deleted automatically on that report, since positions do not tell which group is right. A member that later fails to elect can still be removed by the group with the higher epoch.
+
+## Everything else that a start reads
+
+| State | Why an old one does no harm |
+|---|---|
+| A copy, its epoch and its vote | Ordinary elections, commits and forwarding count only the process that the configuration names (R5) |
+| An absent replica | It is no-state. `init` creates a copy only for a process that its plan names |
+| The system partition | It is a partition under the same rules, and the tests move it too |
+| Routes, and the planner's in the cluster record | They only choose a destination. A primary answers after a quorum's round (R2), and any real route replaces a replayed one |
+| Addresses in the cluster record | The handshake checks the cluster and the server id, and the planner's table replaces them |
+| The client generation | Tables only raise it. An id of an old generation meets the replicated floor (R11) |
+| Readings of a partition's clock | They are lower bounds, so rows expire later, never earlier |
+| A tombstone's position | It still refuses older candidates and images, and tells `recover` that a copy is superseded. An old one only refuses less |
+
+## Cost
+
+A cluster resumes about 200 ms later after all of its servers have stopped. A power cut together with one disk from before that server's membership now needs `recover --trust-disks`, like an empty disk.
+
+**Tests.** `restarts::former_members`, the random runs with six or more servers, and four mutations. Without the fix, the 34th seed fails.
