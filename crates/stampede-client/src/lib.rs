@@ -64,7 +64,7 @@ pub use stampede_protocol::result::MalformedResults;
 pub use stampede_protocol::routing::{Route, RoutingTable, ServerInfo};
 pub use stampede_protocol::value::ListRef;
 pub use stampede_protocol::{
-    self as protocol, Comparison, Condition, EncodeValue, Operation, OperationKind,
+    self as protocol, Comparison, Condition, Consistency, EncodeValue, Operation, OperationKind,
     OperationResult, Row, RowKey, RowRef, Scan, ScanPage, ScannedRow, Transaction, Value, ValueRef,
 };
 pub use table_scan::{ScanPace, Segment, TablePage, TableQuery, TableRow, TableScan};

@@ -7,6 +7,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::result::{MalformedResults, decode_results};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{OperationResult, Transaction};
 
 use crate::key::IdempotencyKey;
@@ -23,6 +24,10 @@ pub struct Commit {
     pub attempt_count: u32,
     /// The id that committed. `None` for a read-only transaction and for a replay.
     pub transaction_id: Option<TransactionId>,
+    /// The commit timestamp of a write, or a later one if its first response was lost. That of a read is at
+    /// least that of every write that it saw. It is zero for a replay, and for an interactive transaction
+    /// that needed no commit request.
+    pub timestamp: CommitTimestamp,
 }
 
 impl Commit {

@@ -5,10 +5,11 @@
 
 use crate::client::{PREPARE_TAGS, Response, ResponseBody};
 use crate::commit::AttemptId;
+use crate::consistency::Consistency;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, encode};
 use crate::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
-use crate::time::Timestamp;
+use crate::time::{CommitTimestamp, Timestamp};
 use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
 /// The variant indexes of `Execute` in a request, and of `Committed` in a response.
@@ -35,6 +36,12 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
             None
         },
         deadline: if input.is_empty() { None } else { read_option(input)?.map(Timestamp) },
+        min_timestamp: CommitTimestamp(if input.is_empty() { 0 } else { read_fixed(input)? }),
+        consistency: match read_byte(input) {
+            None | Some(0) => Consistency::Strict,
+            Some(1) => Consistency::Snapshot,
+            Some(_) => return None,
+        },
     };
     Some((request_id, execute))
 }
@@ -52,6 +59,39 @@ pub fn read_prepare(mut body: &[u8]) -> Option<(u64, DirectPrepare<'_>)> {
         operations: read_slice(input)?,
     };
     Some((request_id, prepare))
+}
+
+/// A [`Response`] with [`TransactionResponse::Committed`], followed by a timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CommitResponse<'a> {
+    /// The id of the request.
+    pub request_id: u64,
+    /// The encoded results.
+    pub results: &'a [u8],
+    /// The commit timestamp, in the first response to a write. In any other, it is at least that of every
+    /// write that the response reveals.
+    pub timestamp: CommitTimestamp,
+}
+
+impl<'a> CommitResponse<'a> {
+    /// Decodes the body of a server's frame, if it is such a response.
+    #[inline(always)]
+    pub fn read_body(mut body: &'a [u8]) -> Option<Self> {
+        let request_id = read_varint(&mut body)?;
+        let input = &mut body.strip_prefix(&COMMITTED_TAGS)?;
+        let results = read_slice(input)?;
+        Some(Self { request_id, results, timestamp: CommitTimestamp(read_fixed(input)?) })
+    }
+}
+
+impl FrameBody for CommitResponse<'_> {
+    #[inline(always)]
+    fn write_body(&self, output: &mut Vec<u8>) {
+        let Self { request_id, results, timestamp } = *self;
+        let body = ResponseBody::Transaction(TransactionResponse::Committed { results });
+        Response { request_id, body }.write_body(output);
+        output.extend_from_slice(&timestamp.0.to_le_bytes());
+    }
 }
 
 impl FrameBody for Response<'_> {
@@ -166,6 +206,12 @@ mod tests {
                 operations: b"operations",
                 attempt: Some(attempt).filter(|_| number > 127),
                 deadline: number.checked_sub(127).map(Timestamp),
+                min_timestamp: CommitTimestamp(number / 11),
+                consistency: if number == 128 {
+                    Consistency::Snapshot
+                } else {
+                    Consistency::Strict
+                },
             };
             let Execute { priority, operations, .. } = execute;
             let prepare =
@@ -184,6 +230,11 @@ mod tests {
                 ResponseBody::Transaction(TransactionResponse::Committed { results: b"row" });
             let response = Response { request_id: number, body };
             assert_same_encoding(&response, &response);
+            let timestamp = CommitTimestamp(!number);
+            let commit = CommitResponse { request_id: number, results: b"row", timestamp };
+            assert_same_encoding(&commit, &(&response, timestamp));
+            let bytes = postcard::to_stdvec(&(response, timestamp)).unwrap();
+            assert_eq!(CommitResponse::read_body(&bytes), Some(commit));
         }
     }
 }

@@ -9,6 +9,7 @@ pub mod client;
 pub mod commit;
 pub mod comparison;
 pub mod connection_string;
+pub mod consistency;
 pub mod control;
 pub mod direct;
 pub mod encoding;
@@ -37,6 +38,7 @@ pub mod time;
 pub mod transaction;
 pub mod value;
 
+pub use consistency::Consistency;
 pub use encoding::quote_bytes;
 pub use operation::{Comparison, Condition, Operation, OperationKind, RowKey, Scan, Transaction};
 pub use result::{OperationResult, ScanPage, ScannedRow};

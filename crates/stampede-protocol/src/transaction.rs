@@ -3,13 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::commit::AttemptId;
+use crate::consistency::Consistency;
 use crate::encoding::{append_bytes, count_varint_bytes, read_byte, read_varint, write_varint};
 use crate::error::Error;
 use crate::frame::FrameError;
 use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::table_scan::TableScanRequest;
-use crate::time::Timestamp;
+use crate::time::{CommitTimestamp, Timestamp};
 
 /// The group of the record in [`Space::Metadata`](crate::mutation::Space::Metadata) that holds the
 /// newest backup marker, as a postcard `u64`. Its sort key is empty. The entry that writes it
@@ -20,7 +21,7 @@ pub const MARKER_GROUP: &[u8] = b"marker";
 ///
 /// The value is the client's wall clock at the first attempt, in microseconds. A wrong clock
 /// affects fairness only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Priority(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// A request to the primary of a data partition.
@@ -81,7 +82,7 @@ pub enum TransactionRequest<'a> {
 }
 
 /// A transaction to run.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Execute<'a> {
     /// The id, or `None` for a transaction that cannot write and so has no outcome.
     pub id: Option<TransactionId>,
@@ -107,6 +108,13 @@ pub struct Execute<'a> {
     /// end before this field.
     #[serde(deserialize_with = "read_trailing_field")]
     pub deadline: Option<Timestamp>,
+    /// The highest timestamp that the client has received. A write or a snapshot read is ordered after it
+    /// (R29). The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub min_timestamp: CommitTimestamp,
+    /// The read level, if the transaction cannot write. The message may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub consistency: Consistency,
 }
 
 /// One participant's share of the [`Execute`] that has the same `attempt`.

@@ -203,6 +203,7 @@ mod tests {
         reservation: None,
         is_interactive: false,
         is_download: false,
+        consistency: stampede_protocol::Consistency::Strict,
     };
 
     fn create_guard(retention: Duration, max_delay: Duration) -> Box<ExpiryGuard> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::{Operation, OperationKind, OperationResult, Transaction};
+use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, Transaction};
 
 use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
@@ -97,6 +97,11 @@ impl InteractiveTransaction {
 fn validate_operation_kinds(operations: &Transaction, expects_reads: bool) -> Result<(), Error> {
     validate_user_operations(operations)?;
     operations.validate()?;
+    if operations.get_consistency() != Consistency::Strict {
+        let message =
+            "an interactive transaction is always strict: consistency applies to a one-shot read";
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
     // The transaction checks the ranges that it scans by itself.
     let is_unexpected = |item: &Operation| {
         item.kind.has_result() != expects_reads || item.kind == OperationKind::CheckRange

@@ -47,7 +47,7 @@ use stampede_protocol::operation::{is_reserved_table, iterate_keys, split_group}
 use stampede_protocol::routing::RoutingTable;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::Priority;
-use stampede_protocol::{Transaction, quote_bytes};
+use stampede_protocol::{Consistency, Transaction, quote_bytes};
 
 pub use self::abandoned_reads::ReadHandle;
 use self::cluster_change::ClusterChange;
@@ -174,7 +174,8 @@ impl<T> ClientMachine<T> {
         queue_delay: Duration,
         token: T,
     ) {
-        let session = self.create_session(options.timeout);
+        let consistency = transaction.get_consistency();
+        let session = Session { consistency, ..self.create_session(options.timeout) };
         if let Err(error) = validate_user_operations(transaction) {
             return self.reject_transaction(token, error);
         }
@@ -441,6 +442,7 @@ impl<T> ClientMachine<T> {
             reservation: None,
             is_interactive: false,
             is_download: false,
+            consistency: Consistency::Strict,
         }
     }
 
@@ -455,10 +457,12 @@ fn compute_settling_margin(timeout: Duration) -> Duration {
     (timeout / 8).min(MAX_SETTLING_MARGIN)
 }
 
-/// Rejects reserved tables, and what would not fit a frame. The server checks everything else.
+/// Rejects reserved tables, a write with a read level, and what would not fit a frame. The server checks
+/// everything else.
 #[inline]
 fn validate_user_operations(transaction: &Transaction) -> Result<(), Error> {
     validate_length(transaction)?;
+    transaction.get_consistency().validate(transaction.can_write())?;
     let tables =
         iterate_keys(transaction.as_bytes()).filter_map(|key| Some(split_group(key.group)?.0));
     match tables.enumerate().find(|(_, table)| is_reserved_table(table)) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use stampede_prefetch::prefetch_elements;
+use stampede_protocol::Consistency;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{PartitionId, TransactionId};
@@ -86,6 +87,7 @@ pub(super) struct Session {
     pub is_interactive: bool,
     /// Whether the deadline moves while the request's link is in the middle of a response.
     pub is_download: bool,
+    pub consistency: Consistency,
 }
 
 impl Session {

@@ -10,6 +10,7 @@ use super::{
     SET_TAG, Scan, TransactionSummary, iterate_operations, validate_operations, write_change,
     write_group,
 };
+use crate::consistency::Consistency;
 use crate::encoding::{
     begin_record, finish_record, insert_with, read_slice, replace_varint, write_slice,
     write_slice_with, write_varint,
@@ -66,6 +67,7 @@ pub struct Transaction {
     bytes: Vec<u8>,
     operation_count: usize,
     can_write: bool,
+    consistency: Consistency,
     /// By operation index. They are not encoded.
     labels: BTreeMap<u32, String>,
 }
@@ -81,12 +83,13 @@ impl Transaction {
         Self { bytes: Vec::with_capacity(byte_count), ..Self::default() }
     }
 
-    /// Removes every operation and keeps the allocation.
+    /// Removes every operation, resets the read level and keeps the allocation.
     #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.operation_count = 0;
         self.can_write = false;
+        self.consistency = Consistency::Strict;
         if !self.labels.is_empty() {
             self.labels.clear();
         }
@@ -115,14 +118,27 @@ impl Transaction {
         self.can_write
     }
 
+    /// Sets the read level. A transaction that can write fails with any but [`Consistency::Strict`].
+    #[inline]
+    pub fn set_consistency(&mut self, consistency: Consistency) {
+        self.consistency = consistency;
+    }
+
+    /// Returns the read level.
+    #[inline]
+    pub fn get_consistency(&self) -> Consistency {
+        self.consistency
+    }
+
     /// Iterates over the operations.
     #[inline]
     pub fn iterate(&self) -> impl Iterator<Item = Operation<'_>> + Clone {
         iterate_operations(&self.bytes)
     }
 
-    /// Checks the operations against the limits.
+    /// Checks the operations against the limits and the read level.
     pub fn validate(&self) -> Result<TransactionSummary, Error> {
+        self.consistency.validate(self.can_write)?;
         validate_operations(&self.bytes)
     }
 

@@ -24,9 +24,9 @@ fn example_matches_the_encoding() {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
-        deadline: None,
         reservation: None,
         operations: transaction.as_bytes(),
+        ..Execute::default()
     }));
     let mut actual = Vec::new();
     write_frame(&mut actual, PartitionId(5), &Request { request_id: 1, body });

@@ -127,7 +127,7 @@ impl ScriptedAttempt {
             reservation: None,
             operations: self.transaction.as_bytes(),
             attempt: Some(self.attempt),
-            deadline: None,
+            ..Execute::default()
         };
         let ticket = start_call(simulation, HOME, TransactionRequest::Execute(execute));
         simulation.run_for(to_millis(1));

@@ -26,9 +26,9 @@ fn invalid_operations_are_refused_before_they_are_logged() {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
-        deadline: None,
         reservation: None,
         operations: transaction.as_bytes(),
+        ..Execute::default()
     }));
     let error = simulation.call(Target::Primary(HOME), &request).unwrap_err();
     assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");

@@ -3,10 +3,11 @@
 use stampede_base::Trace;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::admin::status::RowName;
+use stampede_protocol::consistency::check_min_timestamp;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::operation::{OperationKey, iterate_keys};
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_store::Key;
 
@@ -39,6 +40,25 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
     Err(Error::new(ErrorCode::Timeout, message))
 }
 
+/// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead.
+#[inline]
+pub(super) fn adopt_min_timestamp(
+    context: &mut Context,
+    min_timestamp: CommitTimestamp,
+) -> Result<(), Error> {
+    let turn = &mut *context.messenger.turn;
+    let latest = turn.commit_clock.get_latest();
+    if min_timestamp > latest {
+        check_min_timestamp(
+            min_timestamp,
+            latest,
+            CommitTimestamp::from_unix_time(turn.unix_time),
+        )?;
+        turn.commit_clock.raise_to(min_timestamp);
+    }
+    Ok(())
+}
+
 /// Ends a transaction, and returns whether it commits now. The changes of a successful execution and
 /// the outcome join the open entry, and its results become the response. If the id already has an
 /// outcome, nothing changes and `callers` learn that outcome.
@@ -55,6 +75,7 @@ pub(super) fn conclude_transaction(
         Ok(execution) => TransactionResponse::Committed { results: execution.results },
         Err(error) => TransactionResponse::Aborted(error),
     };
+    let mut timestamp = context.messenger.turn.commit_clock.get_latest();
     if let Some(id) = identity.id {
         if !record_outcome(context, id, &response) {
             context.record_mark(Mark::SettledIdReachedItsConclusion);
@@ -66,6 +87,7 @@ pub(super) fn conclude_transaction(
         if let Some(execution) = execution {
             // The clock has passed every vote, which raised it on arrival (R24).
             let stamp = context.issue_stamp();
+            timestamp = stamp.timestamp;
             write_changes(context, execution, None, Some(id), stamp);
         }
         delete_confirmed_replies(context, id, identity.confirmed_sequence);
@@ -74,10 +96,7 @@ pub(super) fn conclude_transaction(
     match response {
         TransactionResponse::Committed { results } => {
             for caller in callers {
-                caller.hold_response(
-                    &mut context.primary,
-                    TransactionResponse::Committed { results },
-                );
+                caller.hold_commit(&mut context.primary, results, timestamp);
             }
             pace_callers(
                 context,

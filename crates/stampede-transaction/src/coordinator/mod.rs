@@ -19,6 +19,7 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken};
 use stampede_protocol::error::{Error, ErrorCode};
@@ -31,7 +32,8 @@ use stampede_protocol::transaction::{
 use stampede_state::Decision;
 
 use self::conclusion::{
-    Identity, check_deadline, conclude_transaction, finish_trace, pace_callers, start_trace,
+    Identity, adopt_min_timestamp, check_deadline, conclude_transaction, finish_trace,
+    pace_callers, start_trace,
 };
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;
@@ -166,8 +168,12 @@ impl Coordinator {
                 let message = "a transaction that can write needs a transaction id";
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
+            (true, Some(_)) => execute.consistency.validate(true)?,
             (false, Some(id)) => check_outcome_growth(context, id)?,
-            _ => {}
+            (false, None) => {}
+        }
+        if id.is_some() || execute.consistency == Consistency::Snapshot {
+            adopt_min_timestamp(context, execute.min_timestamp)?;
         }
         check_reserves(context, operations)?;
         if !runs.is_local(context.service.partition) {
@@ -213,7 +219,7 @@ impl Coordinator {
             reservation,
             operations,
             attempt: None,
-            deadline: None,
+            ..Execute::default()
         };
         self.start_task(context, caller, &execute, &mut runs, Phase::Reserving(freshness), None)
     }

@@ -306,6 +306,10 @@ fn respond_with_outcome(
         write_record(&mut context.primary, Space::Replies, kept_key, &response);
         context.primary.finish_entry();
     }
+    if let TransactionResponse::Committed { results } = response {
+        let timestamp = context.messenger.turn.commit_clock.get_latest();
+        return caller.hold_commit(&mut context.primary, results, timestamp);
+    }
     caller.hold_response(&mut context.primary, response);
 }
 

@@ -93,9 +93,9 @@ fn encode_read(home: PartitionId, read: &Transaction) -> Vec<u8> {
         confirmed_sequence: 0,
         is_resend: false,
         attempt: None,
-        deadline: None,
         reservation: None,
         operations: read.as_bytes(),
+        ..Execute::default()
     };
     let body = RequestBody::Transaction(TransactionRequest::Execute(execute));
     encode_frame(home, &Request { request_id: 1, body })

@@ -289,6 +289,8 @@ impl<C> Executor<C> {
                     deadline: id.and_then(|_| {
                         self.router.links.convert_deadline(link, session.deadline, self.now)
                     }),
+                    min_timestamp: self.max_timestamp,
+                    consistency: session.consistency,
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 if request.attempt_count == 1 {

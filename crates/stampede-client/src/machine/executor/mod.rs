@@ -16,7 +16,7 @@ use rand::Rng;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{ClientId, PartitionId, TransactionId};
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use self::abandoned::AbandonedWrites;
 use self::backlog::Backlog;
@@ -59,15 +59,22 @@ pub(super) struct Completion {
     pub answer: Answer,
     pub attempt_count: u32,
     pub transaction_id: Option<TransactionId>,
+    pub timestamp: CommitTimestamp,
 }
 
 impl Completion {
     #[inline]
     pub fn into_result(self) -> Result<Commit, Failure> {
-        let Self { answer, attempt_count, transaction_id } = self;
+        let Self { answer, attempt_count, transaction_id, timestamp } = self;
         let error = match answer {
             Answer::Success(results) => {
-                return Ok(Commit { results, is_replay: false, attempt_count, transaction_id });
+                return Ok(Commit {
+                    results,
+                    is_replay: false,
+                    attempt_count,
+                    transaction_id,
+                    timestamp,
+                });
             }
             Answer::Aborted(error) | Answer::Failed(error) => error,
             Answer::Expired => Error::new(ErrorCode::OutcomeUnknown, "the outcome has expired"),
@@ -95,6 +102,8 @@ pub(super) struct Executor<C> {
     direct_attempts: DirectAttempts,
     retry_policy: RetryPolicy,
     forwarding: ResponseForwarding,
+    /// The highest timestamp of any response of the current cluster (R29).
+    max_timestamp: CommitTimestamp,
     /// The requests that wait for a route, a connection or a client generation, oldest first. A pass
     /// tries only the head of each queue, so an unavailable partition does not slow the others.
     waiting: BTreeMap<WaitKey, VecDeque<RequestId>>,
@@ -134,6 +143,7 @@ impl<C> Executor<C> {
             homes: HomeSelector::new(),
             retry_policy: RetryPolicy::new(rng.random(), now),
             direct_attempts: DirectAttempts::new(rng.random(), settings.uses_direct_attempts),
+            max_timestamp: CommitTimestamp::ZERO,
             waiting: BTreeMap::new(),
             waiting_count: 0,
             next_waiting_pass_at: now,
@@ -234,6 +244,7 @@ impl<C> Executor<C> {
 
     fn reset_cluster_state(&mut self) {
         self.abandoned_writes = AbandonedWrites::default();
+        self.max_timestamp = CommitTimestamp::ZERO;
         self.lost_roles.clear();
         self.backlogs.clear();
         self.router.reset();
@@ -366,6 +377,11 @@ impl<C> Executor<C> {
 
     #[inline]
     fn complete_request(&mut self, slot: Slot, answer: Answer) {
+        self.complete_request_at(slot, answer, CommitTimestamp::ZERO);
+    }
+
+    #[inline]
+    fn complete_request_at(&mut self, slot: Slot, answer: Answer, timestamp: CommitTimestamp) {
         let request = &self.requests[slot];
         if let State::Sent(link) = request.state {
             self.router.links.release_request(link);
@@ -384,8 +400,12 @@ impl<C> Executor<C> {
         {
             self.abandoned_writes.insert_write(id, &request.body, self.now);
         }
-        let completion =
-            Completion { answer, attempt_count: request.attempt_count, transaction_id: request.id };
+        let completion = Completion {
+            answer,
+            attempt_count: request.attempt_count,
+            transaction_id: request.id,
+            timestamp,
+        };
         self.completions.extend(self.requests.remove(slot).map(|next| (next, completion)));
     }
 }

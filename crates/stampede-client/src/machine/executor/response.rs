@@ -6,6 +6,8 @@
 use std::cmp::Reverse;
 
 use stampede_protocol::client::{NOTIFICATION_ID, RequestBody, Response, ResponseBody};
+use stampede_protocol::consistency::is_future_timestamp_error;
+use stampede_protocol::direct::CommitResponse;
 use stampede_protocol::encoding::read_varint;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
@@ -13,6 +15,7 @@ use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 
 use super::{Answer, Executor};
@@ -35,7 +38,7 @@ impl<C> Executor<C> {
         self.prefetch_requests(input);
         let mut remainder = input;
         while let Some(frame) = Frame::split(&mut remainder, MAX_FRAME_BYTES)? {
-            let Response { request_id, body } = frame.decode()?;
+            let (Response { request_id, body }, timestamp) = decode_response(frame)?;
             if let NOTIFICATION_ID | CONTROL_REQUEST_ID = request_id {
                 self.handle_control_response(link, frame, body);
             } else if let Some(slot) =
@@ -45,7 +48,7 @@ impl<C> Executor<C> {
                 if request_link != link {
                     self.router.links.record_forwarded_response(request_link);
                 }
-                self.handle_response(slot, request_link, frame, body);
+                self.handle_response(slot, request_link, frame, body, timestamp);
             }
         }
         Ok(input.len() - remainder.len())
@@ -100,7 +103,14 @@ impl<C> Executor<C> {
     }
 
     #[inline]
-    fn handle_response(&mut self, slot: Slot, link: LinkIndex, frame: Frame, body: ResponseBody) {
+    fn handle_response(
+        &mut self,
+        slot: Slot,
+        link: LinkIndex,
+        frame: Frame,
+        body: ResponseBody,
+        timestamp: CommitTimestamp,
+    ) {
         match (self.requests[slot].kind, body) {
             // Only a server without `InspectKey` cannot decode it.
             (Kind::KeyHorizon, ResponseBody::Refused(error))
@@ -138,7 +148,7 @@ impl<C> Executor<C> {
                 if request.is_new_transaction() {
                     self.router.links.pacer.record_commit(link, request.sent_at, self.now);
                 }
-                self.handle_commit(slot, results);
+                self.handle_commit(slot, results, timestamp);
             }
             (Kind::Status, ResponseBody::Transaction(TransactionResponse::Aborted(error))) => {
                 self.complete_request(slot, Answer::Aborted(error));
@@ -160,7 +170,8 @@ impl<C> Executor<C> {
     }
 
     #[inline]
-    fn handle_commit(&mut self, slot: Slot, results: &[u8]) {
+    fn handle_commit(&mut self, slot: Slot, results: &[u8], timestamp: CommitTimestamp) {
+        self.max_timestamp = self.max_timestamp.max(timestamp);
         let request = &mut self.requests[slot];
         if request.history == History::Settling
             && iterate_operations(&request.body).any(|operation| operation.kind.has_result())
@@ -170,7 +181,7 @@ impl<C> Executor<C> {
             return self.dispatch_request(slot);
         }
         self.retry_policy.record_success();
-        self.complete_request(slot, Answer::Success(results.to_vec()));
+        self.complete_request_at(slot, Answer::Success(results.to_vec()), timestamp);
     }
 
     /// Handles an id that can no longer commit, and of which the home may have forgotten a commit.
@@ -244,10 +255,26 @@ impl<C> Executor<C> {
                     (Kind::PreparedWrite, Some(id)) => self.prepared_ids.record_gap(id),
                     _ => {}
                 }
+                // Otherwise the server would refuse every later request too.
+                if is_future_timestamp_error(&error) {
+                    self.max_timestamp = CommitTimestamp::ZERO;
+                }
                 self.complete_request(slot, Answer::Failed(error));
             }
         }
     }
+}
+
+/// Returns the response in `frame`, and its timestamp or zero.
+#[inline]
+fn decode_response(frame: Frame<'_>) -> Result<(Response<'_>, CommitTimestamp), FrameError> {
+    let Some(CommitResponse { request_id, results, timestamp }) =
+        CommitResponse::read_body(frame.get_body())
+    else {
+        return Ok((frame.decode()?, CommitTimestamp::ZERO));
+    };
+    let body = ResponseBody::Transaction(TransactionResponse::Committed { results });
+    Ok((Response { request_id, body }, timestamp))
 }
 
 /// Returns whether `body` sends a call to `target` elsewhere, instead of answering it.

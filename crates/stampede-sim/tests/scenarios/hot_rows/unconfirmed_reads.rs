@@ -71,7 +71,7 @@ fn reserved_row_keeps_its_version_if_the_entry_that_applied_it_is_lost() {
         reservation: Some(1),
         operations: write.as_bytes(),
         attempt: None,
-        deadline: None,
+        ..Execute::default()
     };
     let body = RequestBody::Transaction(TransactionRequest::Execute(execute));
     simulation.call(Target::Primary(HOME), &body).unwrap();

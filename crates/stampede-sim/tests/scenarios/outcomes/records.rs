@@ -92,7 +92,7 @@ fn assert_outcomes_are_bounded(generation: Option<ClientGeneration>, is_read: bo
             reservation: None,
             operations: read.as_bytes(),
             attempt: None,
-            deadline: None,
+            ..Execute::default()
         });
         let request = if is_read { execute } else { TransactionRequest::QueryStatus(id) };
         let result = simulation.call(Target::Primary(HOME), &RequestBody::Transaction(request));

@@ -27,7 +27,7 @@ async fn reader_gets_no_key_outcome_and_no_large_allocation() {
         reservation: None,
         operations: read.as_bytes(),
         attempt: None,
-        deadline: None,
+        ..Execute::default()
     };
     let start_image = |tables| RequestBody::StartTableImage { stream_id: 1, tables };
     for (body, expected_code, expected_text) in [
