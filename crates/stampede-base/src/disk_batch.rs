@@ -1,5 +1,6 @@
 //! What a worker hands to the log, and what it gets back.
 
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::PartitionId;
 
 /// The writes of one loop turn of one worker. After a crash a batch is whole or absent.
@@ -23,6 +24,8 @@ pub struct DiskBatch {
     /// New content for the server's cluster file, to make durable before `records`. It is written
     /// with either durability.
     pub cluster_record: Option<Vec<u8>>,
+    /// The version in `cluster_record`. The record replaces none of a higher version (R37).
+    pub cluster_version: ClusterVersion,
 }
 
 /// One frame of [`DiskBatch::records`], as a replay yields it.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 pub use stampede_pacing::SendSettings;
+use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::handshake::Durability;
 
 /// The settings of a worker. The simulator shrinks the budgets to reach rare branches.
@@ -10,6 +11,8 @@ use stampede_protocol::handshake::Durability;
 pub struct Settings {
     /// When a copy counts as holding an entry.
     pub durability: Durability,
+    /// The cluster versions of the release. Only tests change it.
+    pub supported_versions: VersionRange,
     /// The probability with which each fault point fires. It is zero outside the simulator.
     pub fault_probability: f64,
     /// The silence after which a worker pings a peer.
@@ -83,6 +86,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             durability: Durability::Disk,
+            supported_versions: VersionRange::SUPPORTED,
             fault_probability: 0.0,
             ping_interval: Duration::from_millis(50),
             failure_timeout: Duration::from_millis(200),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use stampede_protocol::admin::layout::{AUTOMATIC_SCATTER_WIDTH, plan_cluster};
 use stampede_protocol::admin::snapshot::ClusterSnapshot;
 use stampede_protocol::admin::status::ClusterStatus;
+use stampede_protocol::admin::upgrade::UpgradeStatus;
 use stampede_protocol::admin::{
     ClusterPlan, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
 };
@@ -30,6 +31,8 @@ const MAX_CONNECTION_COUNT: usize = 128;
 /// How long a status waits for the planner, and then for the servers.
 const PLANNER_TIMEOUT: Duration = Duration::from_secs(2);
 const SERVER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Allows for a failover of the planner, and for the time until a silent server counts as down.
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The parameters of a new cluster.
 #[derive(Clone, Copy, Debug)]
@@ -311,6 +314,24 @@ impl Client {
         generation: ClientGeneration,
     ) -> Result<(), Error> {
         self.change_placement(PlannerRequest::AdvanceClientGeneration(generation)).await
+    }
+
+    /// Returns the active cluster version, and the current versions of each server.
+    pub async fn get_upgrade_status(&self) -> Result<UpgradeStatus, Error> {
+        self.send_upgrade_request(PlannerRequest::GetUpgradeStatus).await
+    }
+
+    /// Activates the highest cluster version of the servers, which must all run and support it. No
+    /// server can be rolled back afterward. It may be repeated.
+    pub async fn finalize_upgrade(&self) -> Result<UpgradeStatus, Error> {
+        self.send_upgrade_request(PlannerRequest::FinalizeUpgrade).await
+    }
+
+    async fn send_upgrade_request(&self, request: PlannerRequest) -> Result<UpgradeStatus, Error> {
+        match self.call_planner(request, Some(UPGRADE_TIMEOUT)).await? {
+            PlannerResponse::Upgrade(status) => Ok(status),
+            response => Err(create_transport_error(format!("unexpected response {response:?}"))),
+        }
     }
 
     async fn change_placement(&self, request: PlannerRequest) -> Result<(), Error> {

@@ -23,6 +23,7 @@ mod socket;
 mod stall_detector;
 mod thread;
 mod transactions;
+mod upgrade;
 
 use std::io;
 use std::sync::Arc;

@@ -24,7 +24,7 @@ use crate::body::JsonBody;
 use crate::budget::Account;
 use crate::response::{ApiError, create_response, encode_json};
 use crate::transactions::TRANSACTIONS_PATH;
-use crate::{Gateway, bulk_reads, cluster, dashboard, latency, monitoring, transactions};
+use crate::{Gateway, bulk_reads, cluster, dashboard, latency, monitoring, transactions, upgrade};
 
 /// The errors of every endpoint that takes a token.
 const COMMON_ERRORS: [(&str, &str); 4] = [
@@ -98,6 +98,8 @@ fn create_router(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::locate_key))
         .routes(routes!(cluster::migrate_partition))
+        .routes(routes!(upgrade::get_upgrade_status))
+        .routes(routes!(upgrade::finalize_upgrade))
         .routes(routes!(latency::measure_latency))
         .routes(routes!(monitoring::get_metrics))
         .routes(routes!(monitoring::check_health))

@@ -273,6 +273,11 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Returns the program and the arguments for the next start of a server.
+    pub fn get_command_mut(&mut self, index: usize) -> &mut Vec<String> {
+        &mut self.layout.servers[index].command
+    }
+
     /// Starts one more server, which joins through the seeds. Returns its index.
     pub fn add_server(&mut self) -> Result<usize, LocalError> {
         self.layout.options.server_count += 1;

@@ -17,6 +17,7 @@ mod scan;
 mod slow_servers;
 mod snapshot;
 mod table;
+mod upgrade;
 
 use stampede_protocol::id::ClientGeneration;
 

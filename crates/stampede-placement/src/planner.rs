@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stampede_base::Turn;
 use stampede_protocol::admin::{PlannerRequest, PlannerResponse};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{AgentMessage, PartitionReport, PlannerMessage, ServerReport};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
@@ -16,7 +17,7 @@ use crate::balancer::Balancer;
 use crate::cluster::Cluster;
 use crate::moves::MoveDriver;
 use crate::record::{Record, ServerMode};
-use crate::requests::{OperatorRequests, Waiter};
+use crate::requests::{OperatorRequests, Waiter, needs_new_reports};
 use crate::scan::Scanner;
 use crate::table::TableRequests;
 use crate::{redundancy, reports, slow_servers};
@@ -90,10 +91,27 @@ impl Planner {
         if matches!(request, PlannerRequest::SetDraining(..)) {
             self.schedule_early_scan();
         }
+        if needs_new_reports(&request) {
+            self.request_all_reports();
+        }
         let Self { cluster, moves, requests, .. } = self;
         requests.check_warm_up(cluster, moves);
-        requests.process_request(cluster, moves, Waiter { client, request_id, request });
+        requests.process_request(
+            cluster,
+            moves,
+            Waiter { client, request_id, request, arrival_time: now },
+        );
         self.handle_ended_moves();
+    }
+
+    /// Returns the cluster version in the planner's records, which may be uncommitted.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster.record.cluster_version
+    }
+
+    /// Records that `version` is active.
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster.raise_cluster_version(version);
     }
 
     /// Returns the number of partitions for which no primary reports. It is 0 during the warm-up.
@@ -220,6 +238,7 @@ impl Planner {
         moves.check_moves(cluster);
         slow_servers::demote_slow_servers(cluster, || scanner.resume_scan());
         if self.requests.is_warm {
+            self.requests.retry_upgrade_requests(cluster, moves);
             scanner.run_step(cluster, moves);
             cluster.remove_replaced_servers();
             redundancy::send_verdicts(cluster, settings.failure_timeout, |server, message| {

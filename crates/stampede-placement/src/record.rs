@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_protocol::admin::status::MoveReason;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{Route, ServerInfo};
@@ -41,6 +42,9 @@ pub(crate) struct ClusterRecord {
     pub client_generation: ClientGeneration,
     pub is_balancing_paused: bool,
     pub last_move_id: u64,
+    /// The active version, once the record is committed. Format 5 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub cluster_version: ClusterVersion,
 }
 
 /// What an operator intends for a server.

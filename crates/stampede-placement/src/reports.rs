@@ -81,6 +81,8 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
         server.up_since = now;
     }
     server.incarnation = Some(report.incarnation);
+    server.versions = Some(report.versions);
+    server.release = Some(report.release.clone());
     server.successor = None;
     server.reported_at = now;
     server.down_at = now + REPORT_TIMEOUT;

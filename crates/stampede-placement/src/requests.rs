@@ -7,6 +7,7 @@ use stampede_protocol::admin::{PlannerRequest, PlannerResponse};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::REPLICA_COUNT;
+use stampede_protocol::time::Timestamp;
 use stampede_transport::ClientHandle;
 
 use crate::cluster::{Cluster, Partition, Server};
@@ -14,6 +15,7 @@ use crate::members::Members;
 use crate::moves::{EndedMove, MoveDriver, PlannedMove};
 use crate::record::ServerMode;
 use crate::snapshot::take_snapshot;
+use crate::upgrade;
 
 /// A new planner postpones requests for at most this long, until every primary has reported.
 const WARM_UP_DURATION: Duration = Duration::from_millis(1200);
@@ -28,9 +30,15 @@ pub(crate) struct Waiter {
     pub client: ClientHandle,
     pub request_id: u64,
     pub request: PlannerRequest,
+    pub arrival_time: Timestamp,
 }
 
-/// The answer to a request, or `None` if it waits for the end of a move.
+/// Returns whether `request` waits for a later report of every server.
+pub(crate) fn needs_new_reports(request: &PlannerRequest) -> bool {
+    matches!(request, PlannerRequest::GetUpgradeStatus | PlannerRequest::FinalizeUpgrade)
+}
+
+/// The answer to a request, or `None` if it waits for reports or for the end of a move.
 type Progress = Result<Option<PlannerResponse>, Error>;
 
 const DONE: Progress = Ok(Some(PlannerResponse::Done));
@@ -66,7 +74,7 @@ impl OperatorRequests {
                 format!("{MAX_WAITER_COUNT} requests are already waiting for the planner");
             Err(Error::new(ErrorCode::Overloaded, message))
         } else if self.is_warm {
-            self.execute_request(cluster, moves, &waiter.request)
+            self.execute_request(cluster, moves, &waiter)
         } else {
             Ok(None)
         };
@@ -91,6 +99,14 @@ impl OperatorRequests {
             for waiter in std::mem::take(&mut self.waiters) {
                 self.process_request(cluster, moves, waiter);
             }
+        }
+    }
+
+    /// Answers the requests whose reports have arrived.
+    pub fn retry_upgrade_requests(&mut self, cluster: &mut Cluster, moves: &mut MoveDriver) {
+        let waiters = self.waiters.extract_if(.., |waiter| needs_new_reports(&waiter.request));
+        for waiter in Vec::from_iter(waiters) {
+            self.process_request(cluster, moves, waiter);
         }
     }
 
@@ -136,9 +152,16 @@ impl OperatorRequests {
         &self,
         cluster: &mut Cluster,
         moves: &mut MoveDriver,
-        request: &PlannerRequest,
+        waiter: &Waiter,
     ) -> Progress {
-        match *request {
+        match waiter.request {
+            PlannerRequest::GetUpgradeStatus => {
+                Ok(upgrade::poll_status(cluster, waiter.arrival_time).map(PlannerResponse::Upgrade))
+            }
+            PlannerRequest::FinalizeUpgrade => {
+                Ok(upgrade::poll_finalization(cluster, waiter.arrival_time)?
+                    .map(PlannerResponse::Upgrade))
+            }
             PlannerRequest::GetSnapshot => Ok(Some(PlannerResponse::Snapshot(Box::new(
                 take_snapshot(cluster, moves, self.server),
             )))),

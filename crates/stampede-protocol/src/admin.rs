@@ -6,13 +6,17 @@ pub mod layout;
 pub mod problems;
 pub mod snapshot;
 pub mod status;
+pub mod upgrade;
 
 use serde::{Deserialize, Serialize};
 
 use self::snapshot::ClusterSnapshot;
+use self::upgrade::UpgradeStatus;
+use crate::cluster_version::ClusterVersion;
 use crate::connection_string::ClusterName;
 use crate::control::ServerReport;
 use crate::error::Error;
+use crate::frame::read_trailing_field;
 use crate::handshake::AccessLevel;
 use crate::id::{ClientGeneration, Incarnation, PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
@@ -57,6 +61,9 @@ pub struct ClusterPlan {
     pub servers: Vec<(ServerInfo, Incarnation)>,
     /// The servers of each partition, the primary first. Indexed by [`PartitionId::to_index`].
     pub replicas: Vec<[ServerId; REPLICA_COUNT]>,
+    /// The highest version that all servers support.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub cluster_version: ClusterVersion,
 }
 
 /// A request to the planner. Each may be repeated, for example after a failover of the planner.
@@ -90,6 +97,10 @@ pub enum PlannerRequest {
         /// The new primary.
         target: ServerId,
     },
+    /// Asks for the cluster versions. Answered when every running server has reported again.
+    GetUpgradeStatus,
+    /// Activates [`UpgradeStatus::target_version`]. Answered when every running server writes it.
+    FinalizeUpgrade,
 }
 
 /// The answer to a [`PlannerRequest`].
@@ -101,6 +112,8 @@ pub enum PlannerResponse {
     Snapshot(Box<ClusterSnapshot>),
     /// The request is invalid, or the move has failed. Unlike a refusal, this is final.
     Failed(Error),
+    /// The answer to [`PlannerRequest::GetUpgradeStatus`] and [`PlannerRequest::FinalizeUpgrade`].
+    Upgrade(UpgradeStatus),
 }
 
 impl ServerRequest {
@@ -121,7 +134,7 @@ impl PlannerRequest {
     /// Returns the lowest access level that allows the request.
     pub fn get_required_access(&self) -> AccessLevel {
         match self {
-            Self::GetSnapshot => AccessLevel::ReadOnly,
+            Self::GetSnapshot | Self::GetUpgradeStatus => AccessLevel::ReadOnly,
             _ => AccessLevel::Admin,
         }
     }

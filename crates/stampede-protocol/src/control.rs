@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::admin::activity::Activity;
 use crate::admin::status::{HotRow, InDoubtRow, MovePhase};
+use crate::cluster_version::{ClusterVersion, ServerVersions};
 use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, LogPosition, PartitionId, ServerId};
 use crate::peer::GrowthLimit;
@@ -53,6 +54,8 @@ pub enum AgentMessage {
     Command(Command),
     /// The planner's verdict for the process with this incarnation.
     Redundancy(Incarnation, Redundancy),
+    /// This version is active, and the frames that follow may be written in it (R37).
+    ClusterVersion(ClusterVersion),
 }
 
 /// Whether the cluster could lose any one server, and if not, one reason.
@@ -163,6 +166,12 @@ pub struct ServerReport {
     /// Whether the process started with a data directory of this cluster, or a planner has answered it.
     #[serde(deserialize_with = "read_trailing_field")]
     pub has_joined_before: bool,
+    /// The cluster versions of the process.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub versions: ServerVersions,
+    /// The version of its program.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub release: String,
 }
 
 /// A server's observations of its own process.

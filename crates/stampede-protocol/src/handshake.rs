@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_version::ServerVersions;
 use crate::error::{Error, ErrorCode};
+use crate::frame::read_trailing_field;
 use crate::frame::{FrameError, decode, decode_next};
 use crate::id::{Incarnation, ServerId};
 use crate::routing::{ClusterInfo, ServerInfo};
@@ -10,7 +12,8 @@ use crate::time::Timestamp;
 
 /// The version of the binary protocol between a client and a server.
 pub const PROTOCOL_VERSION: u32 = 1;
-/// The version of the protocol between two servers, which changes without affecting clients.
+/// The version of the handshake between two servers. Changing it takes a full stop, so later changes
+/// take a [`ClusterVersion`](crate::cluster_version::ClusterVersion) instead.
 pub const PEER_PROTOCOL_VERSION: u32 = 5;
 /// The name against which clients and peers verify a server's certificate, whatever its address.
 pub const TLS_SERVER_NAME: &str = "stampede";
@@ -107,6 +110,9 @@ pub struct ServerIdentity {
     /// The durability of the process. Servers that differ in it refuse each other, because the
     /// acknowledgement of a copy in memory would count as that of a copy on disk.
     pub durability: Durability,
+    /// The cluster versions of the process. A reply from before release 0.2.0 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub versions: ServerVersions,
     /// A [reading](crate::client::RequestBody::GetClock) of the process's clock. It is sent only after a
     /// [`HelloReply`], so that the first write on a connection has a deadline without another round trip.
     #[serde(skip)]

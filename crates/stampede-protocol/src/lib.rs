@@ -6,6 +6,7 @@
 
 pub mod admin;
 pub mod client;
+pub mod cluster_version;
 pub mod commit;
 pub mod comparison;
 pub mod connection_string;

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use stampede_core::{Durability, ReplayError};
 use stampede_credentials::CredentialsError;
+use stampede_protocol::cluster_version::UnsupportedVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::id::{ClusterId, ServerId};
 use stampede_wal::{FinishError, OsFileSystem, WalError};
@@ -88,6 +89,15 @@ pub enum ServerError {
         /// The durability of the seeds.
         remote: Durability,
     },
+    /// The cluster runs at a version that this release does not support.
+    #[error(transparent)]
+    UnsupportedVersion(#[from] UnsupportedVersion),
+    /// A server from before release 0.2.0 runs, and could no longer be joined after a conversion.
+    #[error(
+        "server {0} at {1} runs a release before 0.2.0, so the data directory is left unchanged; stop \
+         all servers before starting this release on any"
+    )]
+    EarlierRelease(ServerId, String),
     /// A running server of the cluster has the same id.
     #[error("{0}; stop that one first, or start this one with an empty data directory and no --id")]
     DuplicateId(String),

@@ -163,6 +163,7 @@ async fn start_threads(
         info,
         incarnation,
         cluster: cluster.map(Into::into).unwrap_or_default(),
+        cluster_version: cores[0].get_identity().versions.active.0.into(),
         credentials,
         peer_incarnations: Default::default(),
         peer_addresses: Default::default(),
@@ -193,13 +194,11 @@ async fn start_threads(
         tokio::spawn(accept_connections(Arc::clone(&state), listener, budgets.max_handshake_count));
     if let Some(record) = recovery.get_cluster_record() {
         let needs_peer = state.options.settings.durability == Durability::Memory;
-        let saved_servers =
-            Worker::decode_saved_servers(record).map_err(ServerError::ClusterRecord)?;
         tokio::select! {
             biased;
             error = http.wait_for_failure() => return Err(ServerError::Http(error)),
             Some(error) = failures.recv() => return Err(error),
-            result = verify_cluster(&state, &saved_servers, needs_peer) => result?,
+            result = verify_cluster(&state, record, needs_peer) => result?,
         }
     }
 

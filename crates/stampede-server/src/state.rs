@@ -1,12 +1,13 @@
 //! What the threads of a server share. Only the queue of the log is locked in every turn.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use rustc_hash::FxHashMap;
 use stampede_core::{NotReady, Resources, WorkerMetrics};
 use stampede_credentials::Credentials;
+use stampede_protocol::cluster_version::{ClusterVersion, ServerVersions};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{Incarnation, ServerId};
@@ -72,6 +73,8 @@ pub(crate) struct ServerState {
     pub incarnation: Incarnation,
     /// Set once, by the data directory, by `init` or by the first peer.
     pub cluster: OnceLock<ClusterInfo>,
+    /// The highest [`ClusterVersion`] of a worker.
+    pub cluster_version: AtomicU32,
     pub credentials: Option<Arc<Credentials>>,
     /// The address that each peer advertised in its last handshake with any worker.
     pub peer_addresses: Mutex<FxHashMap<ServerId, String>>,
@@ -113,11 +116,16 @@ impl ServerState {
     pub fn get_identity(&self) -> ServerIdentity {
         let (info, incarnation) = (self.info.clone(), self.incarnation);
         let durability = self.options.settings.durability;
+        let versions = ServerVersions {
+            supported: self.options.settings.supported_versions,
+            active: ClusterVersion(self.cluster_version.load(Ordering::Relaxed)),
+        };
         ServerIdentity {
             info,
             incarnation,
             cluster: self.get_cluster(),
             durability,
+            versions,
             clock: Some(self.read_clock()),
         }
     }

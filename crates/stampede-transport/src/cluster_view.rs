@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, Route, RoutingTable, ServerInfo};
@@ -22,6 +23,8 @@ pub struct ClusterView {
     pub info: ServerInfo,
     /// The cluster, once the server is initialized or has joined.
     pub cluster: Option<ClusterInfo>,
+    /// The version whose peer messages and disk records this worker may write (R37).
+    pub cluster_version: ClusterVersion,
     /// The name that the plan of `init` must have, if the settings of the server state one.
     pub expected_cluster_name: Option<ClusterName>,
     /// The cache of routes and addresses.
@@ -47,6 +50,7 @@ impl ClusterView {
             routing: RoutingTable { servers: [(info.id, info.clone())].into(), routes: Vec::new() },
             info,
             cluster: None,
+            cluster_version: ClusterVersion::FIRST,
             client_generation: None,
             expected_cluster_name: None,
             read_unix_time: None,

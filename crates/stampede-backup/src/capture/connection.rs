@@ -71,6 +71,7 @@ mod tests {
             (ServerId(1), ClusterId(7), Default::default());
         let server = ServerInfo { id, address, http_address, zone, worker_count: 1 };
         let reply: HelloReply = Ok(ServerIdentity {
+            versions: Default::default(),
             info: server.clone(),
             incarnation: Incarnation(1),
             cluster: Some(ClusterInfo { id: cluster_id, partition_count: 1 }),

@@ -176,6 +176,7 @@ impl Harness {
             self.connections.insert(connection, server);
             let info = create_server_info(server);
             let identity = ServerIdentity {
+                versions: Default::default(),
                 info,
                 incarnation: Incarnation(1),
                 cluster: self

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::frame::{decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClientGeneration, PartitionId};
 use stampede_protocol::routing::{ClusterInfo, Route, ServerInfo};
 use stampede_protocol::time::Timestamp;
@@ -22,6 +23,9 @@ struct ClusterRecord {
     system_route: Route,
     /// Lets clients write after a restart, even while the system partition is unavailable.
     client_generation: Option<ClientGeneration>,
+    /// At least the version of each record in the log. Format 5 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    version: ClusterVersion,
 }
 
 /// Joins the cluster that `bytes` describes.
@@ -31,6 +35,8 @@ pub fn load_record(
     environment: &mut Environment,
 ) -> Result<(), ReplayError> {
     let record: ClusterRecord = decode(bytes)?;
+    environment.view.cluster_version = record.version.max(ClusterVersion::FIRST);
+    environment.turn.settings.supported_versions.check_version(environment.view.cluster_version)?;
     partitions.join_cluster(record.cluster, environment);
     for server in record.servers {
         environment.view.routing.servers.entry(server.id).or_insert(server);
@@ -45,20 +51,31 @@ impl Worker {
     pub fn decode_saved_servers(cluster_record: &[u8]) -> Result<Vec<ServerInfo>, ReplayError> {
         Ok(decode::<ClusterRecord>(cluster_record)?.servers)
     }
+
+    /// Returns whether a release before 0.2.0 has written `cluster_record`.
+    pub fn is_record_unversioned(cluster_record: &[u8]) -> bool {
+        decode(cluster_record)
+            .is_ok_and(|record: ClusterRecord| record.version < ClusterVersion::FIRST)
+    }
 }
 
 /// Keeps the saved record current.
 #[derive(Default)]
 pub struct ClusterRecordWriter {
     saved_bytes: Vec<u8>,
+    saved_version: ClusterVersion,
     check_count: u64,
     next_check: Timestamp,
 }
 
 impl ClusterRecordWriter {
-    /// Every worker saves the record once, ahead of its first log records. Worker 0 saves it again
-    /// after them, and then whenever it changes.
+    /// Every worker saves the record ahead of its first log records of each cluster version (R37). Worker 0
+    /// saves it again after them, and then whenever it changes.
     pub fn write_if_changed(&mut self, environment: &mut Environment) {
+        let version = environment.view.cluster_version;
+        if version > self.saved_version {
+            *self = Self { saved_version: version, ..Self::default() };
+        }
         let Some(cluster) =
             environment.view.cluster.filter(|_| environment.turn.now >= self.next_check)
         else {
@@ -74,10 +91,14 @@ impl ClusterRecordWriter {
         let servers = routing.servers.values().cloned().collect();
         let client_generation = environment.view.client_generation;
         let mut bytes = Vec::new();
-        encode(&mut bytes, &ClusterRecord { cluster, servers, system_route, client_generation });
+        encode(
+            &mut bytes,
+            &ClusterRecord { cluster, servers, system_route, client_generation, version },
+        );
         if bytes != self.saved_bytes || self.check_count == 2 {
             self.saved_bytes.clone_from(&bytes);
             environment.replication.disk.batch.cluster_record = Some(bytes);
+            environment.replication.disk.batch.cluster_version = version;
         }
     }
 }

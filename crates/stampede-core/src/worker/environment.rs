@@ -25,20 +25,26 @@ pub struct Environment {
     pub(crate) replication: SharedResources,
     /// The total size of the frames that wait for an election or a handover.
     pub(crate) parked_bytes: usize,
+    /// Starts every write to a peer. It is empty while the worker has the version of its start, which
+    /// each of its handshakes has named.
+    pub(crate) version_frame: Vec<u8>,
 }
 
 impl Environment {
     pub(crate) fn new(options: &WorkerOptions, now: Timestamp) -> Self {
         let WorkerOptions { settings, info, worker_index, .. } = options;
         let member = Member { server: info.id, incarnation: options.incarnation };
+        let mut view = ClusterView::new(info.clone());
+        view.cluster_version = settings.supported_versions.min;
         Self {
             turn: Turn::new(member, *worker_index, settings.clone(), options.seed, now),
-            view: ClusterView::new(info.clone()),
+            view,
             outbox: Outbox::new(member, *worker_index, info.worker_count),
             peers: FailureDetector::new(member, *worker_index, now),
             events: EventOutbox::new(*worker_index, info.worker_count),
             replication: SharedResources::new(*worker_index, settings.durability, options.seed),
             parked_bytes: 0,
+            version_frame: Vec::new(),
         }
     }
 

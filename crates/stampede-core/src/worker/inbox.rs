@@ -14,6 +14,7 @@ use stampede_transport::{LocalAction, LocalFrames, RequestSource};
 
 use super::Worker;
 use super::forwarding::handle_forwarding_message;
+use super::test_version::is_test_frame;
 use crate::{Environment, LocalBatch, Origin};
 
 impl Worker {
@@ -166,6 +167,7 @@ impl Worker {
             Origin::Client(client) => {
                 self.receive_request(RequestSource { client, arrival_time }, frame)
             }
+            Origin::Peer(_) if self.environment.is_release_obsolete() => {}
             Origin::Peer(_) if self.forward_to_owner(origin, frame) => {}
             Origin::Peer(_) if PeerMessage::is_commit_frame(&frame) => {
                 self.push_to_inbox(origin, frame.bytes);
@@ -186,6 +188,8 @@ impl Worker {
                 let Self { partitions, environment, .. } = self;
                 handle_forwarding_message(sender, frame, message, partitions, environment);
             }
+            Origin::Peer(_)
+                if is_test_frame(self.environment.get_written_version(), frame.get_body()) => {}
             Origin::Peer(_) => {
                 self.handle_in_windows(std::iter::once((origin, frame)));
             }

@@ -5,6 +5,7 @@ mod readiness;
 
 use rustc_hash::FxHashMap;
 use stampede_base::{DiskBatch, Record};
+use stampede_protocol::cluster_version::UnsupportedVersion;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::PeerMessage;
@@ -13,6 +14,7 @@ use stampede_store::prefetch::prefetch_all;
 
 pub use self::readiness::NotReady;
 use super::Worker;
+use super::test_version::is_test_frame;
 use crate::Destination;
 use crate::replication::{CheckpointStep, ReplicaReplay};
 
@@ -33,6 +35,9 @@ pub enum ReplayError {
     /// The log has records, but the cluster record is missing or does not match them.
     #[error("the log has a record for partition {0}, which the cluster record does not cover")]
     UnknownPartition(PartitionId),
+    /// The cluster record has a version that this release does not support.
+    #[error(transparent)]
+    UnsupportedVersion(#[from] UnsupportedVersion),
 }
 
 /// The state of a replay.
@@ -91,7 +96,8 @@ impl Worker {
         records: impl Iterator<Item = Record<'a>>,
     ) -> Result<Vec<Record<'a>>, ReplayError> {
         let mut own_records = Vec::new();
-        for record in records {
+        let version = self.environment.get_written_version();
+        for record in records.filter(|record| !is_test_frame(version, record.body)) {
             if record.partition == PartitionId::SYSTEM {
                 ReplicaReplay::replay_system_record(
                     record.body,

@@ -6,6 +6,7 @@ mod background;
 mod capacity_limits;
 mod checkpoint_pace;
 mod cluster_record;
+mod cluster_version;
 mod compaction;
 mod dispatch;
 mod environment;
@@ -24,6 +25,7 @@ mod relay;
 mod restore;
 mod rounds;
 mod service;
+mod test_version;
 mod throttle;
 mod turn;
 mod window;
@@ -119,6 +121,7 @@ impl Worker {
     pub fn handle_peer_connected(&mut self, peer: &ServerIdentity) {
         let environment = &mut self.environment;
         if let Some(cluster) = peer.cluster {
+            environment.raise_cluster_version(peer.versions.active);
             self.partitions.join_cluster(cluster, environment);
         }
         let previous = environment.view.routing.servers.insert(peer.info.id, peer.info.clone());
@@ -161,8 +164,10 @@ impl Worker {
 
     /// Takes the turn's disk writes.
     fn take_disk_batch(&mut self) -> Option<DiskBatch> {
+        let written_version = self.environment.get_written_version();
         let replication = &mut self.environment.replication;
         replication.disk.batch.unstable_bytes = replication.get_unstable_bytes();
+        test_version::append_test_frame(written_version, &mut replication.disk.batch.records);
         replication.disk.take_batch(self.environment.view.routing.routes.len())
     }
 
@@ -174,6 +179,7 @@ impl Worker {
             incarnation: turn.member.incarnation,
             cluster: view.cluster,
             durability: turn.settings.durability,
+            versions: self.environment.get_versions(),
             clock: Some(turn.now),
         }
     }

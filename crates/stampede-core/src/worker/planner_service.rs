@@ -93,6 +93,8 @@ impl PlannerService {
 
     /// Logs the changes of this turn, and sends its output once they are committed.
     pub fn flush(&mut self, PlannerContext { replica, environment, .. }: &mut PlannerContext<'_>) {
+        // The record lacks the version after `init`, and may have lost it in a forced recovery.
+        self.planner.raise_cluster_version(environment.view.cluster_version);
         let has_changes = self.planner.drain_changed_records(|key, value| {
             let mutation =
                 Mutation { space: Space::Metadata, group: key, sort_key: &[], value: Some(value) };
@@ -104,6 +106,9 @@ impl PlannerService {
         let PlannerOutput { messages, responses } = self.planner.take_output(environment.turn.now);
         // Routes are hints and primaries check commands, so committed state needs no quorum round.
         let is_committed = replica.get_commit_index() >= self.last_written_index;
+        if is_committed {
+            environment.raise_cluster_version(self.planner.get_cluster_version());
+        }
         for (server, partition, message) in messages {
             // The direct copy is sent too, because a relay may not know the address of a new server.
             let relayed = find_agent_relay((server, partition), &[], environment).map(|next_hop| {

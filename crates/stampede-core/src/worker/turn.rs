@@ -17,6 +17,7 @@ use stampede_base::{DiskBatch, Pressure};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
+use super::test_version::append_test_frame;
 use super::{LocalBatch, LocalEvent, Worker};
 use crate::Environment;
 
@@ -244,10 +245,16 @@ impl Worker {
         for worker_index in self.iterate_other_workers() {
             self.transmit_batch(worker_index, io);
         }
-        let Environment { turn, peers, outbox, .. } = &mut self.environment;
+        let written_version = self.environment.get_written_version();
+        let Environment { turn, peers, outbox, version_frame, .. } = &mut self.environment;
         outbox.record_turn(turn, peers.get_queueing_delay());
-        let server_deadline = outbox
-            .drain_servers(turn.now, |id, frames| io.transmit_output(Output::Server(id, frames)));
+        let server_deadline = outbox.drain_servers(turn.now, |id, frames| {
+            if !version_frame.is_empty() {
+                frames.splice(..0, version_frame.iter().copied());
+            }
+            append_test_frame(written_version, frames);
+            io.transmit_output(Output::Server(id, frames));
+        });
         let client_deadline = outbox
             .drain_clients(turn.now, |id, frames| io.transmit_output(Output::Client(id, frames)));
         server_deadline.min(client_deadline)

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stampede_protocol::admin::layout::compute_zone_limit;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{TableUpdate, TableVersion};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{RoutingTable, ServerInfo};
@@ -145,6 +146,12 @@ impl Cluster {
     pub fn advance_client_generation(&mut self, generation: ClientGeneration) {
         if generation > self.record.client_generation {
             self.update_record(|record| record.client_generation = generation);
+        }
+    }
+
+    pub fn raise_cluster_version(&mut self, version: ClusterVersion) {
+        if version > self.record.cluster_version {
+            self.update_record(|record| record.cluster_version = version);
         }
     }
 

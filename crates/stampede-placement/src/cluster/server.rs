@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::{HotRow, InDoubtRow, MigrationStatus, ServerState};
+use stampede_protocol::cluster_version::ServerVersions;
 use stampede_protocol::control::{Redundancy, ServerDiagnostics, WorkerLoad};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::peer::GrowthLimit;
@@ -31,6 +32,8 @@ pub(crate) struct Server {
     pub mode: ServerMode,
     /// The process of the last report, or `None` if this planner has received none.
     pub incarnation: Option<Incarnation>,
+    pub versions: Option<ServerVersions>,
+    pub release: Option<String>,
     /// The time of the last report, or of this planner's start.
     pub reported_at: Timestamp,
     /// When it counts as down unless it reports again. A peer's suspicion brings this forward.

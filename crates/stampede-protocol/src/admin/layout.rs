@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::admin::ClusterPlan;
+use crate::cluster_version::{ClusterVersion, VersionRange};
 use crate::handshake::{Durability, ServerIdentity};
 use crate::id::{ClusterId, PartitionId, ServerId};
 use crate::limits::{MAX_PARTITION_COUNT, REPLICA_COUNT};
@@ -41,6 +42,9 @@ pub enum PlanError {
     /// Two servers have different durability settings.
     #[error("server {0} has --durability {1}, but server {2} has --durability {3}")]
     MixedDurability(ServerId, Durability, ServerId, Durability),
+    /// The releases of two servers have no cluster version in common.
+    #[error("server {0} supports cluster version {1}, but server {2} supports {3}")]
+    MixedReleases(ServerId, VersionRange, ServerId, VersionRange),
     /// A server already holds a cluster.
     #[error("server {0} at {1} already belongs to cluster {2}; a cluster is created only once")]
     AlreadyInitialized(ServerId, String, ClusterId),
@@ -84,7 +88,18 @@ pub fn plan_cluster(
         cluster,
         replicas: replicas.iter().map(|set| set.map(|index| servers[index].info.id)).collect(),
         servers: servers.iter().map(|server| (server.info.clone(), server.incarnation)).collect(),
+        cluster_version: find_common_version(&servers)?,
     })
+}
+
+/// Returns the highest cluster version that all `servers` support.
+fn find_common_version(servers: &[&ServerIdentity]) -> Result<ClusterVersion, PlanError> {
+    let ranges = || servers.iter().map(|server| (server.info.id, server.versions.supported));
+    let (oldest_id, oldest) = ranges().min_by_key(|(_, range)| range.max).unwrap_or_default();
+    match ranges().find(|(_, range)| range.min > oldest.max) {
+        Some((id, range)) => Err(PlanError::MixedReleases(oldest_id, oldest, id, range)),
+        None => Ok(oldest.max),
+    }
 }
 
 /// Returns the worker whose block contains `partition`, on a server with `worker_count` workers.
@@ -247,6 +262,7 @@ mod tests {
 
     fn create_servers(server_count: u32, zone_count: u32) -> Vec<ServerIdentity> {
         let create_server = |id| ServerIdentity {
+            versions: Default::default(),
             clock: None,
             info: ServerInfo {
                 id: ServerId(id),

@@ -95,6 +95,16 @@ pub(super) fn check_peer(local: &ServerIdentity, remote: &ServerIdentity) -> Res
             let message = format!("neither server {id} nor this server belongs to a cluster yet");
             return Err(Error::new(ErrorCode::Unavailable, message));
         }
+        (None, _)
+            if let Err(error) = local.versions.supported.check_version(remote.versions.active) =>
+        {
+            error.to_string()
+        }
+        (_, None)
+            if let Err(error) = remote.versions.supported.check_version(local.versions.active) =>
+        {
+            format!("server {id} at {address} cannot join: {error}")
+        }
         _ => return Ok(()),
     };
     Err(create_invalid_request(message))

@@ -2,6 +2,7 @@
 //!
 //! The server probes its seeds, and decides from all answers, so their order does not matter.
 
+mod earlier_release;
 mod silent_seeds;
 
 use std::io;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use stampede_core::Worker;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::{Probe, ServerIdentity};
 use stampede_protocol::routing::ServerInfo;
@@ -16,6 +18,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use self::earlier_release::check_earlier_releases;
 use self::silent_seeds::check_silent_seeds;
 use super::dialer::{
     MAX_SEED_RETRY_DELAY, assign_peer, contact_seeds, exchange_hello, find_incompatibility,
@@ -114,8 +117,15 @@ impl ProbeRound {
         self.answers.iter().filter_map(|(_, remote)| find_incompatibility(local, remote)).collect()
     }
 
-    /// Fails if most addresses have answered with another cluster or durability than `local`.
+    /// Fails if most addresses have answered with another cluster or durability than `local`, or if one
+    /// server of its cluster has activated a version that `local` does not support.
     fn check_majority(&self, local: &ServerIdentity) -> Result<(), ServerError> {
+        let is_member =
+            |remote: &&ServerIdentity| local.cluster.is_some() && remote.cluster == local.cluster;
+        let members = self.answers.iter().map(|(_, remote)| remote).filter(is_member);
+        let version =
+            members.map(|member| member.versions.active).fold(local.versions.active, Ord::max);
+        local.versions.supported.check_version(version)?;
         self.list_incompatibilities(local)
             .into_iter()
             .nth(self.address_count / 2)
@@ -159,22 +169,28 @@ impl RetryTimer {
     }
 }
 
-/// Returns once a server whose data directory lists `saved_servers` may write to it and serve. Fails if
-/// the directory or the durability does not fit the seeds, for which `saved_servers` stand in if there
-/// are none.
+/// Returns once a server whose data directory has `cluster_record` may write to it and serve. Fails if
+/// the directory, the durability or the release does not fit the seeds, for which the saved servers
+/// stand in if there are none.
 ///
 /// A server that `needs_peer`, or whose address has changed, waits for a server of its cluster.
 pub(crate) async fn verify_cluster(
     state: &Arc<ServerState>,
-    saved_servers: &[ServerInfo],
+    cluster_record: &[u8],
     needs_peer: bool,
 ) -> Result<(), ServerError> {
     let local = state.get_identity();
+    let saved_servers =
+        Worker::decode_saved_servers(cluster_record).map_err(ServerError::ClusterRecord)?;
     let is_local = |server: &&ServerInfo| server.id == local.info.id;
     let saved_local = saved_servers.iter().find(is_local);
     let has_moved = saved_local.is_some_and(|saved| saved.address != local.info.address);
     let peers = saved_servers.iter().filter(|server| !is_local(server)).take(MAX_PROBED_PEER_COUNT);
     let peer_addresses = Vec::from_iter(peers.map(|peer| peer.address.clone()));
+    if Worker::is_record_unversioned(cluster_record) {
+        check_earlier_releases(state, state.options.seeds.addresses.iter().chain(&peer_addresses))
+            .await?;
+    }
     // After a move, any server may be the one that knows a running process with this id.
     let is_confirmed = |round: &ProbeRound| {
         !has_moved && 2 * round.count_confirmations(&local) >= round.address_count
@@ -233,6 +249,7 @@ pub(crate) async fn join_cluster(state: Arc<ServerState>) -> Result<(), ServerEr
             if let Some((other, _)) = members.find(|(_, remote)| remote.cluster != member.cluster) {
                 return Err(ServerError::MixedSeeds(seed, other));
             }
+            state.options.settings.supported_versions.check_version(member.versions.active)?;
             let join = async {
                 if state.options.seeds.cluster_name.is_none() {
                     let check =

@@ -169,7 +169,12 @@ impl TurnIo for WorkerIo {
         if batch.cluster_record.is_some()
             && let Some(cluster) = core.get_identity().cluster
         {
+            let version = core.get_environment().get_versions().active;
+            self.state.cluster_version.fetch_max(version.0, Ordering::Relaxed);
             self.state.cluster.get_or_init(|| cluster);
+            if let Err(error) = core.check_cluster_version() {
+                self.state.report_failure(error.into());
+            }
         }
         self.disk.submit_batch(batch, &self.measure_pressure());
     }

@@ -98,20 +98,20 @@ impl DiskDamage {
 pub(super) fn recover_workers(
     file_system: &MemoryFileSystem,
     options: LogOptions,
-    mut create_workers: impl FnMut(Option<Vec<u8>>) -> Vec<Worker>,
-) -> (WalWriter<MemoryFileSystem>, Vec<Worker>) {
+    mut create_workers: impl FnMut(Option<Vec<u8>>) -> Option<Vec<Worker>>,
+) -> Option<(WalWriter<MemoryFileSystem>, Vec<Worker>)> {
     let options = LogOptions { decode_image_record: ReplicaReplay::decode_image_record, ..options };
     let mut recovery = Recovery::open(file_system.clone(), options).expect("the disk is readable");
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     loop {
-        let mut workers = create_workers(cluster_record.clone());
+        let mut workers = create_workers(cluster_record.clone())?;
         let result = recovery.replay(|segment| {
             for worker in &mut workers {
                 worker.replay(segment.iterate_records()).expect("checksummed records are valid");
             }
         });
         match result {
-            Ok(()) => return (recovery.finish().expect("the disk is writable"), workers),
+            Ok(()) => return Some((recovery.finish().expect("the disk is writable"), workers)),
             Err(error @ WalError::Damaged { .. }) => tracing::info!(%error, "repeating the replay"),
             Err(error) => panic!("the disk is not readable: {error}"),
         }

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use stampede_core::{Durability, Resources, Settings, Worker, WorkerOptions};
+use stampede_core::{Durability, ReplayError, Resources, Settings, Worker, WorkerOptions};
+use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::ServerInfo;
@@ -25,6 +26,8 @@ use crate::options::Options;
 
 /// How often a server without a cluster dials its seeds.
 const SEED_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a server that stops because of an error waits for others to take over.
+const FAILURE_STOP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A turn reads no further client once their requests have taken this much CPU time.
 const MAX_READ_TIME: Duration = Duration::from_millis(1);
@@ -36,6 +39,8 @@ pub(crate) struct Server {
     pub disk_condition: DiskCondition,
     /// How far the wall clock is ahead. With `None`, each worker draws a skew.
     pub wall_clock_offset_us: Option<i64>,
+    /// The range of the release that the next process runs.
+    pub supported_versions: VersionRange,
     pub process: Option<Process>,
 }
 
@@ -89,6 +94,7 @@ impl Server {
             file_system,
             disk_condition: DiskCondition::Healthy,
             wall_clock_offset_us: None,
+            supported_versions: options.settings.supported_versions,
             process: None,
         }
     }
@@ -117,7 +123,7 @@ impl Server {
         threads.for_each(|thread| thread.wall_clock_offset_us = offset_us);
     }
 
-    /// Replays the data directory and starts a new process.
+    /// Replays the data directory and starts a new process, unless its release refuses the directory.
     pub fn start_process(&mut self, seeds: Vec<ServerId>, options: &Options, io: &mut Io) {
         let id = self.info.id;
         assert!(self.process.is_none(), "server {id} is running already");
@@ -129,18 +135,27 @@ impl Server {
         let create_workers = |cluster_record: Option<Vec<u8>>| {
             let create_worker = |worker_index| {
                 let worker_options = WorkerOptions {
-                    settings: scale_settings(options),
+                    settings: Settings {
+                        supported_versions: self.supported_versions,
+                        ..scale_settings(options)
+                    },
                     info: self.info.clone(),
                     incarnation,
                     worker_index,
                     seed: rng.random(),
                     cluster_record: cluster_record.clone(),
                 };
-                Worker::new(worker_options, Timestamp(0)).expect("the cluster record is valid")
+                match Worker::new(worker_options, Timestamp(0)) {
+                    Err(ReplayError::UnsupportedVersion(_)) => None,
+                    result => Some(result.expect("the cluster record is valid")),
+                }
             };
             (0..self.info.worker_count).map(create_worker).collect()
         };
-        let (log, workers) = recover_workers(&self.file_system, log_options, create_workers);
+        let Some((log, workers)) = recover_workers(&self.file_system, log_options, create_workers)
+        else {
+            return;
+        };
         let mut skew_rng = SmallRng::seed_from_u64(incarnation.0);
         let max_skew_us = options.max_wall_clock_skew.as_micros() as i64;
         let create_thread = |(worker, index)| {
@@ -343,6 +358,9 @@ impl Process {
         );
         for (receiver_index, batch) in output.local_batches {
             self.threads[usize::from(receiver_index)].push_input(Input::Local(batch), io);
+        }
+        if self.threads[usize::from(worker_index)].worker.check_cluster_version().is_err() {
+            self.begin_shutdown(now + FAILURE_STOP_TIMEOUT, io);
         }
     }
 }

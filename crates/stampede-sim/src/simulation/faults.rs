@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stampede_core::Resources;
+use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::frame::FrameBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::mutation::VersionedMutation;
@@ -92,6 +93,12 @@ impl Simulation {
             self.io.network.set_power(server.into(), true, &mut self.io.scheduler);
             self.servers[get_index(server)].start_process(seeds, &self.options, &mut self.io);
         }
+    }
+
+    /// Makes the later processes of `server` run a release with `supported_versions`.
+    pub fn install_release(&mut self, server: ServerId, supported_versions: VersionRange) {
+        info!("install a release for cluster version {supported_versions} on server {server}");
+        self.servers[get_index(server)].supported_versions = supported_versions;
     }
 
     /// Kills the process. Its peers see resets, and its unsynced writes stay in the page cache.

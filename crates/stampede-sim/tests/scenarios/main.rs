@@ -35,6 +35,7 @@ mod slow_network;
 mod stability;
 mod support;
 mod transcripts;
+mod upgrades;
 mod validation;
 mod versions;
 

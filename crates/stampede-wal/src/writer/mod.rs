@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use stampede_protocol::cluster_version::ClusterVersion;
+
 use self::checkpoints::CheckpointScheduler;
 pub(crate) use self::compaction::allocate_scratch_file;
 pub(crate) use self::maintenance::Directory;
@@ -83,6 +85,8 @@ pub struct WalWriter<F: FileSystem> {
     bytes_since_cycle: u64,
     /// No write starts until this is durable.
     unsaved_cluster_record: Option<Vec<u8>>,
+    /// The highest version in a cluster record so far.
+    cluster_version: ClusterVersion,
     /// Whether the manifest file must be saved, as after a checkpoint cycle.
     is_manifest_stale: bool,
     /// The size of the checkpoints since the last one that made the manifest stale.
@@ -136,6 +140,7 @@ impl<F: FileSystem> WalWriter<F> {
             pending_record_bytes: 0,
             bytes_since_cycle: 0,
             unsaved_cluster_record: None,
+            cluster_version: ClusterVersion::default(),
             is_manifest_stale: false,
             unsaved_checkpoint_bytes: 0,
             is_watermark_due: false,
@@ -150,7 +155,10 @@ impl<F: FileSystem> WalWriter<F> {
 
     /// Queues a batch of the worker `worker_index`.
     pub fn append_batch(&mut self, worker_index: u16, mut batch: EncodedBatch) {
-        if let Some(cluster_record) = batch.source.cluster_record.take() {
+        if let Some(cluster_record) = batch.source.cluster_record.take()
+            && batch.source.cluster_version >= self.cluster_version
+        {
+            self.cluster_version = batch.source.cluster_version;
             self.unsaved_cluster_record = Some(cluster_record);
         }
         self.metrics.pending_bytes += batch.get_stored_bytes() as u64;

@@ -14,6 +14,7 @@ mod local;
 mod migrate;
 mod server;
 mod status;
+mod upgrade;
 mod verify;
 
 use clap::Subcommand;
@@ -41,6 +42,9 @@ pub enum Command {
     Drain(drain::Arguments),
     /// Pauses automatic balancing, or pins partitions.
     Balance(balance::Arguments),
+    /// Shows or finalizes a rolling upgrade.
+    #[command(subcommand)]
+    Upgrade(upgrade::Action),
     /// Compares the three copies of each partition; one that differs from the other two is rebuilt.
     Verify(verify::Arguments),
     /// Generates the TLS certificates and access tokens of a cluster.
@@ -96,6 +100,7 @@ impl Command {
             Self::Migrate(arguments) => block_on(migrate::run(arguments)),
             Self::Drain(arguments) => block_on(drain::run(arguments)),
             Self::Balance(arguments) => block_on(balance::run(arguments)),
+            Self::Upgrade(action) => block_on(upgrade::run(action)),
             Self::Verify(arguments) => block_on(verify::run(arguments)),
             Self::Credentials(arguments) => credentials::run(arguments),
             Self::Locate(arguments) => block_on_one_thread(data::locate::run(arguments)),

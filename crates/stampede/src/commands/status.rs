@@ -244,7 +244,7 @@ fn format_partition_id(id: PartitionId) -> String {
 }
 
 /// Aligns `rows` under `header`. Returns `None` if there is no row.
-fn format_table<const N: usize>(
+pub(super) fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl Iterator<Item = [String; N]>,
 ) -> Option<String> {

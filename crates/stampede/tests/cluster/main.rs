@@ -28,4 +28,5 @@ mod slots;
 mod stock_holds;
 mod system_calls;
 mod table_scans;
+mod upgrades;
 mod verify;

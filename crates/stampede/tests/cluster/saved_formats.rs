@@ -17,6 +17,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_wal::{LogOptions, OsFileSystem, Recovery};
 
+pub use self::crashed_cluster::install_fixture;
 use crate::backup::export_lines;
 use crate::harness::{TestCluster, run_on_cluster};
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_protocol::admin::ClusterPlan;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{
@@ -53,6 +54,7 @@ pub(super) fn apply_plan(
     if environment.view.cluster != Some(plan.cluster) {
         return;
     }
+    environment.raise_cluster_version(plan.cluster_version);
     environment
         .view
         .client_generation
@@ -93,6 +95,11 @@ fn validate_plan(plan: &ClusterPlan, environment: &Environment) -> Result<(), St
     let incarnations = collect_incarnations(plan);
     if incarnations.get(&server) != Some(&incarnation) {
         return Err(format!("the plan does not name incarnation {incarnation} of server {server}"));
+    }
+    let (version, supported) =
+        (plan.cluster_version.max(ClusterVersion::FIRST), environment.get_versions().supported);
+    if supported.check_version(version).is_err() {
+        return Err(format!("server {server} supports cluster version {supported}, not {version}"));
     }
     let partition_count = plan.cluster.partition_count;
     if !(1..=MAX_PARTITION_COUNT).contains(&partition_count) {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use stampede_protocol::admin::{ClusterPlan, ServerRequest, ServerResponse};
 use stampede_protocol::client::ResponseBody;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{
     AgentMessage, PartitionReport, PlannerMessage, Redundancy, TableUpdate,
 };
@@ -50,6 +51,8 @@ pub(crate) enum AgentEvent {
     UpdateTable(Arc<TableUpdate>, bool),
     /// To every worker: send a [`ReporterEvent::Load`] for the collection with this number.
     Collect(u64),
+    /// To every worker: this version is active.
+    ClusterVersion(ClusterVersion),
     /// To the owner of the partition: give it to the worker with this index.
     MoveToWorker(PartitionId, u16),
     /// To [`REPORTING_WORKER`].
@@ -115,6 +118,9 @@ impl Agent {
             AgentMessage::Command(command) => {
                 self.commands.execute_command(context, partition, command)
             }
+            AgentMessage::ClusterVersion(version) => {
+                context.environment.raise_cluster_version(version)
+            }
             _ => send_to_reporter(
                 context.environment,
                 ReporterEvent::Message(sender.server, message),
@@ -133,6 +139,7 @@ impl Agent {
                     table::fence_superseded_primaries(context);
                 }
             }
+            AgentEvent::ClusterVersion(version) => environment.raise_cluster_version(version),
             AgentEvent::Collect(collection) => {
                 table::fence_superseded_primaries(context);
                 let mut sample = self.meter.take_sample(context, &self.commands);

@@ -254,7 +254,7 @@ impl Reporter {
                     self.redundancy = redundancy;
                 }
             }
-            AgentMessage::Command(_) => {}
+            AgentMessage::Command(_) | AgentMessage::ClusterVersion(_) => {}
         }
     }
 
@@ -353,6 +353,8 @@ impl Reporter {
             },
             // The planner replies only once the server list with this server is committed.
             has_joined_before: self.has_loaded_cluster_record || self.last_reply_at.is_some(),
+            versions: environment.get_versions(),
+            release: env!("CARGO_PKG_VERSION").to_owned(),
         });
         for (client, request_id) in self.readers.drain(..) {
             let body = ResponseBody::Server(ServerResponse::Report(report.clone()));

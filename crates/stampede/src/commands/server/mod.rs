@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use stampede_protocol::cluster_version::{ClusterVersion, VersionRange};
 use stampede_protocol::connection_string::ConnectionString;
 use stampede_protocol::id::ServerId;
 use stampede_server::{Durability, ServerOptions, Settings, detect_memory_limit, run_server};
@@ -117,6 +118,10 @@ pub struct Arguments {
     // That saves a hop per round. On a faster network it only costs CPU time: `journal/forwarded-outputs.md`.
     #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
     min_forwarding_round_trip_us: u64,
+    /// Makes a debug build act as a later release, for tests of upgrades
+    #[cfg_attr(debug_assertions, arg(long, hide = true))]
+    #[cfg_attr(not(debug_assertions), arg(skip))]
+    test_release: Option<TestRelease>,
     /// The log level, optionally by module, for example info,stampede_server=debug.
     #[arg(long, env = "STAMPEDE_LOG", value_name = "FILTER", default_value = "info")]
     log: Targets,
@@ -139,6 +144,9 @@ impl Arguments {
             memory_limit_bytes,
             repair_delay: Duration::from_millis(self.repair_delay_ms),
             durability: self.durability,
+            supported_versions: self
+                .test_release
+                .map_or(VersionRange::SUPPORTED, TestRelease::get_versions),
             min_forwarding_round_trip: Duration::from_micros(self.min_forwarding_round_trip_us),
             failure_timeout,
             ping_interval: defaults
@@ -170,6 +178,23 @@ impl Arguments {
             min_shared_thread_delay: Duration::from_micros(self.min_shared_thread_delay_us),
             settings,
         })
+    }
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum TestRelease {
+    /// It supports the current cluster version and the test version.
+    Next,
+    /// It supports only the test version.
+    AfterNext,
+}
+
+impl TestRelease {
+    fn get_versions(self) -> VersionRange {
+        match self {
+            Self::Next => VersionRange::TEST,
+            Self::AfterNext => VersionRange { min: ClusterVersion::TEST, ..VersionRange::TEST },
+        }
     }
 }
 
