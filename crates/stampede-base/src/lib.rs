@@ -4,7 +4,6 @@
 //! reads a clock or draws ambient randomness.
 
 mod byte_queue;
-mod commit_clock;
 mod disk_batch;
 mod marks;
 pub mod prefetch;
@@ -14,7 +13,6 @@ mod transaction_metrics;
 mod turn;
 
 pub use byte_queue::ByteQueue;
-pub use commit_clock::CommitClock;
 pub use disk_batch::{DiskBatch, ImageKind, ImageRecordKind, Record, SyncReport};
 pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::commit::CommitClock;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
-use crate::{CommitClock, CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
+use crate::{CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {
@@ -22,6 +23,8 @@ pub struct Turn {
     pub unix_time: Duration,
     /// The source of votes and commit timestamps.
     pub commit_clock: CommitClock,
+    /// A restart election in which this server votes raises the winner's clock at least to this (R28).
+    pub durable_ceiling: CommitTimestamp,
     /// This server process.
     pub member: Member,
     /// The index of this worker.
@@ -56,6 +59,7 @@ impl Turn {
             start_time: now,
             unix_time: Duration::ZERO,
             commit_clock: CommitClock::default(),
+            durable_ceiling: CommitTimestamp::ZERO,
             member,
             worker_index,
             settings,

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::commit::CommitClock;
 use crate::frame::{Frame, FrameBody, decode, decode_next, encode};
 use crate::id::{Incarnation, LogPosition, ServerId};
 
@@ -80,6 +81,8 @@ pub struct Attachment<'a> {
     pub position: LogPosition,
     /// Whether the primary holds `position` durably. Otherwise [`ForwardingMessage::Durable`] follows.
     pub is_durable: bool,
+    /// The primary's clock if a timestamp is closed, because the append may be lost (R28).
+    pub clock: Option<CommitClock>,
     /// What [`write_output`] has written.
     #[serde(with = "serde_bytes")]
     pub outputs: &'a [u8],

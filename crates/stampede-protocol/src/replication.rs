@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::commit::CommitClock;
 use crate::comparison::ComparisonMessage;
 use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::membership::Member;
@@ -195,6 +196,8 @@ pub struct Vote {
     pub epoch: Epoch,
     /// The last entry of the voter. The vote counts only for a candidate whose log reaches it.
     pub last: LogPosition,
+    /// The clock of the voter, which the candidate adopts (R28).
+    pub clock: CommitClock,
     /// Whether the request was a pre-vote.
     pub is_pre_vote: bool,
     /// Whether the vote is granted.

@@ -7,8 +7,9 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
+use crate::commit::CommitClock;
 use crate::encoding::{append_bytes, read_varint, write_varint};
-use crate::frame::FrameBody;
+use crate::frame::{FrameBody, decode_next, encode};
 use crate::id::{Epoch, Incarnation, LogPosition, PartitionId};
 use crate::replication::Append;
 
@@ -57,6 +58,9 @@ pub struct AppendBatch<'a> {
     /// The parts of the original batch that this frame holds, in order. The worker that receives a
     /// batch passes on the parts of other workers.
     pub part_mask: u64,
+    /// The sender's clock after its rounds began. The receiver adopts it before it acknowledges them (R28).
+    /// Steady rounds omit it as long as no timestamp is closed.
+    pub clock: Option<CommitClock>,
     /// The encoded parts.
     pub parts: &'a [u8],
 }
@@ -66,7 +70,8 @@ impl<'a> AppendBatch<'a> {
     #[inline(always)]
     pub fn read_body(body: &'a [u8]) -> Option<Self> {
         let input = &mut body.strip_prefix(&[APPEND_TAG])?;
-        Some(Self { id: BatchId::read(input)?, part_mask: read_varint(input)?, parts: input })
+        let (id, part_mask) = (BatchId::read(input)?, read_varint(input)?);
+        Some(Self { id, part_mask, clock: decode_next(input).ok()?, parts: input })
     }
 
     /// Iterates over the parts, each with its bit of the mask. It ends before a malformed one.
@@ -90,7 +95,7 @@ impl<'a> AppendBatch<'a> {
             buffer.extend_from_slice(part.header.as_bytes());
             append_bytes(buffer, part.content);
         }
-        AppendBatch { id: self.id, part_mask, parts: buffer }
+        AppendBatch { id: self.id, part_mask, clock: self.clock, parts: buffer }
     }
 }
 
@@ -99,6 +104,7 @@ impl FrameBody for AppendBatch<'_> {
     fn write_body(&self, output: &mut Vec<u8>) {
         self.id.write(APPEND_TAG, output);
         write_varint(output, self.part_mask);
+        encode(output, &self.clock);
         output.extend_from_slice(self.parts);
     }
 }
@@ -293,7 +299,12 @@ mod tests {
             Part::write_append(&mut parts, PartitionId(number), append);
             expected.push(format!("{} {number} {append:?}", 1 << number));
         }
-        let batch = AppendBatch { id: ID, part_mask: 0b11_1111, parts: &parts };
+        let batch = AppendBatch {
+            id: ID,
+            part_mask: 0b11_1111,
+            clock: Some(CommitClock::default()),
+            parts: &parts,
+        };
         assert_eq!(describe_parts(batch), expected);
         assert_eq!(describe_parts(batch.select_parts(0b1_1100, &mut Vec::new())), expected[2..5]);
         assert_eq!(

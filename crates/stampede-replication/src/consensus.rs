@@ -240,11 +240,17 @@ impl Consensus {
             Some(decision) => decision != PreVoteDecision::Refuse,
             None => self.decide_vote(candidate, request, copy, context),
         };
+        let mut clock = context.turn.commit_clock;
+        // Any other election counts only processes that have the clock of the last primary (R28).
+        if matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0 {
+            clock.close_through(context.shared.ceiling.replayed);
+        }
         let vote = ReplicationMessage::Vote(Vote {
             candidate,
             requested_epoch: request.epoch,
             epoch: copy.get_epoch(),
             last: copy.log.get_last_position(),
+            clock,
             is_pre_vote,
             is_granted,
             is_no_state: copy.hard_state.is_no_state,
@@ -284,6 +290,7 @@ impl Consensus {
         copy: &mut LocalCopy,
         context: &mut Context<'_>,
     ) {
+        context.turn.commit_clock.merge_clock(vote.clock);
         if voter == context.turn.member && !vote.is_pre_vote && vote.epoch == copy.get_epoch() {
             self.timer.is_vote_unsynced = false;
             copy.vote_sync_time = context.turn.now;

@@ -4,12 +4,12 @@ use rand::Rng;
 use stampede_base::Turn;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::replication::ReplicationMessage;
+use stampede_protocol::replication::{Append, ReplicationMessage};
 use stampede_state::PartitionState;
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 
 use crate::marks::Mark;
-use crate::shared::SharedResources;
+use crate::shared::{Receivers, SentPart, SharedResources};
 
 /// The logs of a server may take its free memory, between these parts of the memory limit.
 const MIN_LOG_BUDGET_DIVISOR: u64 = 64;
@@ -78,6 +78,33 @@ impl Context<'_> {
             partition,
             &PeerMessage::Replication(message),
         );
+    }
+
+    /// Adds `append`, which `part` describes, to the batch for `receivers`.
+    #[inline(always)]
+    pub(crate) fn send_append(
+        &mut self,
+        receivers: Receivers,
+        append: &Append<'_>,
+        part: SentPart,
+    ) {
+        self.renew_ceiling(part.partition);
+        self.shared.batches.clock = self.turn.commit_clock;
+        self.shared.batches.add_append(receivers, append, part, self.outbox);
+    }
+
+    /// Keeps the ceiling above the closed timestamps, by a record of this worker's `partition` (R28). Returns
+    /// the disk batch with which it is durably so.
+    #[inline]
+    pub(crate) fn renew_ceiling(&mut self, partition: PartitionId) -> u64 {
+        let SharedResources { ceiling, disk, .. } = self.shared;
+        ceiling.cover_timestamp(self.turn.commit_clock.get_closed(), partition, disk)
+    }
+
+    /// Repeats the ceiling at the end of an image of `partition`, which lets the log drop earlier records.
+    pub(crate) fn repeat_ceiling(&mut self, partition: PartitionId) {
+        let SharedResources { ceiling, disk, .. } = self.shared;
+        ceiling.write_ceiling(self.turn.commit_clock.get_closed(), partition, disk);
     }
 
     /// Makes the failure detector monitor `servers`.

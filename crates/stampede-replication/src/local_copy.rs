@@ -375,7 +375,7 @@ impl LocalCopy {
             self.hard_state,
             end.position.index,
             start_segment,
-            disk,
+            context,
         );
     }
 

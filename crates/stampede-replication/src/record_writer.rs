@@ -100,8 +100,10 @@ impl RecordWriter {
         hard_state: HardState,
         index: LogIndex,
         start_segment: u64,
-        disk: &mut DiskWriter,
+        context: &mut Context<'_>,
     ) {
+        context.repeat_ceiling(self.partition);
+        let disk = &mut context.shared.disk;
         self.written_index = 0;
         self.write_entries(log, index, log.get_last_index(), disk);
         self.write_record(&DiskRecord::Election(hard_state), disk);

@@ -90,7 +90,7 @@ impl ReplicaReplay {
                     saved_at,
                 );
             }
-            DiskRecord::Uptime(_) => {}
+            DiskRecord::Uptime(_) | DiskRecord::Ceiling(_) => {}
         }
         Ok(())
     }

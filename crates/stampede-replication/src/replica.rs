@@ -297,7 +297,9 @@ impl Replica {
                 || is_apply_due
                 || copy.log.is_trim_due()
                 || copy.sender.has_streams();
-            return AppendOutcome::Accepted { disk_batch: copy.records.get_last_batch(), has_work };
+            let disk_batch =
+                copy.records.get_last_batch().max(context.renew_ceiling(copy.get_partition()));
+            return AppendOutcome::Accepted { disk_batch, has_work };
         }
         // The primary would resend the entries at once. Without an answer it repeats the round later.
         if !context.turn.pressure.log.is_congested || append.epoch != copy.get_epoch() {
@@ -306,20 +308,25 @@ impl Replica {
         AppendOutcome::Rejected
     }
 
-    /// Accepts `attachment` if it names the process `own_member`, and the replica would accept an empty
+    /// Accepts `attachment` if it names this process, and the replica would accept an empty
     /// append at its position (R17).
     pub fn accept_attachment(
         &self,
         sender: Member,
         attachment: &Attachment<'_>,
-        own_member: Member,
+        context: &mut Context<'_>,
     ) -> Option<AcceptedAttachment> {
         let LocalCopy { log, records, .. } = &self.copy;
-        let is_accepted = attachment.forwarder == own_member.incarnation
+        let is_accepted = attachment.forwarder == context.turn.member.incarnation
             && attachment.position.epoch == self.get_epoch()
             && log.has_copy()
             && log.has_position(attachment.position);
-        is_accepted.then(|| AcceptedAttachment::new(sender, attachment, records.get_last_batch()))
+        is_accepted.then(|| {
+            context.turn.commit_clock.merge_clock(attachment.clock.unwrap_or_default());
+            let disk_batch =
+                records.get_last_batch().max(context.renew_ceiling(records.get_partition()));
+            AcceptedAttachment::new(sender, attachment, disk_batch)
+        })
     }
 
     /// Handles the acknowledgement of a follower, or of this server's disk. With `is_durable_here` it

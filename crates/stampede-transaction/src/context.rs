@@ -78,10 +78,16 @@ impl Context<'_> {
     }
 
     /// Promises that the partition admits no more writes at or below `timestamp`. The promise binds all of
-    /// its later primaries once an output that is held after this call has left (R27, R28).
+    /// its later primaries once an output that is held after this call has left (R27, R28). It may close the
+    /// open entry.
     #[inline]
     pub fn close_through(&mut self, timestamp: CommitTimestamp) {
         self.messenger.turn.commit_clock.close_through(timestamp);
+        // Two disks must hold the promise. A backup waits for its own before it acknowledges the round.
+        if timestamp > self.messenger.turn.durable_ceiling {
+            self.primary.open_entry().write_timestamp(timestamp);
+            self.finish_entry();
+        }
     }
 
     /// Returns the highest timestamp at or below which the partition has applied every commit (R27). It may

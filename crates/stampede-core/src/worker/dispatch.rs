@@ -61,7 +61,8 @@ impl Worker {
             LocalEvent::Limit(server, limit) => {
                 environment.view.limits.record_notice(server, limit, environment.turn.now)
             }
-            LocalEvent::Adopt(partition, move_count) => {
+            LocalEvent::Adopt(partition, move_count, clock) => {
+                environment.turn.commit_clock.merge_clock(clock);
                 self.background.queue_checkpoint(&partition.replica);
                 self.partitions.adopt_partition(partition, move_count, environment);
             }

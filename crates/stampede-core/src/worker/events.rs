@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stampede_protocol::commit::CommitClock;
 use stampede_protocol::forwarding::ResponseKey;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
@@ -21,8 +22,8 @@ pub(crate) enum LocalEvent {
     Disconnected(ServerId, u16),
     /// A replica has learned a new route.
     Route(PartitionId, Route),
-    /// The receiver owns this partition from now on, after this many moves.
-    Adopt(Box<Partition>, u32),
+    /// The receiver owns this partition from now on, after this many moves. It adopts the clock too (R28).
+    Adopt(Box<Partition>, u32, CommitClock),
     /// The worker with this index owns the partition, after this many moves.
     Owner(PartitionId, u16, u32),
     /// Whether the output to this client is congested.

@@ -16,15 +16,18 @@ pub(super) fn handle_forwarding_message(
     partitions: &PartitionTable,
     environment: &mut Environment,
 ) {
-    let Environment { turn, view, peers, outbox, replication, .. } = environment;
+    let Environment { turn, view, outbox, replication, .. } = environment;
     match message {
         ForwardingMessage::Attach(attachment) => {
             if let Some(partition) = partitions.get(frame.partition)
-                && let Some(accepted) =
-                    partition.replica.accept_attachment(sender, &attachment, turn.member)
-                && accepted.is_deliverable(peers)
+                && let Some(accepted) = partition.replica.accept_attachment(
+                    sender,
+                    &attachment,
+                    &mut environment.borrow_context(),
+                )
+                && accepted.is_deliverable(&environment.peers)
             {
-                replication.forwarder.add_attachment(frame.partition, accepted);
+                environment.replication.forwarder.add_attachment(frame.partition, accepted);
             }
         }
         ForwardingMessage::Durable(position) => {

@@ -98,6 +98,9 @@ impl Worker {
         let mut own_records = Vec::new();
         let version = self.environment.get_written_version();
         for record in records.filter(|record| !is_test_frame(version, record.body)) {
+            if self.environment.replication.ceiling.replay_record(record.body) {
+                continue;
+            }
             if record.partition == PartitionId::SYSTEM {
                 ReplicaReplay::replay_system_record(
                     record.body,

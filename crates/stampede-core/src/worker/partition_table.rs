@@ -166,7 +166,8 @@ impl PartitionTable {
         self.deadlines[id.to_index()] = Timestamp::NEVER;
         let move_count = environment.outbox.owners.get_move_count(id) + 1;
         environment.outbox.owners.set_owner(id, worker_index, move_count);
-        environment.events.send_event(worker_index, LocalEvent::Adopt(partition, move_count));
+        let event = LocalEvent::Adopt(partition, move_count, environment.turn.commit_clock);
+        environment.events.send_event(worker_index, event);
         true
     }
 

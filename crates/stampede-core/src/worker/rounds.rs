@@ -34,6 +34,7 @@ impl RoundDispatcher {
         environment: &mut Environment,
     ) {
         let context = &mut environment.borrow_context();
+        context.turn.commit_clock.merge_clock(batch.clock.unwrap_or_default());
         let mut receipt = BatchReceipt::new(context);
         let mut own_parts = ArrayVec::<_, MAX_PART_COUNT>::new();
         let mut other_masks = SmallVec::<[(u16, u64); 8]>::new();

@@ -4,7 +4,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{AttemptId, CommitBody, CommitMessage, Prepare};
-use crate::encoding::append_bytes;
+use crate::encoding::{append_bytes, read_varint, write_varint};
 use crate::frame::{FrameBody, decode, decode_next, encode};
 use crate::id::{PartitionId, ServerId};
 use crate::peer::Relay;
@@ -28,7 +28,8 @@ const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
 
-/// The start of every message. Results and errors follow it, up to the end of the frame.
+/// The start of every message. The marker follows as a varint, and then results or an error, up to the
+/// end of the frame.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
@@ -37,7 +38,6 @@ struct Header {
     hop_count: u8,
     partition: U16,
     server: U32,
-    marker: U64,
     timestamp: U64,
     issuer: U64,
     number: U64,
@@ -84,13 +84,13 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             hop_count: relay.hop_count,
             partition: relay.partition.0.into(),
             server: relay.server.0.into(),
-            marker: message.marker.into(),
             timestamp: message.timestamp.0.into(),
             issuer: message.attempt.issuer.into(),
             number: message.attempt.number.into(),
             argument: argument.into(),
         };
         output.extend_from_slice(header.as_bytes());
+        write_varint(output, message.marker);
         match &message.body {
             CommitBody::Prepare(prepare) => {
                 let fields = PrepareFields {
@@ -118,7 +118,8 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
 /// Decodes the body of a peer's frame, if it is a valid commit message.
 #[inline(always)]
 pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
-    let (header, remainder) = Header::ref_from_prefix(body).ok()?;
+    let (header, mut remainder) = Header::ref_from_prefix(body).ok()?;
+    let marker = read_varint(&mut remainder)?;
     let argument = header.argument.get();
     let body = match header.kind {
         _ if header.tag != COMMIT_MESSAGE_TAG => return None,
@@ -164,7 +165,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
     };
     let attempt = AttemptId { issuer: header.issuer.get(), number: header.number.get() };
     let timestamp = CommitTimestamp(header.timestamp.get());
-    Some((relay, CommitMessage { marker: header.marker.get(), timestamp, attempt, body }))
+    Some((relay, CommitMessage { marker, timestamp, attempt, body }))
 }
 
 #[cfg(test)]

@@ -4,9 +4,11 @@
 //! [`Relay`](crate::peer::Relay).
 
 mod attempt;
+mod clock;
 mod codec;
 
 pub use self::attempt::{AttemptId, HomeToken};
+pub use self::clock::CommitClock;
 pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
 use crate::error::Error;

@@ -117,6 +117,7 @@ impl AttachmentSender {
             forwarder: forwarder.incarnation,
             position,
             is_durable,
+            clock: turn.commit_clock.has_closed().then_some(turn.commit_clock),
             outputs: &self.outputs,
         });
         self.messages

@@ -71,7 +71,7 @@ impl Checkpointer {
                 return CheckpointStep::Blocked;
             }
             records.write_record(&DiskRecord::Tombstone(log.get_base()), disk);
-            records.finish_image(log, hard_state, log.get_last_index(), start_segment, disk);
+            records.finish_image(log, hard_state, log.get_last_index(), start_segment, context);
             return CheckpointStep::Written { skip_work_bytes: 0 };
         }
         // The log may later begin between the start of the fetch and that of this checkpoint. A
@@ -99,7 +99,7 @@ impl Checkpointer {
                     hard_state,
                     end.position.index,
                     checkpoint.start_segment,
-                    disk,
+                    context,
                 );
                 self.running = None;
             }

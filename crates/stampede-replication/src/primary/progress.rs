@@ -262,7 +262,8 @@ impl Progress {
             self.sent_index = run.map_or(self.sent_index, |run| run.last_index);
             let part = copy.describe_round(round, self.sent_index);
             let receivers = Receivers::from_server(self.server);
-            context.shared.batches.add_append(receivers, &append, part, context.outbox);
+            context.shared.batches.has_unsteady_append = true;
+            context.send_append(receivers, &append, part);
             is_round_due = false;
         }
         if self.sent_index >= last_index && self.has_backlog() {

@@ -134,7 +134,7 @@ impl ProgressTracker {
             });
         if let Some(first) = servers.next() {
             let receivers = Receivers::from_pair(first, servers.next().unwrap_or(first));
-            context.shared.batches.add_append(receivers, &append, part, context.outbox);
+            context.send_append(receivers, &append, part);
         }
     }
 

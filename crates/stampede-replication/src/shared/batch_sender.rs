@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use arrayvec::ArrayVec;
 use stampede_base::Turn;
+use stampede_protocol::commit::CommitClock;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::replication::{Acknowledgement, Append};
 use stampede_protocol::round::{AppendBatch, BatchAcknowledgement, BatchId, MAX_PART_COUNT, Part};
@@ -83,6 +84,10 @@ impl SentBatch {
 #[derive(Default)]
 pub struct BatchSender {
     worker_index: u16,
+    /// The worker's clock at the latest append.
+    pub(crate) clock: CommitClock,
+    /// Whether this turn has an append that is not of a steady round: a barrier, a keepalive or a repetition.
+    pub(crate) has_unsteady_append: bool,
     /// The receivers of the open batches. The batch of each has the same index in `open`.
     receivers: Vec<Receivers>,
     open: Vec<OpenBatch>,
@@ -102,6 +107,7 @@ impl BatchSender {
     /// Sends the batches of the turn that ends at `now`.
     pub fn finish_turn(&mut self, now: Timestamp, outbox: &mut Outbox) {
         self.send_batches(|_| true, outbox);
+        self.has_unsteady_append = false;
         if now >= self.expiry_time {
             self.forget_lost_batches(now);
         }
@@ -211,9 +217,10 @@ impl BatchSender {
         sent.parts.clear();
         std::mem::swap(&mut sent.parts, parts);
         sent.pending_masks.clear();
+        let clock = (self.has_unsteady_append || self.clock.has_closed()).then_some(self.clock);
         for &server in self.receivers[index].get_servers() {
             sent.pending_masks.push((server, part_mask));
-            let batch = AppendBatch { id, part_mask, parts: bytes };
+            let batch = AppendBatch { id, part_mask, clock, parts: bytes };
             outbox.send(Destination::Server(server), PartitionId::NONE, &batch);
         }
         bytes.clear();

@@ -7,7 +7,7 @@ use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::image::ImagePart;
 use stampede_protocol::replication::ClockReading;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_transport::{Destination, Outbox};
 
 use super::SentPart;
@@ -38,6 +38,8 @@ pub enum DiskRecord<'a> {
     Clock(ClockReading, ProcessTime),
     /// The process still ran at this time. It is addressed to the system partition, but concerns all.
     Uptime(ProcessTime),
+    /// No replica of this server has relied on a higher closed timestamp. It concerns all partitions.
+    Ceiling(CommitTimestamp),
 }
 
 impl FrameBody for DiskRecord<'_> {

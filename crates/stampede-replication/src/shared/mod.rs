@@ -2,6 +2,7 @@
 
 mod batch_sender;
 pub(crate) mod catch_up;
+mod ceiling;
 mod comparison_queue;
 pub mod disk;
 pub mod uptime;
@@ -17,6 +18,7 @@ use stampede_transport::{FailureDetector, Outbox};
 
 pub use self::batch_sender::{BatchSender, Receivers, SentPart};
 use self::catch_up::CatchUpBudgets;
+use self::ceiling::ClockCeiling;
 use self::comparison_queue::ComparisonQueue;
 use self::disk::DiskWriter;
 use crate::forwarding::{AttachmentSender, ClientDirectory, OutputForwarder};
@@ -25,6 +27,8 @@ use crate::forwarding::{AttachmentSender, ClientDirectory, OutputForwarder};
 pub struct SharedResources {
     /// The records of the current turn.
     pub disk: DiskWriter,
+    /// The durable bound of the closed timestamps.
+    pub ceiling: ClockCeiling,
     /// The appends of the current turn, and those that await their acknowledgement.
     pub batches: BatchSender,
     /// The outputs that this worker's primaries pass to their followers.
@@ -59,6 +63,7 @@ impl SharedResources {
     pub fn new(worker_index: u16, durability: Durability, seed: u64) -> Self {
         Self {
             disk: DiskWriter::new(durability),
+            ceiling: ClockCeiling::default(),
             batches: BatchSender::new(worker_index),
             attachments: AttachmentSender::new((seed >> u16::BITS) as u32),
             forwarder: OutputForwarder::default(),
@@ -82,6 +87,7 @@ impl SharedResources {
         peers: &FailureDetector,
         outbox: &mut Outbox,
     ) -> Timestamp {
+        turn.durable_ceiling = self.ceiling.update_durable(&self.disk);
         self.batches.finish_turn(turn.now, outbox);
         self.forwarder.send_outputs(self.disk.report.sequence, &self.clients, outbox);
         self.forwarder.expire_attachments(turn.now);

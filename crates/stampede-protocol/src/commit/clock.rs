@@ -1,10 +1,12 @@
 //! The hybrid logical clock from which a worker draws votes and commit timestamps (R24, R27, R28).
 
-use stampede_protocol::time::CommitTimestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::time::CommitTimestamp;
 
 /// The clock of one worker. It never falls. The wall clock only raises it, so safety does not depend on
 /// that clock.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CommitClock {
     latest: CommitTimestamp,
     /// The highest timestamp at or below which a primary has promised to admit no write. The log does not
@@ -23,6 +25,12 @@ impl CommitClock {
     #[inline]
     pub fn get_closed(&self) -> CommitTimestamp {
         self.closed
+    }
+
+    /// Returns whether any timestamp is closed.
+    #[inline]
+    pub fn has_closed(&self) -> bool {
+        self.closed > CommitTimestamp::ZERO
     }
 
     /// Advances the clock, and returns its new value.
@@ -46,7 +54,8 @@ impl CommitClock {
         self.raise_to(timestamp);
     }
 
-    /// Catches up with `other`, the clock of a worker from which a replica has moved here.
+    /// Catches up with `other`, the clock of a primary, of a voter, or of a replica's previous worker.
+    #[inline]
     pub fn merge_clock(&mut self, other: Self) {
         self.raise_to(other.latest);
         self.close_through(other.closed);
