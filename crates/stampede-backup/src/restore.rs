@@ -293,7 +293,7 @@ fn encode_image(
     };
     let (space, group) = (Space::Metadata, SOURCE_CLUSTERS_GROUP);
     let (mut sources, mut value) = (Vec::new(), Vec::new());
-    for record in snapshot.iterate_records(index) {
+    for record in snapshot.iterate_records() {
         if (record.mutation.space, record.mutation.group) == (space, group) {
             sources = decode(record.mutation.value.unwrap_or_default()).unwrap_or_default();
         } else {

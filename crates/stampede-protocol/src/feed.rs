@@ -6,13 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
 use crate::frame::read_trailing_field;
-use crate::id::{LogIndex, TransactionId};
+use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::limits::{MAX_ROW_BYTES, MAX_TABLE_NAME_BYTES};
 use crate::operation::is_reserved_table;
+use crate::time::CommitTimestamp;
 
 /// The most feeds of one cluster, and the most tables of one feed.
 pub const MAX_FEED_COUNT: usize = 16;
-/// Starts the group of each metadata record that holds a [`QueuedChange`].
+/// Starts the group of each metadata record that holds queued changes.
 pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
 /// The highest effective [`ReadOptions::max_bytes`], which every change fits.
 pub const MAX_CHANGE_PAGE_BYTES: u32 = MAX_ROW_BYTES as u32 + (64 << 10);
@@ -147,15 +148,48 @@ impl FeedStatus {
 }
 
 /// Orders the changes of one partition. No two have the same, even after a restore.
+///
+/// From its highest bit on, it holds a 1, the high bits of the index of the partition's last data loss (31),
+/// the commit timestamp (64), the home (16) and the number of the change in its transaction (16). A change
+/// without a timestamp has the index of its entry and a sequence number instead, and sorts first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ChangePosition {
-    /// The entry that applied the change.
-    pub index: LogIndex,
-    /// The number of the change in the queue of its table, whose id is the highest byte.
+    /// The high 64 bits.
+    pub index: u64,
+    /// The low 64 bits.
     pub sequence: u64,
 }
 
 impl ChangePosition {
+    const DATED_FLAG: u128 = 1 << 127;
+    /// Log indexes have up to 53 bits.
+    const DATA_LOSS_INDEX_SHIFT: u32 = 53 - 31;
+
+    /// Returns the position of the first change of the commit of `home` at `timestamp`.
+    #[inline]
+    pub fn from_commit(
+        data_loss_index: LogIndex,
+        timestamp: CommitTimestamp,
+        home: PartitionId,
+    ) -> Self {
+        let era = (data_loss_index >> Self::DATA_LOSS_INDEX_SHIFT).min(i32::MAX as u64);
+        let [era, timestamp, home] = [era, timestamp.0, home.0.into()].map(u128::from);
+        Self::from_number(Self::DATED_FLAG | era << 96 | timestamp << 32 | home << 16)
+    }
+
+    /// Returns the highest position at `timestamp`.
+    pub fn find_last(data_loss_index: LogIndex, timestamp: CommitTimestamp) -> Self {
+        let first = Self::from_commit(data_loss_index, timestamp, PartitionId(0));
+        Self::from_number(first.to_number() | u128::from(u32::MAX))
+    }
+
+    /// Returns the commit timestamp, unless a format without timestamps has committed the change.
+    #[inline]
+    pub fn get_timestamp(self) -> Option<CommitTimestamp> {
+        let number = self.to_number();
+        (number >= Self::DATED_FLAG).then_some(CommitTimestamp((number >> 32) as u64))
+    }
+
     /// Returns a number that sorts like the position.
     pub fn to_number(self) -> u128 {
         u128::from(self.index) << 64 | u128::from(self.sequence)
@@ -187,7 +221,7 @@ pub struct ChangePage<'a> {
     pub changes: &'a [u8],
     /// Acknowledges the page.
     pub receipt: Receipt,
-    /// Whether the feed continues after the page.
+    /// Whether the feed has more to read at once.
     pub has_more: bool,
     /// The id of the feed.
     pub feed_id: FeedId,
@@ -195,11 +229,14 @@ pub struct ChangePage<'a> {
     pub next_change_bytes: u32,
     /// The partition's [`FeedStatus::backlog_bytes`], which include the page.
     pub backlog_bytes: u64,
-    /// If there is no backlog, the oldest intent that may write a table of the feed. Its commit may have
-    /// been acknowledged, so the consumer has not caught up until it is resolved.
+    /// The oldest intent that may write a table of the feed, or 0 if an applied change waits for it. Either
+    /// commit may have been acknowledged, so the consumer has not caught up until it is resolved.
     pub first_intent_index: Option<LogIndex>,
     /// The index of the partition's next entry.
     pub next_index: LogIndex,
+    /// Every change after the page has a higher timestamp (R27).
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub resolved_timestamp: CommitTimestamp,
 }
 
 /// What happened to a row.
@@ -215,7 +252,7 @@ pub enum ChangeKind {
     Expire,
 }
 
-/// One committed change. Its encoding is part of the disk format.
+/// One change in a page. Directory formats 4 and 5 store the same encoding.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct QueuedChange<'a> {
     /// The table and the partition key: see [`split_group`](crate::operation::split_group).

@@ -118,14 +118,6 @@ impl ImageReader {
     }
 }
 
-/// Iterates over the before-images of the writes of the newest entry, `index`, the newest first.
-pub fn iterate_before_images(
-    state: &PartitionState,
-    index: LogIndex,
-) -> impl Iterator<Item = VersionedMutation<'_>> {
-    state.undo.iterate_reverts(index - 1)
-}
-
 /// Returns the last of `chunks`, or a new one if that has `chunk_bytes`.
 fn get_open_chunk(chunks: &mut VecDeque<Vec<u8>>, chunk_bytes: usize) -> &mut Vec<u8> {
     if chunks.back().is_none_or(|chunk| chunk.len() >= chunk_bytes) {

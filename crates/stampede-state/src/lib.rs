@@ -40,9 +40,7 @@ use self::apply::apply_batch;
 pub use self::compaction::CompactionCursor;
 use self::digest::DigestPass;
 pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
-pub use self::image::{
-    ImageReader, iterate_before_images, select_table_records, write_image_changes,
-};
+pub use self::image::{ImageReader, select_table_records, write_image_changes};
 pub use self::intent::{Decision, Intent, IntentBody, IntentHeader, IntentList};
 pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
 pub use self::log_record::LogRecord;
@@ -54,7 +52,7 @@ pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
 use self::undo::UndoLog;
-pub use self::writer::EntryWriter;
+pub use self::writer::{EntryWriter, WriteObserver};
 
 /// Everything that the log of a partition changes. On a primary it includes the uncommitted entries.
 #[repr(C)]

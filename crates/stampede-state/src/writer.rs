@@ -3,6 +3,7 @@
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::time::CommitTimestamp;
+use stampede_store::{GroupHash, Key, Record};
 
 use crate::PartitionState;
 use crate::access::AccessRecord;
@@ -11,6 +12,24 @@ use crate::intent::{Decision, Intent};
 use crate::log_record::{LogRecord, write_payload};
 use crate::outcome::{Outcome, OutcomeRecord, encode_block_group};
 use crate::stores::{Stores, UndoSink};
+use crate::undo::UndoLog;
+
+/// Receives each write to a row before it is applied, with the hash of its group and the record that it
+/// replaces. The row of an idempotency key may be reported in both of its forms.
+pub trait WriteObserver: FnMut(&AccessRecord, GroupHash, Option<Record>) {}
+
+impl<F: FnMut(&AccessRecord, GroupHash, Option<Record>)> WriteObserver for F {}
+
+/// Passes each before-image to a function too.
+struct ObservedUndo<'a, F>(&'a mut UndoLog, F);
+
+impl<F: FnMut(Option<Record>)> UndoSink for ObservedUndo<'_, F> {
+    #[inline(always)]
+    fn save_record(&mut self, index: LogIndex, space: Space, key: Key, previous: Option<Record>) {
+        self.0.save_record(index, space, key, previous);
+        self.1(previous);
+    }
+}
 use crate::tag::{DECISION_CODE, INTENT_CODE};
 
 /// Adds records to the open entry of a primary's log, and applies them.
@@ -49,11 +68,15 @@ impl<'a> EntryWriter<'a> {
 
     /// Writes the [`AccessRecord`]s that `write` appends.
     #[inline(always)]
-    pub fn write_accesses(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+    pub fn write_accesses(
+        &mut self,
+        write: impl FnOnce(&mut Vec<u8>),
+        observer: impl WriteObserver,
+    ) {
         let start = self.payload.len();
         write(self.payload);
         let PartitionState { stores, undo, .. } = self.state;
-        apply_accesses(stores, &self.payload[start..], self.index, undo);
+        apply_accesses(stores, &self.payload[start..], self.index, undo, observer);
     }
 
     /// Adds the entry's only intent, whose encoding `write` appends.
@@ -67,11 +90,15 @@ impl<'a> EntryWriter<'a> {
     /// Applies and removes the intent of the entry `intent_index`. The open entry writes no other
     /// row. Returns the earliest expiry time of the intent's rows.
     #[inline]
-    pub fn commit_intent(&mut self, intent_index: LogIndex) -> Option<u64> {
+    pub fn commit_intent(
+        &mut self,
+        intent_index: LogIndex,
+        observer: impl WriteObserver,
+    ) -> Option<u64> {
         LogRecord::Commit(self.index - intent_index).write(self.payload);
         let PartitionState { stores, undo, intents, .. } = self.state;
         let intent = intents.resolve_item(intent_index, self.index).expect("the intent is pending");
-        apply_accesses(stores, Intent::decode_accesses(intent), self.index, undo)
+        apply_accesses(stores, Intent::decode_accesses(intent), self.index, undo, observer)
     }
 
     /// Removes the intent of the entry `intent_index`.
@@ -137,7 +164,7 @@ pub(crate) fn apply_inherited_record(
         LogRecord::Decision(payload) => decisions.insert_item(index, payload),
         LogRecord::Commit(distance) => {
             let intent = intents.resolve_item(index - distance, index).unwrap_or_default();
-            apply_accesses(stores, Intent::decode_accesses(intent), index, undo);
+            apply_accesses(stores, Intent::decode_accesses(intent), index, undo, |_, _, _| ());
         }
         LogRecord::Abort(distance) => _ = intents.resolve_item(index - distance, index),
         LogRecord::Completion(distance) => _ = decisions.resolve_item(index - distance, index),
@@ -146,16 +173,19 @@ pub(crate) fn apply_inherited_record(
 
 /// Applies the encoded `accesses` for the entry `index`. Returns the earliest expiry time of the rows
 /// that they put.
-pub(crate) fn apply_accesses(
+fn apply_accesses(
     stores: &mut Stores,
     accesses: &[u8],
     index: LogIndex,
-    undo: &mut impl UndoSink,
+    undo: &mut UndoLog,
+    mut observer: impl WriteObserver,
 ) -> Option<u64> {
     let mut earliest_expiry_ms = None::<u64>;
     for access in AccessRecord::iterate(accesses) {
         if access.kind.is_write() {
-            stores.apply_access(&access, stores.hash_group(access.key.group), index, undo);
+            let hash = stores.hash_group(access.key.group);
+            let observe = |previous: Option<Record>| observer(&access, hash, previous);
+            stores.apply_access(&access, hash, index, &mut ObservedUndo(undo, observe));
         }
         if let Some(expiry_ms) = access.get_expiry_ms() {
             earliest_expiry_ms =

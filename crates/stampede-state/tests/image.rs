@@ -24,12 +24,15 @@ fn write_rows(
     } else {
         body = [&[0], Row::new().with("count", 0).to_ref().as_bytes()].concat();
     }
-    EntryWriter::new(state, &mut payload, index, index - 1).write_accesses(|output| {
-        for number in numbers {
-            let key = Key { group: b"events", sort_key: &number.to_be_bytes() };
-            AccessRecord { kind, key, body: &body }.write(output);
-        }
-    });
+    EntryWriter::new(state, &mut payload, index, index - 1).write_accesses(
+        |output| {
+            for number in numbers {
+                let key = Key { group: b"events", sort_key: &number.to_be_bytes() };
+                AccessRecord { kind, key, body: &body }.write(output);
+            }
+        },
+        |_, _, _| (),
+    );
     write_image_changes(index, &payload, &mut changes);
     changes
 }

@@ -105,14 +105,16 @@ impl Primary {
             let payload = self.entries.entry(index).or_default();
             let mut writer = EntryWriter::new(&mut self.state, payload, index, self.commit_index);
             match (self.rng.random_range(0..10), intent_index, decision_index) {
-                (0..2, Some(intent_index), _) => _ = writer.commit_intent(intent_index),
+                (0..2, Some(intent_index), _) => {
+                    _ = writer.commit_intent(intent_index, |_, _, _| ())
+                }
                 (2, Some(intent_index), _) => writer.abort_intent(intent_index),
                 (3..5, _, Some(decision_index)) => writer.complete_decision(decision_index),
                 (5..7, ..) => {
                     let id = format!("1-2-3-{}", self.rng.random_range(0..40)).parse().unwrap();
                     writer.write_timestamp(timestamp);
                     writer.write_outcome(id, Outcome::Committed);
-                    writer.write_accesses(|output| output.extend(&accesses));
+                    writer.write_accesses(|output| output.extend(&accesses), |_, _, _| ());
                     let intents = [(PartitionId(1), index)].into_iter().collect();
                     writer.write_decision(&Decision { attempt, timestamp, intents });
                 }
@@ -212,16 +214,19 @@ fn assert_image_ends_during_inserts(initial_sort_keys: &[&[u8]]) {
     let mut reader = ImageReader::default();
     let is_complete = (1..20_u64).any(|index| {
         let (mut payload, mut part) = (Vec::new(), Vec::new());
-        EntryWriter::new(&mut state, &mut payload, index, index - 1).write_accesses(|output| {
-            for &sort_key in initial_sort_keys.iter().filter(|_| index == 1) {
-                let key = Key { group: b"events", sort_key };
-                AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
-            }
-            for number in 0..5 {
-                let key = Key { group: b"events", sort_key: &[index as u8, number] };
-                AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
-            }
-        });
+        EntryWriter::new(&mut state, &mut payload, index, index - 1).write_accesses(
+            |output| {
+                for &sort_key in initial_sort_keys.iter().filter(|_| index == 1) {
+                    let key = Key { group: b"events", sort_key };
+                    AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
+                }
+                for number in 0..5 {
+                    let key = Key { group: b"events", sort_key: &[index as u8, number] };
+                    AccessRecord { kind: AccessKind::Put, key, body: &[0] }.write(output);
+                }
+            },
+            |_, _, _| (),
+        );
         write_image_changes(index, &payload, &mut part);
         let is_complete = reader.read_chunk(&state, &mut part, 0);
         image.apply_image_records(&part).unwrap();
@@ -260,8 +265,10 @@ fn additions_in_place_agree_with_integer_arithmetic() {
             Term { delta, ..Term::new(b"count") }.write(&mut body);
             expected += delta;
         }
-        EntryWriter::new(&mut state, &mut Vec::new(), index, index - 1)
-            .write_accesses(|output| AccessRecord { kind, key, body: &body }.write(output));
+        EntryWriter::new(&mut state, &mut Vec::new(), index, index - 1).write_accesses(
+            |output| AccessRecord { kind, key, body: &body }.write(output),
+            |_, _, _| (),
+        );
         let record = state.get_store(Space::Rows).get(key).unwrap();
         assert_eq!((record.version, record.value), (index, &encode_row(expected)[..]));
     }

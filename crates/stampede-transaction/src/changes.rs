@@ -1,13 +1,17 @@
-//! Logs the writes of an execution, with their expiry times and their changes for the feeds.
+//! Logs writes to rows, with their timestamps and expiry times, and records them for reads and feeds.
 
-use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
+use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::time::CommitTimestamp;
+use stampede_state::{AccessKind, AccessRecord, EntryWriter, Intent};
+use stampede_store::Key;
 
 use crate::admission::charge_key_reserve;
 use crate::context::Context;
 use crate::execution::Execution;
-use crate::expiry;
+use crate::feed::{FeedSlot, RecordBuilder, locate_commit};
+use crate::history::{Effect, RowChange, RowHistory};
+use crate::{PartitionService, expiry};
 
 /// The position of a change in the serial order, which is that of `timestamp` and then of `home` (R24).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,26 +33,96 @@ pub(crate) fn write_changes(
     stamp: CommitStamp,
 ) {
     let iterate_writes = || execution.get_accesses().iter().filter(|access| access.is_write());
-    let groups = iterate_writes().map(|access| access.key.group);
-    let has_changes =
-        context.service.feeds.prefetch_if_affected(context.primary.get_state(), groups);
-    let mut entry = context.primary.open_entry();
-    entry.write_timestamp(stamp.timestamp);
-    entry.write_accesses(|output| {
+    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    let write_accesses = |output: &mut _| {
         for access in iterate_writes() {
             access.write_record(output, intent_index);
         }
+    };
+    let mut large_additions = iterate_writes().filter(|access| access.is_addition_logged_as_put());
+    let mut large_addition =
+        if execution.has_large_update() { large_additions.next() } else { None };
+    entry.write_accesses(write_accesses, |record, hash, previous| {
+        let (mut change, terms) = (RowChange::new(record, hash, previous), &mut Vec::new());
+        if let Some(access) = large_addition.filter(|access| access.key == record.key) {
+            access.get_escrow_fields().iter().for_each(|claim| claim.term.write(terms));
+            (change.effect, large_addition) = (Effect::Add(terms), large_additions.next());
+        }
+        recorder.record_change(&change);
     });
+    FeedSlot::write_records(context);
     watch_expiring_rows(context, execution);
     charge_key_reserve(context, execution);
-    if has_changes {
-        context.queue_changes(
-            iterate_writes().map(|access| access.key),
-            ChangeKind::Delete,
-            id,
-            stamp,
-        );
+}
+
+/// Adds the timestamp of `stamp` and the commit of the intent `intent_index` to the open entry. Returns the
+/// earliest expiry time of its rows.
+#[inline]
+pub(crate) fn write_intent_changes(
+    context: &mut Context,
+    intent_index: LogIndex,
+    stamp: CommitStamp,
+) -> Option<u64> {
+    let intents =
+        context.service.feeds.is_some().then(|| context.primary.get_state().get_intents());
+    let id = intents
+        .and_then(|intents| Intent::decode_transaction_id(intents.get_payload(intent_index)?));
+    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    let expiry_ms = entry.commit_intent(intent_index, |record, hash, previous| {
+        recorder.record_change(&RowChange::new(record, hash, previous));
+    });
+    FeedSlot::write_records(context);
+    expiry_ms
+}
+
+/// Adds the deletion of the overdue row `key` to the open entry, with a timestamp of its own.
+pub(crate) fn write_expiry(context: &mut Context, key: Key) {
+    let (stamp, deletion) =
+        (context.issue_stamp(), AccessRecord { kind: AccessKind::Delete, key, body: &[] });
+    let (mut entry, mut recorder) = open_changes(context, stamp, None);
+    entry.write_accesses(
+        |output| deletion.write(output),
+        |_, hash, previous| {
+            recorder.record_change(&RowChange { key, hash, effect: Effect::Expire, previous });
+        },
+    );
+    FeedSlot::write_records(context);
+}
+
+/// Passes the writes of one transaction or expiry to the row history and the feeds (R26).
+struct ChangeRecorder<'a> {
+    history: &'a mut RowHistory,
+    service: &'a mut PartitionService,
+    builder: &'a mut RecordBuilder,
+    stamp: CommitStamp,
+    index: LogIndex,
+}
+
+impl ChangeRecorder<'_> {
+    #[inline(never)]
+    fn record_change(&mut self, change: &RowChange) {
+        if !is_key_group(change.key.group) {
+            self.history.record_change(self.service.partition, self.stamp, change);
+            self.service.feeds.queue_change(self.builder, change, self.index);
+        }
     }
+}
+
+/// Adds the timestamp of `stamp` to the open entry. [`FeedSlot::write_records`] must follow the writes.
+#[inline(always)]
+fn open_changes<'a>(
+    context: &'a mut Context,
+    stamp: CommitStamp,
+    id: Option<TransactionId>,
+) -> (EntryWriter<'a>, ChangeRecorder<'a>) {
+    let Context { primary, service, history, record_builder: builder, .. } = context;
+    let index = primary.get_next_index();
+    if service.feeds.is_some() {
+        builder.start_transaction(locate_commit(service.feeds.data_loss_index, stamp, index), id);
+    }
+    let mut entry = primary.open_entry();
+    entry.write_timestamp(stamp.timestamp);
+    (entry, ChangeRecorder { history, service, builder, stamp, index })
 }
 
 /// Notes the expiry times of the rows that `execution` stages, which the open entry logs.

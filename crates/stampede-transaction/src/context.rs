@@ -4,21 +4,20 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_protocol::client::NOTIFICATION_ID;
-use stampede_protocol::feed::ChangeKind;
-use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
-use stampede_store::Key;
 
 use crate::caller::Caller;
 use crate::changes::CommitStamp;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
 use crate::execution::Execution;
+use crate::feed::RecordBuilder;
+use crate::history::RowHistory;
 use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
-use crate::service::Timer;
 use crate::service::reservations::{LeaseExpiries, LeaseExtension};
 use crate::service::scheduler::SchedulerBudget;
 use crate::work_budget::WorkBudget;
@@ -49,6 +48,8 @@ pub(crate) struct Context<'a> {
     pub service: &'a mut PartitionService,
     pub messenger: Messenger<'a>,
     pub locks: &'a mut LockManager,
+    pub history: &'a mut RowHistory,
+    pub record_builder: &'a mut RecordBuilder,
     pub policies: &'a mut Policies,
     pub statistics: &'a mut Statistics,
 }
@@ -159,21 +160,5 @@ impl Context<'_> {
             execution.get_accesses(),
             rng,
         );
-    }
-
-    /// Queues the changes that the open entry has applied to the rows `keys`, if there is a feed.
-    pub fn queue_changes<'a>(
-        &mut self,
-        keys: impl IntoIterator<Item = Key<'a>>,
-        removal_kind: ChangeKind,
-        id: Option<TransactionId>,
-        _stamp: CommitStamp,
-    ) {
-        let partition_count = self.get_partition_count();
-        if let Some(feeds) = self.service.feeds.get_feeds_mut()
-            && feeds.queue_changes(&mut self.primary, keys, removal_kind, id, partition_count)
-        {
-            self.service.advance_timer(Timer::FeedRetention, self.now);
-        }
     }
 }

@@ -21,6 +21,8 @@ use crate::caller::Caller;
 use crate::concurrency::LockManager;
 use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
+use crate::feed::RecordBuilder;
+use crate::history::RowHistory;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::marker::{handle_marker_request, log_marker, send_marker};
@@ -54,6 +56,8 @@ pub struct Engine {
     pub(crate) coordinator: Coordinator,
     pub(crate) participant: Participant,
     pub(crate) locks: LockManager,
+    history: RowHistory,
+    record_builder: RecordBuilder,
     policies: Policies,
     /// The counters, and what the worker has yet to account for.
     pub statistics: Statistics,
@@ -141,12 +145,12 @@ impl Engine {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         key_coverage::record_history_start(&mut context);
         context.finish_entry();
-        context.service.attach_index = context.primary.get_next_index();
         context
             .messenger
             .turn
             .commit_clock
             .raise_to(context.primary.get_state().get_max_timestamp());
+        context.service.attach_timestamp = context.messenger.turn.commit_clock.get_latest();
         participant.recover_intents(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
@@ -378,13 +382,32 @@ impl Engine {
         &'a mut self,
         partition: ServingPartition<'a>,
     ) -> (&'a mut Coordinator, &'a mut Participant, Context<'a>) {
-        let Self { coordinator, participant, locks, policies, statistics, .. } = self;
+        let Self {
+            coordinator,
+            participant,
+            locks,
+            history,
+            record_builder,
+            policies,
+            statistics,
+            ..
+        } = self;
         let ServingPartition { primary, service, messenger } = partition;
         let now = messenger.turn.now;
         (
             coordinator,
             participant,
-            Context { now, primary, service, messenger, locks, policies, statistics },
+            Context {
+                now,
+                primary,
+                service,
+                messenger,
+                locks,
+                history,
+                record_builder,
+                policies,
+                statistics,
+            },
         )
     }
 }

@@ -62,12 +62,6 @@ pub(crate) fn evaluate_operations<'a>(
             context.record_mark(Mark::LargeExecutionDeferred);
             break;
         }
-        let (scan, feeds) = (&context.service.ordering_request, &context.service.feeds);
-        if scan.is_active(context.now) || feeds.is_some() {
-            execution.order_additions(|group| {
-                scan.covers_group(group, context.now) || feeds.has_group(group)
-            });
-        }
         if !execution.overdue_rows.is_empty() {
             context.charge_execution(execution);
             delete_overdue_rows(context, execution, requester);

@@ -5,7 +5,6 @@ pub(crate) mod key_lifetimes;
 use std::time::Duration;
 
 use stampede_protocol::RowRef;
-use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_failure, is_key_group};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::{PackedKey, encode_expiry_key};
@@ -14,6 +13,7 @@ use stampede_store::{Key, Record};
 use self::key_lifetimes::pack_cancellation;
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
+use crate::changes::write_expiry;
 use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
@@ -207,9 +207,6 @@ pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
         delete_record(&mut context.primary, Space::Rows, key);
     } else if state.get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;
-        let stamp = context.issue_stamp();
-        context.primary.open_entry().write_timestamp(stamp.timestamp);
-        delete_record(&mut context.primary, Space::Rows, key);
-        context.queue_changes([key], ChangeKind::Expire, None, stamp);
+        write_expiry(context, key);
     }
 }

@@ -22,6 +22,7 @@ mod execution;
 mod expiry;
 mod feed;
 mod hash_index;
+mod history;
 mod hot_rows;
 mod interactive;
 mod job;

@@ -11,7 +11,7 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedStatus;
 use stampede_protocol::frame::{FrameError, decode};
-use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
@@ -21,6 +21,7 @@ use stampede_protocol::operation::{
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
+use stampede_replication::get_restore_index;
 use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
     PartitionState, decode_expiry_key, write_image_changes,
@@ -30,8 +31,10 @@ use stampede_store::Key;
 use self::tail::Tail;
 pub use self::tail::TailTracker;
 use crate::bulk_requests::AWAITED_RESTORE_GROUP;
+use crate::changes::CommitStamp;
 use crate::execution::{Execution, Source};
-use crate::feed::{ChangeRecord, Feeds, SettledChange, is_valid_feed_record};
+use crate::feed::{Feeds, RecordBuilder, is_valid_feed_record, locate_commit};
+use crate::history::RowChange;
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
@@ -116,12 +119,10 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
 /// The replicated state of one partition.
 pub struct Snapshot {
     partition: PartitionId,
-    /// The version of the rows that [`Self::settle_intents`] writes, unless `tail` has their changes.
+    /// The version of the rows that [`Self::settle_intents`] writes, outside the tables of feeds.
     settled_version: LogIndex,
     state: PartitionState,
-    tail: Option<Tail>,
-    /// What the settled intents add to the change feeds, each with its index if the source has the same.
-    settled_changes: Vec<(Option<LogIndex>, ChangeRecord)>,
+    tail: Tail,
     /// The group and sort key of each row that an intent without a decision writes.
     prepared_keys: BTreeSet<[Vec<u8>; 2]>,
     /// The image record of a timestamp that no commit in the snapshot exceeds, once it is settled.
@@ -136,8 +137,7 @@ impl Snapshot {
             partition,
             settled_version: cut_index,
             state: PartitionState::new(hash_seed),
-            tail: None,
-            settled_changes: Vec::new(),
+            tail: Tail::new(cut_index),
             prepared_keys: BTreeSet::new(),
             timestamp_record: Vec::new(),
         }
@@ -153,8 +153,7 @@ impl Snapshot {
 
     /// Takes the next record of the stream after the cut. See [`TailTracker`].
     pub fn apply_tail_record(&mut self, record: VersionedMutation) {
-        let create_tail = || Tail::new(&self.state, self.settled_version);
-        self.tail.get_or_insert_with(create_tail).apply_record(record);
+        self.tail.apply_record(record);
     }
 
     /// Returns the intents that the partition has committed as a home.
@@ -178,16 +177,10 @@ impl Snapshot {
         tables: &[String],
     ) -> Result<(), SnapshotError> {
         let clock_ms = self.read_clock_ms()?;
-        let feeds = Feeds::load(&self.state, 0);
-        let mut tail =
-            self.tail.take().unwrap_or_else(|| Tail::new(&self.state, self.settled_version));
-        let (intents, mut changes) = (self.state.take_intents(), Vec::new());
-        // Intents that share a row commute (R13), so their order matters only to their changes.
-        let mut intents = Vec::from_iter(intents.iterate());
-        intents.sort_by_key(|&(index, _)| tail.get_resolution_index(index));
+        let (mut feeds, intents) = (Feeds::load(&self.state, 0), self.state.take_intents());
         let mut max_timestamp = self.state.get_max_timestamp();
-        for (index, payload) in intents {
-            let Intent { header: IntentHeader { home, attempt, .. }, body } =
+        for (index, payload) in intents.iterate() {
+            let Intent { header: IntentHeader { home, attempt, vote, .. }, body } =
                 Intent::decode(payload).ok_or(SnapshotError::Invalid(Space::Intents))?;
             let [first, last] = [0, u64::MAX].map(CommitTimestamp).map(|timestamp| {
                 CommittedIntent { participant: self.partition, index, home, attempt, timestamp }
@@ -206,25 +199,15 @@ impl Snapshot {
                     }
                 };
                 let id = Intent::decode_transaction_id(payload);
-                for access in
-                    AccessRecord::iterate(accesses).filter(|access| access.kind.is_write())
-                {
-                    let (version, position) = tail.settle_write(index, access.key);
-                    self.apply_access(access, version, feeds.as_deref());
-                    if feeds.as_ref().is_some_and(|feeds| feeds.has_group(access.key.group)) {
-                        changes.push(SettledChange::new(&self.state, access.key, id, position));
-                    }
-                }
+                let stamp = CommitStamp { timestamp, home, vote };
+                self.apply_intent(accesses, index, stamp, id, feeds.as_deref_mut());
             } else {
-                self.prepared_keys.extend(Intent::iterate_written_keys(payload).map(copy_key));
+                self.discard_intent(payload, index);
             }
         }
         let mut payload = Vec::new();
         LogRecord::Timestamp(max_timestamp).write(&mut payload);
         write_image_changes(self.settled_version, &payload, &mut self.timestamp_record);
-        if let Some(mut feeds) = feeds {
-            self.settled_changes = feeds.create_settled_records(changes);
-        }
         Ok(())
     }
 
@@ -244,20 +227,11 @@ impl Snapshot {
         self.state.get_byte_count()
     }
 
-    /// Iterates over the records of all key spaces but the expiry index, for a restore at
-    /// `restore_index`. The settled changes that have no position in the source get that index, so that
-    /// they follow every position that the source has issued.
-    pub fn iterate_records(
-        &self,
-        restore_index: LogIndex,
-    ) -> impl Iterator<Item = VersionedMutation<'_>> {
-        let changes = self.settled_changes.iter().map(move |(index, change)| VersionedMutation {
-            version: index.unwrap_or(restore_index),
-            mutation: change.to_mutation(),
-        });
+    /// Iterates over the records of all key spaces but the expiry index.
+    pub fn iterate_records(&self) -> impl Iterator<Item = VersionedMutation<'_>> {
         let timestamp = VersionedMutation::iterate(&self.timestamp_record).flatten();
         let records = timestamp.chain(self.state.iterate_records());
-        records.filter(|record| record.mutation.space != Space::Expiry).chain(changes)
+        records.filter(|record| record.mutation.space != Space::Expiry)
     }
 
     /// Iterates over the rows that are not overdue. The rows of one group are in order.
@@ -274,15 +248,55 @@ impl Snapshot {
         rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
     }
 
-    /// Applies the write `access`. A change in `feeds` that refers to the replaced row gets a copy of it.
-    fn apply_access(&mut self, access: AccessRecord, version: LogIndex, feeds: Option<&Feeds>) {
-        let (state, mut bytes) = (&mut self.state, Vec::new());
-        let replaced = state.get_store(Space::Rows).get(access.key);
-        if let Some(change) = replaced.and_then(|replaced| feeds?.move_row(state, replaced)) {
-            state.apply_record(VersionedMutation { version, mutation: change.to_mutation() });
+    /// Applies the encoded `accesses` of the intent `index`, and queues their changes in `feeds`.
+    fn apply_intent(
+        &mut self,
+        accesses: &[u8],
+        index: LogIndex,
+        stamp: CommitStamp,
+        id: Option<TransactionId>,
+        feeds: Option<&mut Feeds>,
+    ) {
+        let Self { state, tail, settled_version, .. } = self;
+        let Some(feeds) = feeds else { return state.settle_accesses(accesses, *settled_version) };
+        let (diverged_version, mut builder) =
+            (tail.issue_diverged_version(), RecordBuilder::default());
+        builder.start_transaction(
+            locate_commit(get_restore_index(state), stamp, diverged_version),
+            id,
+        );
+        for access in AccessRecord::iterate(accesses).filter(|access| access.kind.is_write()) {
+            let version = match access.kind {
+                _ if !feeds.has_group(access.key.group) => *settled_version,
+                // The source may first have applied an addition that the cut lacks (R13).
+                AccessKind::Add => diverged_version,
+                _ => tail.get_resolution_index(index).unwrap_or(*settled_version),
+            };
+            let (rows, mut bytes) = (state.get_store(Space::Rows), Vec::new());
+            let change =
+                RowChange::new(&access, rows.hash_group(access.key.group), rows.get(access.key));
+            feeds.queue_change(&mut builder, &change, *settled_version, Some(version));
+            access.write(&mut bytes);
+            state.settle_accesses(&bytes, version);
         }
-        access.write(&mut bytes);
-        state.settle_accesses(&bytes, version);
+        builder.drain_records(|mutation, _, _| {
+            state.apply_record(VersionedMutation { version: *settled_version, mutation })
+        });
+    }
+
+    /// Drops the intent `index`, which the source may have committed after the cut.
+    fn discard_intent(&mut self, payload: &[u8], index: LogIndex) {
+        for key in Intent::iterate_written_keys(payload) {
+            self.prepared_keys.insert(copy_key(key));
+            // If an addition has passed the intent, the source can have shown its version with the row of
+            // the other order (R26).
+            let row = self.state.get_store(Space::Rows).get(key);
+            if row.is_some_and(|row| (index..self.settled_version).contains(&row.version)) {
+                let mut bytes = Vec::new();
+                AccessRecord { kind: AccessKind::Add, key, body: &[] }.write(&mut bytes);
+                self.state.settle_accesses(&bytes, self.tail.issue_diverged_version());
+            }
+        }
     }
 
     fn read_clock_ms(&self) -> Result<u64, FrameError> {

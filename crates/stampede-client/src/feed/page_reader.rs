@@ -339,6 +339,7 @@ mod tests {
                 backlog_bytes: 0,
                 first_intent_index: Some(intent_index),
                 next_index,
+                resolved_timestamp: Default::default(),
             };
             reader.handle_page(partition, page, false).unwrap();
             assert_eq!(reader.unconfirmed_partitions.is_empty(), is_confirmed);
@@ -382,6 +383,7 @@ mod tests {
             backlog_bytes: backlog_bytes.into(),
             first_intent_index: None,
             next_index: 1,
+            resolved_timestamp: Default::default(),
         };
         reader.handle_page(hot_partition, create_page(50 << 20, 0), false).unwrap();
         let plan_page = |page_index: u16| {

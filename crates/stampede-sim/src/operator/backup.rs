@@ -144,7 +144,7 @@ impl Capture {
         };
         let mut images: Vec<_> = self.streams.borrow().iter().map(load_image).collect();
         let snapshots = images.iter().map(|image| &image.snapshot);
-        let records = snapshots.clone().flat_map(|snapshot| snapshot.iterate_records(0));
+        let records = snapshots.clone().flat_map(|snapshot| snapshot.iterate_records());
         let intent_count = records.filter(|record| record.mutation.space == Space::Intents).count();
         let committed: BTreeSet<_> = snapshots
             .flat_map(|snapshot| snapshot.list_committed_intents().expect("decisions are valid"))

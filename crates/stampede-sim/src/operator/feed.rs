@@ -79,7 +79,7 @@ pub fn drain_feed(simulation: &mut Simulation, partition: PartitionId, name: &st
         };
         let results = call_feed(simulation, partition, &request);
         let mut page: ChangePage = decode(&results).expect("the page is valid");
-        if page.changes.is_empty() && page.lost_count == 0 {
+        if page.changes.is_empty() && page.lost_count == 0 && !page.has_more {
             return content;
         }
         content.lost_count += page.lost_count;

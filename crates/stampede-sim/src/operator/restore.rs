@@ -23,8 +23,8 @@ pub struct RestoreStream<'a> {
 impl RestoreStream<'_> {
     /// Sends the first request.
     pub fn send_records(self, simulation: &mut Simulation) -> Ticket {
-        let (index, mut records) = (self.choose_index(simulation), Vec::new());
-        self.image.snapshot.iterate_records(index).for_each(|record| record.write(&mut records));
+        let mut records = Vec::new();
+        self.image.snapshot.iterate_records().for_each(|record| record.write(&mut records));
         self.send_part(simulation, 0, RestorePart::Records(&records))
     }
 

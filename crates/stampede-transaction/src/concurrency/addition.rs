@@ -24,8 +24,6 @@ pub(super) struct LatestAddition {
     deltas: SmallVec<[(SmallVec<[u8; 16]>, i64); 1]>,
     /// The first claim since the addition last differed from the one before.
     first_claim_number: ClaimNumber,
-    /// The first claim since the row last had no pending addition.
-    pub overlap_start: ClaimNumber,
 }
 
 impl LatestAddition {
@@ -42,7 +40,7 @@ impl LatestAddition {
 
     /// Returns whether `fields` add the same amounts as the latest addition.
     #[inline]
-    pub fn matches_fields(&self, fields: &[FieldClaim]) -> bool {
+    fn matches_fields(&self, fields: &[FieldClaim]) -> bool {
         let mut deltas = self.deltas.iter();
         iterate_deltas(fields).all(|(field, delta)| {
             deltas.next().is_some_and(|last| last.1 == delta && is_same_name(&last.0, field))

@@ -90,9 +90,6 @@ impl Holders {
         }
         if mode == Mode::Add {
             lock.addition.record_fields(access.get_escrow_fields(), self.next_number);
-            if !lock.has_pending_additions() {
-                lock.addition.overlap_start = self.next_number;
-            }
         }
         match next {
             Some(next) => self.claims[next].previous = Some(claim_index),

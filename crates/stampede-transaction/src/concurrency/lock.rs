@@ -111,25 +111,10 @@ impl Lock {
             .then_some(self.oldest_vote)
     }
 
-    /// Returns whether an applied addition may have passed a different pending one, which leaves a
-    /// row that the serial order does not contain.
-    #[inline]
-    pub fn has_mixed_additions(&self) -> bool {
-        self.has_pending_additions()
-            && !self.addition.is_unchanged_since(self.addition.overlap_start)
-    }
-
-    /// Applies the escrow bounds and R23. A failure adds nothing, so it only has to be certain.
+    /// Applies the escrow bounds. A failure adds nothing, so it only has to be certain.
     #[inline]
     pub fn can_admit_fields(&self, access: &Access, is_failure: bool) -> bool {
         let fields = access.get_escrow_fields();
-        if access.is_ordered
-            && !is_failure
-            && self.has_pending_additions()
-            && (self.has_mixed_additions() || !self.addition.matches_fields(fields))
-        {
-            return false;
-        }
         let get_delta = |claim: &FieldClaim| if is_failure { 0 } else { claim.term.delta };
         fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
     }

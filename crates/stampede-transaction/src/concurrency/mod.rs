@@ -1,4 +1,4 @@
-//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14, R20, R23).
+//! Concurrency control for all partitions of one worker: locks, escrow and wound-wait (R13, R14, R20).
 //!
 //! All of it is derived state. A new primary rebuilds its part from the replicated intents.
 
@@ -92,8 +92,6 @@ impl LockManager {
                 }
             });
             if let Some(id) = row_lock.filter(|_| access.mode == Mode::Add)
-                // Such an addition equals the pending ones, or is not applied.
-                && !(access.is_ordered && self.table[id].has_pending_additions())
                 && (self.table[id].addition)
                     .record_fields(access.get_escrow_fields(), self.holders.next_number)
                 && self.table[id].has_blocked_waiter(WaiterClass::PASSIVE)
@@ -116,18 +114,6 @@ impl LockManager {
             is_free &= self.table[id].test_holders(access.mode, requester) == Verdict::Free;
         });
         is_free
-    }
-
-    /// Returns [`Verdict::Free`] unless the row of `access` may have a value that the serial order lacks.
-    pub fn test_mixed_additions(&self, access: &Access, requester: &Requester) -> Verdict {
-        let (group, extent) = requester.locate_access(access);
-        let mut verdict = Verdict::Free;
-        self.table.visit_extent(group, extent, |id| {
-            if self.table[id].has_mixed_additions() {
-                verdict = self.table[id].test_holders(Mode::Read, requester);
-            }
-        });
-        verdict
     }
 
     /// Returns whether a reservation that is older than `requester` is held or queued for the row of

@@ -57,8 +57,6 @@ pub(crate) struct Access<'a> {
     pub stored_length: u32,
     /// Whether it is an addition that locks the row only because it creates its field.
     pub creates_field: bool,
-    /// Whether it is an addition that shares the row only with equal ones (R23).
-    pub is_ordered: bool,
     /// Whether a result holds the version of the staged row.
     pub(super) is_version_reported: bool,
     /// Whether additions are logged as the after-image of the row.
@@ -78,7 +76,6 @@ impl<'a> Access<'a> {
             staged: Staged::Unchanged,
             stored_length: 0,
             creates_field: false,
-            is_ordered: false,
             is_version_reported: false,
             logs_after_image: false,
         }
@@ -119,6 +116,11 @@ impl<'a> Access<'a> {
             Staged::Deleted => self.stored_length > 0,
             Staged::Added | Staged::Written { .. } => true,
         }
+    }
+
+    /// Returns whether it shares its row with other additions, although its record is an after-image.
+    pub fn is_addition_logged_as_put(&self) -> bool {
+        self.logs_after_image && self.mode == Mode::Add
     }
 
     /// Returns the expiry time of the row that the transaction writes.

@@ -192,14 +192,6 @@ impl<'a> Execution<'a> {
         &self.accesses
     }
 
-    /// Sets [`Access::is_ordered`] for the additions whose group satisfies `predicate`.
-    #[inline(never)]
-    pub fn order_additions(&mut self, predicate: impl Fn(&[u8]) -> bool) {
-        for access in &mut self.accesses {
-            access.is_ordered = access.mode == Mode::Add && predicate(access.key.group);
-        }
-    }
-
     #[inline]
     pub fn has_failed(&self) -> bool {
         self.has_failed

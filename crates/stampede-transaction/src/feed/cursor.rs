@@ -2,42 +2,35 @@
 
 use std::time::Duration;
 
-use arrayvec::ArrayVec;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use stampede_base::prefetch::Lookups;
 use stampede_protocol::feed::{
-    ChangePage, FeedDefinition, FeedId, FeedStatus, FencingToken, MAX_CHANGE_PAGE_BYTES,
-    MIN_DATA_LOSS_INDEX_GAP, Receipt,
+    ChangePosition, FeedDefinition, FeedId, FeedStatus, FencingToken, MIN_DATA_LOSS_INDEX_GAP,
+    Receipt,
 };
-use stampede_protocol::frame::{encode, read_trailing_field};
+use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::split_group;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
-use stampede_state::{Intent, PartitionState};
+use stampede_state::PartitionState;
 use stampede_store::Key;
 
-use super::item::{QueueItem, QueuePoint};
+use super::index::ChangeIndex;
 use super::metrics::FeedMetrics;
-use super::queue::{PREFETCHED_COUNT, Queue, StepLimit};
+use super::queue::StepLimit;
+use super::record::{QueuePoint, QueueRecord};
 use crate::records::write_record;
 
 /// The metadata group with one [`FeedCursor`] for each feed, by name.
 pub(super) const CURSOR_GROUP: &[u8] = b"feeds";
-const PAGE_BYTES: usize = 64 << 10;
-/// Bounds the work for a page of tiny changes. It is that of two of the largest transactions.
-const MAX_PAGE_CHANGE_COUNT: usize = 8192;
 /// A backlog may exceed its partition's share for this long, by at most this much. So a burst or one
 /// large transaction costs a prompt consumer nothing.
 const EXCESS_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCESS_BYTES: u64 = 64 << 20;
 /// How often a partition with an excess checks whether its server is at the memory or disk limit.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// The rows of intents that one page inspects. It assumes that the next one is in a table of the feed.
-const MAX_INSPECTED_KEY_COUNT: usize = 1024;
 
 /// One of the feeds that have had the same name. Its encoding is part of the disk format.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,16 +45,27 @@ pub(super) struct Incarnation {
 #[derive(Serialize, Deserialize)]
 pub(super) struct FeedCursor {
     pub definition: FeedDefinition,
-    /// For each table of the definition, the last change in its queue that the feed does not need.
-    points: SmallVec<[QueuePoint; 1]>,
+    /// For each table of the definition, the last record in its queue that the feed does not need.
+    pub points: SmallVec<[QueuePoint; 1]>,
     pub lost_count: u64,
-    acknowledged_lost_count: u64,
+    pub acknowledged_lost_count: u64,
     #[serde(deserialize_with = "read_trailing_field")]
     pub incarnation: Incarnation,
     /// Whether reads fail until the consumer resumes the feed. It may have received changes that the
     /// partition has lost, and the acknowledgements that would show this are lost with them.
     #[serde(deserialize_with = "read_trailing_field")]
     pub is_suspended: bool,
+    /// The consumer needs no change up to this one. Some may follow `points`, behind a higher one.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub acknowledged_position: ChangePosition,
+    /// The highest position that the retention has dropped.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub dropped_position: ChangePosition,
+    #[serde(skip)]
+    pub index: Option<Box<ChangeIndex>>,
+    /// Whether `points` have changed since the cursor was logged.
+    #[serde(skip)]
+    has_advanced: bool,
     /// The size of the changes after `points`.
     #[serde(skip)]
     pub backlog_bytes: u64,
@@ -97,6 +101,10 @@ impl FeedCursor {
             acknowledged_lost_count: 0,
             incarnation,
             is_suspended: false,
+            acknowledged_position: ChangePosition::default(),
+            dropped_position: ChangePosition::default(),
+            index: None,
+            has_advanced: false,
             backlog_bytes: 0,
             excess_start: None,
             old_backlog_bytes: 0,
@@ -111,6 +119,7 @@ impl FeedCursor {
         self.get_key() == key
             && self.definition.validate().is_ok()
             && self.points.len() == self.definition.tables.len()
+            && self.points.iter().map(|point| point.get_queue_id()).all_unique()
     }
 
     pub fn get_key(&self) -> Key<'_> {
@@ -118,8 +127,16 @@ impl FeedCursor {
     }
 
     /// Adds the cursor to the open entry.
-    pub fn log_state(&self, primary: &mut PrimaryHandle) {
+    pub fn log_state(&mut self, primary: &mut PrimaryHandle) {
+        self.has_advanced = false;
         write_record(primary, Space::Metadata, self.get_key(), self);
+    }
+
+    /// It must precede the deletion of the records that the cursor has passed.
+    pub fn log_if_advanced(&mut self, primary: &mut PrimaryHandle) {
+        if self.has_advanced {
+            self.log_state(primary);
+        }
     }
 
     /// Iterates over the tables, each with the cursor's point in its queue.
@@ -128,10 +145,10 @@ impl FeedCursor {
         self.definition.tables.iter().map(String::as_str).zip(self.points.iter().copied())
     }
 
-    /// Returns the cursor's point in `queue`, if the feed has its table.
+    /// Returns the cursor's point in the queue `queue_id`, if the feed has its table.
     #[inline]
-    pub fn find_point(&self, queue: &Queue) -> Option<QueuePoint> {
-        self.points.iter().copied().find(|point| point.get_queue_id() == queue.end.get_queue_id())
+    pub fn find_point(&self, queue_id: u8) -> Option<QueuePoint> {
+        self.points.iter().copied().find(|point| point.get_queue_id() == queue_id)
     }
 
     pub fn get_status(&self) -> FeedStatus {
@@ -161,33 +178,51 @@ impl FeedCursor {
         for own in self.points.iter_mut().filter(is_behind) {
             let passed_bytes = point.offset.saturating_sub(own.offset);
             self.backlog_bytes = self.backlog_bytes.saturating_sub(passed_bytes);
-            *own = point;
+            (*own, self.has_advanced) = (point, true);
         }
     }
 
-    /// A receipt may date from before a restore, so it moves the cursor only to a change that exists, and
-    /// acknowledges losses only if it follows the last restore or forced recovery.
-    pub fn apply_receipt(&mut self, primary: &PrimaryHandle, receipt: Receipt) {
-        let (state, previous_bytes) = (primary.get_state(), self.backlog_bytes);
-        let is_last = |item: &QueueItem| item.get_position() == receipt.position;
-        // The position of a restored change does not give its number in the queue.
-        let search_backlog = || {
-            (self.iterate_backlog(state).take(MAX_PAGE_CHANGE_COUNT))
-                .find(|item| item.get_position() >= receipt.position)
-        };
-        let last = QueueItem::find(state, receipt.position.sequence).filter(is_last);
-        if let Some(last) = last.or_else(search_backlog).filter(is_last) {
-            self.advance_to(last.point);
-            (self.iterate_backlog(state).take(MAX_PAGE_CHANGE_COUNT))
-                .take_while(|item| item.get_position() < receipt.position)
-                .for_each(|item| self.advance_to(item.point));
+    /// No change has a position above `end` yet. A receipt may date from before a restore, so it acknowledges
+    /// losses only if it follows `recovery_index`, the last restore or forced recovery.
+    pub fn apply_receipt(
+        &mut self,
+        receipt: Receipt,
+        end: ChangePosition,
+        recovery_index: LogIndex,
+    ) {
+        if (self.acknowledged_position..=end).contains(&receipt.position) {
+            self.acknowledged_position = receipt.position;
+            // Indexing the remaining changes again takes less than removing the others.
+            self.index.take_if(|index| index.is_mostly_below(receipt.position));
         }
-        self.old_backlog_bytes =
-            self.old_backlog_bytes.saturating_sub(previous_bytes - self.backlog_bytes);
-        let lost_count = (receipt.total_lost_count.checked_sub(primary.get_recovery_index()))
+        let lost_count = (receipt.total_lost_count.checked_sub(recovery_index))
             .filter(|&count| count <= self.lost_count)
             .unwrap_or(0);
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
+    }
+
+    /// Moves `points` over some records whose changes are all acknowledged. Returns whether none is left.
+    pub fn skip_acknowledged_records(
+        &mut self,
+        state: &PartitionState,
+        queue_ends: &[QueuePoint],
+    ) -> bool {
+        let (position, previous_bytes, mut limit) =
+            (self.acknowledged_position, self.backlog_bytes, StepLimit::REQUEST);
+        let mut records = (self.iterate_backlogs(state, queue_ends)).flat_map(|records| {
+            records.take_while_inclusive(|record| record.get_last_position() <= position)
+        });
+        let is_complete = records.all(|record| {
+            if record.get_last_position() <= position {
+                self.skip_record(&record);
+            } else if record.position <= position {
+                self.advance_to(record.locate_deletion(position));
+            }
+            limit.charge_record(record.body.len() as u64)
+        });
+        self.old_backlog_bytes =
+            self.old_backlog_bytes.saturating_sub(previous_bytes - self.backlog_bytes);
+        is_complete
     }
 
     /// Notes that the consumer has acknowledged a page.
@@ -208,55 +243,6 @@ impl FeedCursor {
         has_excess
     }
 
-    /// Returns the encoded [`ChangePage`].
-    pub fn read_page(&self, primary: &PrimaryHandle, max_bytes: Option<u32>) -> Vec<u8> {
-        let state = primary.get_state();
-        let page_bytes =
-            max_bytes.map_or(PAGE_BYTES, |bytes| bytes.min(MAX_CHANGE_PAGE_BYTES) as usize);
-        let (mut changes, mut position) =
-            (Vec::with_capacity(page_bytes.min(self.backlog_bytes as usize)), Default::default());
-        let mut items = self.iterate_backlog(state);
-        let first_items: ArrayVec<_, PREFETCHED_COUNT> =
-            items.by_ref().take(PREFETCHED_COUNT.min(page_bytes)).collect();
-        let mut lookups = Lookups::new();
-        first_items.iter().for_each(|item| item.prefetch_row(state, &mut lookups));
-        while lookups.advance_lookups() {}
-        let mut items = first_items.into_iter().chain(items).enumerate().peekable();
-        while let Some((..MAX_PAGE_CHANGE_COUNT, item)) = items.peek() {
-            let start = changes.len();
-            let max_length =
-                if max_bytes.is_none() && start == 0 { usize::MAX } else { page_bytes };
-            if start + item.estimate_page_bytes().start() > max_length {
-                break;
-            }
-            item.write_change(state, &mut changes);
-            if changes.len() > max_length {
-                changes.truncate(start);
-                break;
-            }
-            position = item.get_position();
-            items.next();
-        }
-        let next_change_bytes =
-            items.next().map(|(_, item)| *item.estimate_page_bytes().end() as u32);
-        let has_backlog = !changes.is_empty() || next_change_bytes.is_some();
-        let total_lost_count = primary.get_recovery_index().saturating_add(self.lost_count);
-        let page = ChangePage {
-            lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
-            changes: &changes,
-            receipt: Receipt { position, total_lost_count },
-            has_more: next_change_bytes.is_some(),
-            feed_id: self.incarnation.id,
-            next_change_bytes: next_change_bytes.unwrap_or(0),
-            backlog_bytes: self.backlog_bytes,
-            first_intent_index: if has_backlog { None } else { self.find_first_intent(state) },
-            next_index: primary.get_next_index(),
-        };
-        let mut bytes = Vec::with_capacity(changes.len() + size_of::<ChangePage>());
-        encode(&mut bytes, &page);
-        bytes
-    }
-
     /// Skips the oldest changes if the backlog has exceeded its share for too long or by too much.
     /// Returns when to call it again.
     ///
@@ -264,7 +250,8 @@ impl FeedCursor {
     /// an excess that does not grow, unless `has_reached_limit` is set and the receipts have stopped.
     pub fn enforce_retention(
         &mut self,
-        primary: &mut PrimaryHandle,
+        primary: &PrimaryHandle,
+        queue_ends: &[QueuePoint],
         partition_count: u16,
         mut limit: StepLimit,
         is_server_full: bool,
@@ -289,19 +276,24 @@ impl FeedCursor {
         if self.get_excess_bytes(partition_count) <= max_excess_bytes {
             return deadline;
         }
-        for item in self.iterate_backlog(primary.get_state()) {
+        let records = (self.iterate_backlogs(primary.get_state(), queue_ends))
+            .kmerge_by(|first, second| first.position < second.position);
+        for record in records {
             let previous_bytes = self.backlog_bytes;
-            self.advance_to(item.point);
-            self.lost_count = self.lost_count.saturating_add(1);
+            let lost_count = (record.iterate_keys())
+                .filter(|&(position, ..)| position > self.acknowledged_position)
+                .count();
+            self.skip_record(&record);
+            self.lost_count = self.lost_count.saturating_add(lost_count as u64);
+            self.dropped_position = self.dropped_position.max(record.get_last_position());
             if self.get_excess_bytes(partition_count) <= max_excess_bytes {
                 break;
             }
-            if !limit.charge_change(previous_bytes - self.backlog_bytes) {
+            if !limit.charge_record(previous_bytes - self.backlog_bytes) {
                 deadline = now;
                 break;
             }
         }
-        self.log_state(primary);
         deadline
     }
 
@@ -310,27 +302,19 @@ impl FeedCursor {
         self.backlog_bytes.saturating_sub(self.definition.max_bytes / u64::from(partition_count))
     }
 
-    /// Returns the index of the oldest intent that may write a table of the feed.
-    fn find_first_intent(&self, state: &PartitionState) -> Option<LogIndex> {
-        let mut inspected_count = 0;
-        let mut may_be_queued = |key: Key| {
-            inspected_count += 1;
-            inspected_count > MAX_INSPECTED_KEY_COUNT
-                || split_group(key.group).is_some_and(|(table, _)| {
-                    self.definition.tables.iter().any(|name| name.as_bytes() == table)
-                })
-        };
-        state.get_intents().iterate().find_map(|(index, payload)| {
-            Intent::iterate_written_keys(payload).any(&mut may_be_queued).then_some(index)
-        })
+    /// Moves the cursor over `record`, the next one of its table.
+    fn skip_record(&mut self, record: &QueueRecord) {
+        self.advance_to(record.point);
+        self.index.iter_mut().for_each(|index| index.remove_record(record));
     }
 
-    /// Iterates over the changes of all its tables after the cursor, in the order of their positions.
-    fn iterate_backlog<'a>(
+    /// Iterates over the records after the cursor, for each of its tables.
+    fn iterate_backlogs<'a>(
         &self,
         state: &'a PartitionState,
-    ) -> impl Iterator<Item = QueueItem<'a>> + use<'a> {
-        (self.points.clone().into_iter().map(|point| QueueItem::iterate_after(state, point)))
-            .kmerge_by(|first, second| first.get_position() < second.get_position())
+        queue_ends: &'a [QueuePoint],
+    ) -> impl Iterator<Item = impl Iterator<Item = QueueRecord<'a>> + use<'a>> + use<'a> {
+        (self.points.clone().into_iter().zip(queue_ends))
+            .map(|(point, &end)| QueueRecord::iterate_between(state, point, end))
     }
 }

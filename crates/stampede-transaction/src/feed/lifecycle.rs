@@ -10,8 +10,8 @@ use stampede_replication::PrimaryHandle;
 
 use super::Feeds;
 use super::cursor::{FeedCursor, Incarnation};
-use super::item::QueuePoint;
 use super::queue::StepLimit;
+use super::record::QueuePoint;
 use crate::records::{delete_record, read_metadata, write_metadata};
 
 /// The metadata record with the highest token of a deletion.
@@ -52,7 +52,7 @@ impl Feeds {
             self.open_queue(primary.get_state(), table, start)
         };
         let points = definition.tables.iter().map(open_queue).collect();
-        let cursor =
+        let mut cursor =
             FeedCursor::new(definition, points, Incarnation { id, token, is_deleted: false });
         cursor.log_state(primary);
         self.cursors.push(cursor);
@@ -84,12 +84,15 @@ impl Feeds {
         index: usize,
         limit: StepLimit,
     ) -> bool {
+        self.cursors[index].index = None;
         self.queues.iter().for_each(|queue| self.cursors[index].advance_to(queue.end));
         let is_trimmed = self.trim_queues(primary, index, limit);
         if is_trimmed {
             delete_record(primary, Space::Metadata, self.cursors.remove(index).get_key());
             let Self { cursors, queues, .. } = self;
-            queues.retain(|queue| cursors.iter().any(|cursor| cursor.find_point(queue).is_some()));
+            queues.retain(|queue| {
+                cursors.iter().any(|cursor| cursor.find_point(queue.end.get_queue_id()).is_some())
+            });
         } else {
             self.cursors[index].log_state(primary);
         }

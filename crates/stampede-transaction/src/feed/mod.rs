@@ -2,17 +2,19 @@
 //!
 //! The entry that changes a row of a feed's table also appends the change to a queue in the replicated
 //! state. So whatever undoes, copies or saves the row does the same to its change (R1). Each table has
-//! one queue, and a feed has a cursor into the queues of its tables. See `journal/change-feed.md`.
+//! one queue, and a feed has a cursor into the queues of its tables. A read sorts the changes by
+//! timestamp. See `journal/change-feed.md` and `journal/feeds-in-timestamp-order.md`.
 
-mod change;
+mod builder;
 mod cursor;
-mod deletions;
-mod item;
+mod format_5;
+mod index;
 mod lifecycle;
 mod metrics;
+mod page;
 mod queue;
+mod record;
 mod retention;
-mod settlement;
 mod slot;
 
 use std::ops::Bound;
@@ -20,30 +22,30 @@ use std::ops::Bound;
 use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CHANGE_GROUP_PREFIX, ChangeKind, FeedRequest, FeedStatus, FencingToken, MAX_FEED_COUNT,
-    QueuedChange, ReadOptions,
+    CHANGE_GROUP_PREFIX, ChangePosition, FeedRequest, FeedStatus, FencingToken, MAX_FEED_COUNT,
+    ReadOptions,
 };
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{LogIndex, TransactionId};
-use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::id::LogIndex;
+use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::PrimaryHandle;
-use stampede_state::{PartitionState, iterate_before_images};
-use stampede_store::{Key, Record};
+use stampede_state::PartitionState;
+use stampede_store::Key;
 
-use self::change::ChangeReader;
+pub(crate) use self::builder::RecordBuilder;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
-use self::deletions::DeletionRun;
-use self::item::QueuePoint;
-pub(crate) use self::item::{ChangeRecord, decode_new_changes};
 use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
 pub use self::metrics::FeedMetrics;
 use self::queue::{Queue, StepLimit};
+use self::record::QueuePoint;
 pub(crate) use self::retention::enforce_retention;
-pub(crate) use self::settlement::SettledChange;
 pub(crate) use self::slot::FeedSlot;
+use crate::changes::CommitStamp;
+use crate::context::Context;
+use crate::history::RowChange;
 use crate::records::decode_record;
 
 /// The feeds of one primary, which are at least one.
@@ -52,8 +54,6 @@ pub(crate) struct Feeds {
     cursors: SmallVec<[FeedCursor; 1]>,
     /// One for each table of some feed.
     queues: SmallVec<[Queue; 1]>,
-    /// A buffer.
-    record: ChangeRecord,
     /// The limit of the next step of [`enforce_retention`].
     retention_limit: StepLimit,
     /// The work that the budget of the turn has yet to be charged.
@@ -87,80 +87,30 @@ impl Feeds {
         self.find_group_queue(group).is_some()
     }
 
-    /// Queues the changes that the open entry has applied to the rows `keys`. An absent row has the change
-    /// `removal_kind`. Returns whether a backlog has grown beyond its share.
+    /// Adds `change` to `builder` if a feed has its table. Its record will have the version `index`, and its
+    /// row has `version`, if that differs.
     #[inline(never)]
-    pub fn queue_changes<'a>(
+    pub fn queue_change(
         &mut self,
-        primary: &mut PrimaryHandle,
-        keys: impl IntoIterator<Item = Key<'a>>,
-        removal_kind: ChangeKind,
-        transaction_id: Option<TransactionId>,
-        partition_count: u16,
-    ) -> bool {
-        let reader = ChangeReader::new(removal_kind, transaction_id);
-        let (entry_index, mut change_count) = (primary.get_next_index(), 0);
-        let mut deletions = DeletionRun::default();
-        for key in keys {
-            let Some(queue_index) = self.find_group_queue(key.group) else { continue };
+        builder: &mut RecordBuilder,
+        change: &RowChange,
+        index: LogIndex,
+        version: Option<LogIndex>,
+    ) {
+        if let Some(queue_index) = self.find_group_queue(change.key.group) {
             let queue = &mut self.queues[queue_index];
-            queue.prefetch_end(primary.get_state());
-            self.record.prefetch_buffer();
-            let change = reader.read_change(primary.get_state(), key);
-            let (location, byte_count) =
-                (queue.choose_location(&change, entry_index), queue.append_change(&change));
-            change_count += 1;
-            let mut has_excess = false;
-            for cursor in
-                self.cursors.iter_mut().filter(|cursor| cursor.find_point(queue).is_some())
-            {
-                has_excess |= cursor.record_change(byte_count, partition_count);
-            }
-            if has_excess {
-                self.retention_limit.extend_for_change(byte_count);
-            }
-            if change.row.is_none() {
-                let QueuedChange { kind, version, transaction_id, .. } = change;
-                if !deletions.can_append(queue.end) {
-                    deletions.write_record(primary, &mut self.record);
-                }
-                let Key { group, sort_key } = key;
-                let deletion =
-                    QueuedChange { group, sort_key, kind, version, transaction_id, row: None };
-                deletions.append_deletion(queue.end, deletion);
-                continue;
-            }
-            self.record.set_change(queue.end, location, &change);
-            primary.open_entry().write_mutation(self.record.to_mutation());
-            self.record.clear_value();
+            builder.add_change(queue, change, version);
+            queue.first_index = queue.first_index.min(index);
         }
-        deletions.write_record(primary, &mut self.record);
-        if change_count > 0 {
-            self.move_replaced_rows(primary, change_count);
-        }
-        self.retention_limit != StepLimit::default()
     }
 
-    /// Returns the new record of the change that refers to the row `replaced`, if one does. It must be
-    /// stored with the write that replaces the row.
-    pub fn move_row(&self, state: &PartitionState, replaced: Record) -> Option<ChangeRecord> {
-        self.queues[self.find_group_queue(replaced.key.group)?].move_row(state, replaced)
-    }
-
-    /// Applies [`Self::move_row`] to what the last `change_count` changes of the open entry have replaced.
-    fn move_replaced_rows(&self, primary: &mut PrimaryHandle, change_count: usize) {
-        let state = primary.get_state();
-        let is_change = |image: &VersionedMutation| {
-            image.mutation.space == Space::Rows && self.has_group(image.mutation.group)
+    /// Returns the end of the queue of each table of the feed `cursor_index`.
+    fn list_queue_ends(&self, cursor_index: usize) -> SmallVec<[QueuePoint; 1]> {
+        let find_end = |&point: &QueuePoint| {
+            let mut ends = self.queues.iter().map(|queue| queue.end);
+            ends.find(|end| end.get_queue_id() == point.get_queue_id()).unwrap_or(point)
         };
-        let move_row = |VersionedMutation { version, mutation }| {
-            let Mutation { group, sort_key, value, .. } = mutation;
-            self.move_row(state, Record { key: Key { group, sort_key }, version, value: value? })
-        };
-        let images = iterate_before_images(state, primary.get_next_index()).filter(is_change);
-        for record in Vec::from_iter(images.take(change_count).filter_map(move_row)) {
-            primary.open_entry().write_mutation(record.to_mutation());
-        }
+        self.cursors[cursor_index].points.iter().map(find_end).collect()
     }
 
     /// Adds `cursor`, and the queues of its tables that no other feed has.
@@ -185,11 +135,10 @@ impl Feeds {
 
     fn apply_request(
         &mut self,
-        primary: &mut PrimaryHandle,
+        context: &mut Context,
         request: FeedRequest,
-        partition_count: u16,
-        now: Timestamp,
     ) -> Result<Vec<u8>, Error> {
+        let (partition_count, primary) = (context.get_partition_count(), &mut context.primary);
         let mut results = Vec::new();
         match request {
             FeedRequest::IssueToken => encode(&mut results, &issue_token(primary)),
@@ -208,24 +157,21 @@ impl Feeds {
             }
             FeedRequest::Advance { name, receipt, needs_page, options } => {
                 let index = self.find_readable_cursor(primary, &name, options)?;
-                let cursor = &mut self.cursors[index];
+                let (queue_ends, cursor) = (self.list_queue_ends(index), &mut self.cursors[index]);
                 if cursor.is_suspended {
                     return Err(create_suspension_error(primary, &name));
                 }
-                if receipt.is_some() || options.max_bytes != Some(0) {
-                    for queue in &self.queues {
-                        cursor
-                            .find_point(queue)
-                            .inspect(|&point| queue.prefetch_changes(primary.get_state(), point));
-                    }
-                }
                 if let Some(receipt) = receipt {
-                    cursor.apply_receipt(primary, receipt);
-                    cursor.record_receipt(partition_count, now);
+                    let clock = context.messenger.turn.commit_clock.get_latest();
+                    let end =
+                        ChangePosition::find_last(context.service.feeds.data_loss_index, clock);
+                    cursor.apply_receipt(receipt, end, primary.get_recovery_index());
+                    cursor.skip_acknowledged_records(primary.get_state(), &queue_ends);
+                    cursor.record_receipt(partition_count, context.now);
                     cursor.log_state(primary);
                 }
                 if needs_page {
-                    results = cursor.read_page(primary, options.max_bytes);
+                    results = cursor.read_page(context, &queue_ends, options.max_bytes);
                 }
             }
         }
@@ -270,8 +216,11 @@ impl Feeds {
     ) -> bool {
         let mut is_trimmed = true;
         for queue in &mut self.queues {
-            if self.cursors[cursor_index].find_point(queue).is_some() {
-                let points = self.cursors.iter().filter_map(|cursor| cursor.find_point(queue));
+            if self.cursors[cursor_index].find_point(queue.end.get_queue_id()).is_some() {
+                let points = self
+                    .cursors
+                    .iter()
+                    .filter_map(|cursor| cursor.find_point(queue.end.get_queue_id()));
                 let oldest = points.fold(queue.end, Ord::min);
                 is_trimmed &= queue.delete_up_to(primary, oldest, limit, &mut self.work_bytes);
             }
@@ -298,6 +247,19 @@ impl Feeds {
     fn find_cursor(&self, name: &str) -> Option<usize> {
         self.cursors.iter().position(|cursor| cursor.definition.name == name)
     }
+}
+
+/// Returns the position of the first change of the commit with `stamp`, which the entry `index` applies.
+#[inline]
+pub(crate) fn locate_commit(
+    data_loss_index: LogIndex,
+    stamp: CommitStamp,
+    index: LogIndex,
+) -> ChangePosition {
+    if stamp.timestamp == CommitTimestamp::UNDATED {
+        return ChangePosition { index, sequence: 0 };
+    }
+    ChangePosition::from_commit(data_loss_index, stamp.timestamp, stamp.home)
 }
 
 fn create_suspension_error(primary: &PrimaryHandle, name: &str) -> Error {
@@ -334,7 +296,7 @@ pub(crate) fn is_valid_feed_record(key: Key, value: &[u8]) -> bool {
     match key.group {
         CURSOR_GROUP => decode(value).is_ok_and(|cursor: FeedCursor| cursor.is_valid_record(key)),
         DELETION_TOKEN_GROUP => decode::<FencingToken>(value).is_ok(),
-        group if group.starts_with(CHANGE_GROUP_PREFIX) => item::is_valid_value(value),
+        group if group.starts_with(CHANGE_GROUP_PREFIX) => record::is_valid_value(value),
         _ => true,
     }
 }

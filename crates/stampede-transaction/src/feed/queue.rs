@@ -1,146 +1,88 @@
 //! The changes of one table in one partition that some feed has not acknowledged.
-//!
-//! Most rows are read before anything writes them again. So a change refers to its row in the table
-//! instead of copying it, until an entry replaces that row (`journal/change-feed.md`).
-
-use std::ops::RangeInclusive;
 
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
-use stampede_protocol::feed::QueuedChange;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_store::Record;
+use stampede_store::{Key, Record};
 
-use super::item::{ChangeRecord, QueueItem, QueuePoint, RowLocation, encode_group};
+use super::record::{QueuePoint, QueueRecord, encode_group};
+use crate::history::decode_stored_row;
 use crate::records::{delete_record, to_key};
 
-/// The memory that a queued change occupies besides its key and row.
-pub(super) const RECORD_OVERHEAD_BYTES: usize = 88;
-/// The number of changes that one step drops or deletes.
-const MAX_STEP_COUNT: usize = 512;
-/// The number of changes whose cache misses overlap.
+/// What a change adds to a backlog besides its key and row. It also exceeds what a page adds.
+const CHANGE_OVERHEAD_BYTES: usize = 88;
+/// The number of records whose cache misses overlap.
 pub(super) const PREFETCHED_COUNT: usize = 128;
-/// The sizes of the rows that changes refer to. The upper bound limits what one entry moves.
-pub(super) const REFERENCED_ROW_BYTES: RangeInclusive<usize> = 128..=2048;
-/// Only the first changes of an entry refer to their rows, which bounds the search for one.
-const MAX_REFERENCE_COUNT: u8 = 8;
+/// A change holds a longer row itself, which bounds what an entry that replaces rows must copy.
+pub(super) const MAX_REFERENCED_ROW_BYTES: usize = 2048;
 
-/// The changes that one step may drop from a feed, or delete from a queue.
+/// The records that one step may process.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct StepLimit {
-    change_count: usize,
+    record_count: usize,
     byte_count: u64,
 }
 
+/// That of dropping records from a feed, or deleting them from a queue.
 impl Default for StepLimit {
     fn default() -> Self {
-        Self { change_count: MAX_STEP_COUNT, byte_count: 1 << 20 }
+        Self { record_count: 512, byte_count: 1 << 20 }
     }
 }
 
 impl StepLimit {
-    /// Makes room for twice a new change of `byte_count` bytes, so that steps outpace the writes.
-    pub fn extend_for_change(&mut self, byte_count: u64) {
-        self.change_count += 2;
+    /// That of indexing or acknowledging records in one request, which logs none of them.
+    pub const REQUEST: Self = Self { record_count: 16 << 10, byte_count: 4 << 20 };
+
+    /// Makes room for twice a new record of `byte_count` bytes, so that steps outpace the writes.
+    pub fn extend_for_record(&mut self, byte_count: u64) {
+        self.record_count += 2;
         self.byte_count += 2 * byte_count;
     }
 
-    /// Counts a change of `byte_count` bytes. Returns whether the step may go on.
-    pub fn charge_change(&mut self, byte_count: u64) -> bool {
-        self.change_count -= 1;
+    /// Counts a record of `byte_count` bytes. Returns whether the step may go on.
+    pub fn charge_record(&mut self, byte_count: u64) -> bool {
+        self.record_count = self.record_count.saturating_sub(1);
         self.byte_count = self.byte_count.saturating_sub(byte_count);
-        self.change_count > 0 && self.byte_count > 0
+        self.record_count > 0 && self.byte_count > 0
     }
 }
 
 /// The two ends of the queue of `table`.
 pub(super) struct Queue {
     pub table: SmallVec<[u8; 16]>,
-    /// The last change that was deleted.
+    /// The last record that was deleted.
     deleted_sequence: u64,
     pub end: QueuePoint,
-    /// The newest entry with a change, and how many more of its changes may refer to their rows.
-    last_index: LogIndex,
-    reference_budget: u8,
+    /// The entry of the first record, or the maximum if there is none.
+    pub first_index: LogIndex,
 }
 
 impl Queue {
     /// Finds the ends of the queue in `state`, on both sides of the cursor at `point`.
     pub fn load(state: &PartitionState, table: &str, point: QueuePoint) -> Self {
-        let is_queued = |sequence| QueueItem::find(state, sequence).is_some();
+        let is_queued = |sequence| QueueRecord::find(state, sequence).is_some();
         let min_sequence = QueuePoint::from_queue_id(point.get_queue_id()).sequence;
-        let last =
-            QueueItem::find(state, find_last(point.sequence, point.get_max_sequence(), is_queued));
-        Self {
-            table: table.as_bytes().into(),
-            deleted_sequence: find_last(min_sequence, point.sequence, |number| !is_queued(number)),
-            end: last.map_or(point, |item| item.point),
-            last_index: 0,
-            reference_budget: 0,
-        }
+        let last_sequence = find_last(point.sequence, point.get_max_sequence(), is_queued);
+        let deleted_sequence = find_last(min_sequence, point.sequence, |number| !is_queued(number));
+        let end = QueueRecord::find(state, last_sequence).map_or(point, |record| record.point);
+        let mut queue =
+            Self { table: table.as_bytes().into(), deleted_sequence, end, first_index: 0 };
+        queue.update_first_index(state);
+        queue
     }
 
-    /// Returns where the row of `change`, the next one of the entry `index`, is to be kept.
+    /// Returns the row of `record`, of this table, if a queued change may refer to it.
     #[inline]
-    pub fn choose_location(&mut self, change: &QueuedChange, index: LogIndex) -> RowLocation {
-        if std::mem::replace(&mut self.last_index, index) != index {
-            self.reference_budget = MAX_REFERENCE_COUNT;
-        }
-        let is_reference = self.reference_budget > 0
-            && change.row.is_some_and(|row| REFERENCED_ROW_BYTES.contains(&row.len()));
-        self.reference_budget = self.reference_budget.saturating_sub(1);
-        if is_reference { RowLocation::Table } else { RowLocation::Change }
+    pub fn find_referenced_row<'a>(&self, record: Record<'a>) -> Option<&'a [u8]> {
+        let row = (record.version >= self.first_index).then(|| decode_stored_row(record.value).row);
+        row.filter(|row| row.len() <= MAX_REFERENCED_ROW_BYTES)
     }
 
-    /// Extends [`Self::end`] over `change`, which the caller must store. Returns its size.
-    #[inline]
-    pub fn append_change(&mut self, change: &QueuedChange) -> u64 {
-        let key_bytes = change.group.len() + change.sort_key.len();
-        let byte_count =
-            (RECORD_OVERHEAD_BYTES + key_bytes + change.row.map_or(0, <[u8]>::len)) as u64;
-        self.end.sequence = self.end.sequence.saturating_add(1);
-        self.end.offset = self.end.offset.saturating_add(byte_count);
-        byte_count
-    }
-
-    /// Returns the new record of the change that refers to the row `replaced`, if one does.
-    pub fn move_row(&self, state: &PartitionState, replaced: Record) -> Option<ChangeRecord> {
-        if replaced.value.len() < *REFERENCED_ROW_BYTES.start()
-            || QueueItem::find(state, self.deleted_sequence.checked_add(1)?)?.index
-                > replaced.version
-        {
-            return None;
-        }
-        let is_older = |sequence| {
-            QueueItem::find(state, sequence).is_some_and(|item| item.index < replaced.version)
-        };
-        let sequence = find_last(self.deleted_sequence, self.end.sequence, is_older);
-        (QueueItem::iterate_after(state, QueuePoint { sequence, offset: 0 })
-            .take(MAX_REFERENCE_COUNT.into()))
-        .take_while(|item| item.index == replaced.version)
-        .find_map(|item| item.move_row(replaced))
-    }
-
-    /// Starts to load the hash slot of the next change.
-    #[inline]
-    pub fn prefetch_end(&self, state: &PartitionState) {
-        let store = state.get_store(Space::Metadata);
-        store.prefetch_bucket(store.hash_group(&encode_group(self.end.sequence.wrapping_add(1))));
-    }
-
-    /// Loads the first changes after `point` into the cache.
-    pub fn prefetch_changes(&self, state: &PartitionState, point: QueuePoint) {
-        let mut lookups = Lookups::new();
-        for previous in (point.sequence..self.end.sequence).take(PREFETCHED_COUNT) {
-            lookups.add(state.get_store(Space::Metadata), &encode_group(previous + 1));
-        }
-        while lookups.advance_lookups() {}
-    }
-
-    /// Adds the deletion of some changes up to `point` to the open entry, and their size to `work_bytes`.
+    /// Adds the deletion of some records up to `point` to the open entry, and their size to `work_bytes`.
     /// Returns whether none is left.
     pub fn delete_up_to(
         &mut self,
@@ -154,17 +96,39 @@ impl Queue {
             let group = encode_group(self.deleted_sequence);
             let record = primary.get_state().get_store(Space::Metadata).get(to_key(&group));
             let byte_count = record.map_or(0, |record| record.value.len());
-            // The record of a run of deletions goes with its last change.
+            // In format 5, only the last change of a run of deletions has a record.
             if record.is_some() {
                 delete_record(primary, Space::Metadata, to_key(&group));
             }
-            *work_bytes += RECORD_OVERHEAD_BYTES + byte_count;
-            if !limit.charge_change(byte_count as u64) {
+            *work_bytes += CHANGE_OVERHEAD_BYTES + byte_count;
+            if !limit.charge_record(byte_count as u64) || self.deleted_sequence == point.sequence {
+                self.update_first_index(primary.get_state());
                 break;
             }
         }
         self.deleted_sequence >= point.sequence
     }
+
+    fn update_first_index(&mut self, state: &PartitionState) {
+        let start = QueuePoint { sequence: self.deleted_sequence, offset: 0 };
+        let first = QueueRecord::iterate_between(state, start, self.end).next();
+        self.first_index = first.map_or(LogIndex::MAX, |record| record.index);
+    }
+}
+
+/// Returns the size of a change of the row `key`, which has `row_bytes`.
+#[inline]
+pub(super) fn count_change_bytes(key: Key, row_bytes: usize) -> usize {
+    CHANGE_OVERHEAD_BYTES + key.group.len() + key.sort_key.len() + row_bytes
+}
+
+/// Loads the first records after `point`, up to `end`, into the cache.
+pub(super) fn prefetch_records(state: &PartitionState, point: QueuePoint, end: QueuePoint) {
+    let mut lookups = Lookups::new();
+    for previous in (point.sequence..end.sequence).take(PREFETCHED_COUNT) {
+        lookups.add(state.get_store(Space::Metadata), &encode_group(previous + 1));
+    }
+    while lookups.advance_lookups() {}
 }
 
 /// Returns the highest number in `low + 1..=high` that satisfies `predicate`, or else `low`. Those that

@@ -7,8 +7,8 @@ use std::time::Duration;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
 
+use super::Feeds;
 use super::queue::StepLimit;
-use super::{FeedSlot, Feeds};
 use crate::context::Context;
 use crate::service::Timer;
 
@@ -38,7 +38,7 @@ pub(crate) fn enforce_retention(context: &mut Context) {
         context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
         context.primary.finish_entry();
     }
-    context.service.feeds = FeedSlot::new(Some(feeds));
+    context.service.feeds.set_feeds(Some(feeds));
     context.service.advance_timer(Timer::FeedRetention, deadline);
 }
 
@@ -58,17 +58,25 @@ impl Feeds {
     ) -> Timestamp {
         let (limit, mut deadline) = (std::mem::take(&mut self.retention_limit), Timestamp::NEVER);
         for index in (0..self.cursors.len()).rev() {
+            let queue_ends = self.list_queue_ends(index);
             let cursor = &mut self.cursors[index];
             let is_trimmed = if cursor.incarnation.is_deleted {
                 self.continue_deletion(primary, index, limit)
             } else {
-                deadline = deadline.min(cursor.enforce_retention(
-                    primary,
-                    partition_count,
-                    limit,
-                    is_server_full,
-                    now,
-                ));
+                let is_current = cursor.skip_acknowledged_records(primary.get_state(), &queue_ends);
+                deadline = deadline.min(if is_current {
+                    cursor.enforce_retention(
+                        primary,
+                        &queue_ends,
+                        partition_count,
+                        limit,
+                        is_server_full,
+                        now,
+                    )
+                } else {
+                    now
+                });
+                cursor.log_if_advanced(primary);
                 self.trim_queues(primary, index, limit)
             };
             if !is_trimmed {

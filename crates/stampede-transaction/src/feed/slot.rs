@@ -2,15 +2,19 @@
 
 use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedRequest;
+use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
+use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_value;
 
 use super::Feeds;
-use super::deletions::MAX_RUN_LENGTH;
+use super::builder::{MAX_RECORD_CHANGE_COUNT, RecordBuilder};
+use super::queue::StepLimit;
 use crate::context::Context;
 use crate::execution::Access;
+use crate::history::RowChange;
 use crate::service::Timer;
 
 /// By how much the record of a queued deletion exceeds that of an empty row with the same key.
@@ -23,14 +27,22 @@ pub(crate) struct FeedSlot {
     feeds: Option<Box<Feeds>>,
     /// The union of [`hash_table`] over their tables.
     table_filter: u64,
+    /// The partition's last restore or lossy recovery, or 0.
+    pub data_loss_index: LogIndex,
 }
 
 impl FeedSlot {
-    pub fn new(feeds: Option<Box<Feeds>>) -> Self {
-        let feeds = feeds.filter(|feeds| !feeds.cursors.is_empty());
-        let queues = feeds.iter().flat_map(|feeds| &feeds.queues);
-        let table_filter = queues.fold(0, |filter, queue| filter | hash_table(&queue.table));
-        Self { feeds, table_filter }
+    pub fn load(primary: &PrimaryHandle) -> Self {
+        let data_loss_index = stampede_replication::get_restore_index(primary.get_state());
+        let mut slot = Self { feeds: None, table_filter: 0, data_loss_index };
+        slot.set_feeds(Feeds::load(primary.get_state(), primary.get_recovery_index()));
+        slot
+    }
+
+    pub(super) fn set_feeds(&mut self, feeds: Option<Box<Feeds>>) {
+        self.feeds = feeds.filter(|feeds| !feeds.cursors.is_empty());
+        let queues = self.feeds.iter().flat_map(|feeds| &feeds.queues);
+        self.table_filter = queues.fold(0, |filter, queue| filter | hash_table(&queue.table));
     }
 
     #[inline]
@@ -47,32 +59,56 @@ impl FeedSlot {
         self.feeds.as_deref()
     }
 
-    #[inline]
-    pub fn get_feeds_mut(&mut self) -> Option<&mut Feeds> {
-        self.feeds.as_deref_mut()
-    }
-
     /// Returns whether the rows of `group` are in the table of a feed.
     pub fn has_group(&self, group: &[u8]) -> bool {
         self.feeds.as_ref().is_some_and(|feeds| feeds.has_group(group))
     }
 
-    /// Returns false if no feed has one of `groups`. Otherwise starts to load what queuing a change in
-    /// `state` reads.
-    #[inline]
-    pub fn prefetch_if_affected<'a>(
-        &self,
-        state: &PartitionState,
-        groups: impl Iterator<Item = &'a [u8]>,
-    ) -> bool {
-        let Some(feeds) = self.feeds.as_deref() else { return false };
-        let mut tables = groups.filter_map(split_group);
-        let is_affected = tables.any(|(table, _)| self.table_filter & hash_table(table) != 0);
-        if is_affected {
-            prefetch_value(feeds);
-            prefetch_value(state.get_store(Space::Metadata));
+    /// Adds `change`, of the entry `index`, to `builder` if a feed has its table.
+    #[inline(always)]
+    pub fn queue_change(
+        &mut self,
+        builder: &mut RecordBuilder,
+        change: &RowChange,
+        index: LogIndex,
+    ) {
+        if let Some(feeds) = &mut self.feeds
+            && let Some((table, _)) = split_group(change.key.group)
+            && self.table_filter & hash_table(table) != 0
+        {
+            prefetch_value(&**feeds);
+            feeds.queue_change(builder, change, index, None);
         }
-        is_affected
+    }
+
+    /// Moves the records of [`Context::record_builder`] to the open entry.
+    #[inline(always)]
+    pub fn write_records(context: &mut Context) {
+        if !context.record_builder.is_empty() {
+            Self::write_built_records(context);
+        }
+    }
+
+    #[inline(never)]
+    fn write_built_records(context: &mut Context) {
+        let partition_count = context.get_partition_count();
+        let feeds = context.service.feeds.feeds.as_deref_mut().expect("a feed has queued a change");
+        let mut entry = context.primary.open_entry();
+        context.record_builder.drain_records(|mutation, queue_id, byte_count| {
+            entry.write_mutation(mutation);
+            let mut has_excess = false;
+            for cursor in
+                feeds.cursors.iter_mut().filter(|cursor| cursor.find_point(queue_id).is_some())
+            {
+                has_excess |= cursor.record_change(byte_count, partition_count);
+            }
+            if has_excess {
+                feeds.retention_limit.extend_for_record(byte_count);
+            }
+        });
+        if feeds.retention_limit != StepLimit::default() {
+            context.service.advance_timer(Timer::FeedRetention, context.now);
+        }
     }
 
     /// Returns the name of a feed that has a backlog above `max_backlog_bytes` and a row of `accesses`, if
@@ -91,12 +127,13 @@ impl FeedSlot {
             let queue_index = feeds.find_group_queue(record.key.group);
             if let Some(index) = queue_index {
                 let is_same_queue = run_queue_index.replace(index) == queue_index;
-                run_length = if is_same_queue { run_length % MAX_RUN_LENGTH + 1 } else { 1 };
+                run_length =
+                    if is_same_queue { run_length % MAX_RECORD_CHANGE_COUNT + 1 } else { 1 };
             }
             let cursor = queue_index.and_then(|index| {
                 feeds.cursors.iter().find(|cursor| {
                     cursor.backlog_bytes > max_backlog_bytes
-                        && cursor.find_point(&feeds.queues[index]).is_some()
+                        && cursor.find_point(feeds.queues[index].end.get_queue_id()).is_some()
                 })
             });
             if let Some(cursor) = cursor {
@@ -107,7 +144,9 @@ impl FeedSlot {
                     freed_bytes += PACKED_DELETION_SAVED_BYTES;
                 }
             }
-            if cursor.is_none() || feeds.move_row(state, record).is_none() {
+            let copied_row =
+                queue_index.and_then(|index| feeds.queues[index].find_referenced_row(record));
+            if cursor.is_none() || copied_row.is_none() {
                 freed_bytes += record.value.len();
             }
         }
@@ -121,16 +160,14 @@ impl FeedSlot {
             context.service.advance_timer(Timer::FeedRetention, context.now);
         }
         let mut feeds = context.service.feeds.take_feeds().unwrap_or_default();
-        let partition_count = context.get_partition_count();
-        let results =
-            feeds.apply_request(&mut context.primary, request, partition_count, context.now);
+        let results = feeds.apply_request(context, request);
         context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
-        context.service.feeds = Self::new(Some(feeds));
+        context.service.feeds.set_feeds(Some(feeds));
         context.primary.finish_entry();
         results
     }
 
-    /// The caller replaces the slot afterward, which updates its filter.
+    /// The caller returns them with [`Self::set_feeds`].
     pub(super) fn take_feeds(&mut self) -> Option<Box<Feeds>> {
         self.feeds.take()
     }

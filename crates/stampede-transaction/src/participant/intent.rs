@@ -2,14 +2,13 @@
 
 use arrayvec::ArrayVec;
 use stampede_protocol::commit::Prepare;
-use stampede_protocol::feed::ChangeKind;
 use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
-use crate::changes::{CommitStamp, watch_expiring_rows, write_changes};
+use crate::changes::{CommitStamp, watch_expiring_rows, write_changes, write_intent_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
 use crate::execution::{Execution, Source};
@@ -117,24 +116,8 @@ impl InstalledIntent {
         if self.has_operations {
             return self.commit_operations(context, stamp);
         }
-        let feed_payload = if context.service.feeds.is_none() {
-            None
-        } else {
-            self.copy_payload_for_feeds(context)
-        };
-        let mut entry = context.primary.open_entry();
-        entry.write_timestamp(stamp.timestamp);
-        if let Some(expiry_ms) = entry.commit_intent(self.index) {
+        if let Some(expiry_ms) = write_intent_changes(context, self.index, stamp) {
             watch_expiry(context, expiry_ms);
-        }
-        if let Some(payload) = feed_payload {
-            let id = Intent::decode_transaction_id(&payload);
-            context.queue_changes(
-                Intent::iterate_written_keys(&payload),
-                ChangeKind::Delete,
-                id,
-                stamp,
-            );
         }
         context.finish_entry();
         context.locks.release_locks(&mut self.held);
@@ -230,15 +213,6 @@ impl InstalledIntent {
         }
         self.set_unanswered_count(context, self.unanswered_count.saturating_add(1));
         self.send_inquiry(context, header);
-    }
-
-    /// Returns the encoding of the intent, if it may write to the table of a feed.
-    #[inline(never)]
-    fn copy_payload_for_feeds(&self, context: &Context) -> Option<Vec<u8>> {
-        let state = context.primary.get_state();
-        let payload = state.get_intents().get_payload(self.index)?;
-        let groups = Intent::iterate_written_keys(payload).map(|key| key.group);
-        context.service.feeds.prefetch_if_affected(state, groups).then(|| payload.to_vec())
     }
 
     #[cold]

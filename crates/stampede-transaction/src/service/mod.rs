@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::MARKER_GROUP;
 use stampede_replication::PrimaryHandle;
 
@@ -24,10 +24,9 @@ use self::scheduler::Scheduler;
 use crate::admission::OUTCOME_BASELINE_GROUP;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
-use crate::feed::{FeedSlot, Feeds};
+use crate::feed::FeedSlot;
 use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::records::read_metadata;
-use crate::table_scan::OrderingRequest;
 
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
 pub(crate) const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
@@ -96,9 +95,8 @@ pub struct PartitionService {
     /// Most messages read only the fields before this one.
     pub(crate) interactive: Option<Box<InteractiveState>>,
     pub(crate) key_history: KeyHistory,
-    /// The next log index when the partition was attached. Earlier intents were recovered.
-    pub(crate) attach_index: LogIndex,
-    pub(crate) ordering_request: OrderingRequest,
+    /// The worker's clock when the partition was attached. The row history starts there.
+    pub(crate) attach_timestamp: CommitTimestamp,
     /// Indexed by timer.
     deadlines: [Timestamp; Timer::ALL.len()],
 }
@@ -113,7 +111,7 @@ impl PartitionService {
         Self {
             partition: primary.get_partition(),
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
-            feeds: FeedSlot::new(Feeds::load(primary.get_state(), primary.get_recovery_index())),
+            feeds: FeedSlot::load(primary),
             epoch: primary.get_epoch(),
             marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
@@ -130,8 +128,7 @@ impl PartitionService {
             outcomes: Outcomes::new(primary),
             interactive: None,
             key_history: read_metadata(primary.get_state(), KEY_HISTORY_GROUP).unwrap_or_default(),
-            attach_index: 0,
-            ordering_request: OrderingRequest::default(),
+            attach_timestamp: CommitTimestamp::MAX,
             deadlines: [now; _],
         }
     }

@@ -1,21 +1,23 @@
-//! One page of a table scan. It takes no lock, and delays only different [`additions`] to one row.
+//! One page of a table scan. It takes no lock, and delays no write.
 //!
 //! Each copy has its own hash order. The cursor holds a position in each order that the scan has used,
 //! so after a change of primary the scan starts another pass and skips the rows that it has returned.
 //!
 //! Ascending inserts into one group could outpace a pass forever. A scan that meets a newer row in its
-//! current group therefore also reads that group from its end, until the two directions meet.
+//! current group therefore also reads that group from its end, until the two directions meet. It also skips
+//! the ranges of recent [`inserts`].
 
-mod additions;
 mod filter;
+mod inserts;
 mod orders;
+mod pending_rows;
 
 use std::ops::{Bound, ControlFlow};
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::RowRef;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::frame::{decode_next, encode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Operation, split_group};
@@ -23,18 +25,20 @@ use stampede_protocol::row::VersionedRow;
 use stampede_protocol::table_scan::{
     PageRow, PartitionPage, TableScanRequest, decode_scan_check, encode_table_prefix,
 };
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
-use stampede_state::Intent;
 use stampede_store::{Cursor, Key, PassOrder, Record, Store};
 
-pub(crate) use self::additions::OrderingRequest;
 use self::filter::RowFilter;
+use self::inserts::InsertedRange;
 use self::orders::MAX_ORDER_COUNT;
 pub(crate) use self::orders::ScanOrders;
+use self::pending_rows::PendingRows;
 use crate::claims::Mode;
-use crate::concurrency::{LockManager, Requester, Verdict};
+use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::execution::Access;
+use crate::history::RowAt;
 
 /// The bytes that one page may examine.
 const PAGE_BUDGET_BYTES: usize = 256 << 10;
@@ -47,6 +51,18 @@ struct ScanCursor<'a> {
     start_index: LogIndex,
     #[serde(borrow)]
     positions: Vec<Position<'a>>,
+    /// It follows the values of [`Position::group_end`].
+    #[serde(skip)]
+    bounds: ScanBounds,
+}
+
+/// What the rows of a scan must include, and what they may omit.
+#[derive(Default, Serialize, Deserialize)]
+struct ScanBounds {
+    /// No commit that was acknowledged before the scan began is above it. It is known once the intents below
+    /// `start_index` are resolved (R29).
+    min_timestamp: Option<CommitTimestamp>,
+    inserted_range: Option<InsertedRange>,
 }
 
 /// The last key that the scan has visited in one [`PassOrder`].
@@ -78,12 +94,19 @@ impl<'a> ScanCursor<'a> {
     /// Empty `bytes` start a scan at `next_index`.
     fn decode(mut bytes: &'a [u8], next_index: LogIndex) -> Result<Self, Error> {
         if bytes.is_empty() {
-            return Ok(Self { start_index: next_index, positions: Vec::new() });
+            return Ok(Self {
+                start_index: next_index,
+                positions: Vec::new(),
+                bounds: ScanBounds::default(),
+            });
         }
         let cursor = decode_next::<Self>(&mut bytes).ok().and_then(|mut cursor| {
-            // A stored cursor of an earlier release ends after its positions.
+            // A stored cursor of an earlier release ends after its positions or their ends.
             let group_ends: Vec<&[u8]> =
-                if bytes.is_empty() { Vec::new() } else { decode(bytes).ok()? };
+                if bytes.is_empty() { Vec::new() } else { decode_next(&mut bytes).ok()? };
+            if !bytes.is_empty() {
+                cursor.bounds = decode_next(&mut bytes).ok()?;
+            }
             for (position, end) in cursor.positions.iter_mut().rev().zip(group_ends.iter().rev()) {
                 position.group_end = Some(end);
             }
@@ -111,11 +134,13 @@ impl<'a> ScanCursor<'a> {
     }
 }
 
-/// The locks on the rows of `store`.
-struct RowLocks<'a> {
-    manager: &'a LockManager,
+/// What one page reads its rows from.
+struct RowSource<'a, 'context> {
     store: &'a Store,
-    requester: Requester,
+    pending_rows: PendingRows<'a, 'context>,
+    min_timestamp: CommitTimestamp,
+    /// The positions in other orders, whose rows were returned.
+    positions: Vec<(PassOrder, Position<'a>)>,
 }
 
 /// Reads one page.
@@ -126,8 +151,8 @@ pub(crate) struct PageReader<'a> {
     clock_ms: u64,
     /// Concatenated [`PageRow`]s.
     rows: Vec<u8>,
-    /// Whether a visited row has different pending additions, which makes the page void.
-    verdict: Verdict,
+    /// Whether a visited row cannot be read yet, which makes the page void.
+    is_waiting: bool,
     /// The work so far.
     pub examined_bytes: usize,
 }
@@ -142,44 +167,43 @@ impl<'a> PageReader<'a> {
             cursor,
             clock_ms,
             rows: Vec::new(),
-            verdict: Verdict::Free,
+            is_waiting: false,
             examined_bytes: 0,
         })
     }
 
     /// Returns the encoded [`PartitionPage`].
     pub fn read_page(&mut self, context: &mut Context) -> Result<Vec<u8>, Error> {
-        let primary = &mut context.primary;
-        let mut cursor = ScanCursor::decode(self.cursor, primary.get_next_index())?;
-        let state = primary.get_state();
-        // The locks do not show which additions have passed a recovered intent.
-        let awaited_index = cursor.start_index.max(context.service.attach_index);
-        let mut intents =
-            state.get_intents().iterate().take_while(|&(index, _)| index < awaited_index);
-        if intents.any(|(_, payload)| {
-            context.policies.budget.charge_work(payload.len());
-            Intent::iterate_written_keys(payload)
-                .any(|key| is_in_table(key.group, self.check.table))
-        }) {
+        let mut cursor = ScanCursor::decode(self.cursor, context.primary.get_next_index())?;
+        let pending_rows = PendingRows::new(context, self.check.table);
+        if pending_rows.has_intent_before(cursor.start_index) {
+            self.examined_bytes += pending_rows.work_bytes;
             return Ok(encode_page(&[], Some(&cursor), true));
         }
-        drop(intents);
+        let state = context.primary.get_state();
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
-        let requester = Requester { partition: primary.get_partition(), ..Requester::default() };
-        let locks = &RowLocks { manager: context.locks, store, requester };
         let (order, mut positions) = (store.get_pass_order(), cursor.resolve_positions(&orders)?);
         let own_position = positions.extract_if(.., |(other, _)| *other == order).next();
+        let ScanBounds { min_timestamp, inserted_range } = &mut cursor.bounds;
+        let min_timestamp = *min_timestamp.get_or_insert(state.get_max_timestamp());
+        let source = RowSource { store, pending_rows, min_timestamp, positions };
         let mut pass = own_position.map_or_else(Cursor::default, |(_, position)| {
-            let group_end =
-                self.read_group_end(store, position, cursor.start_index, &positions, locks);
+            if let Some(range) = InsertedRange::find(context, position.get_key(), min_timestamp)
+                && inserted_range
+                    .as_ref()
+                    .is_none_or(|known| !known.is_next(position.get_key(), &range))
+            {
+                *inserted_range = Some(range);
+            }
+            let group_end = self.read_group_end(&source, position, cursor.start_index);
             Cursor::from_last_key(position.get_key()).with_group_end(group_end)
         });
-        let last_key = self.read_rows(store, &mut pass, &positions, locks);
-        let request = &mut context.service.ordering_request;
-        // No order of additions ends the wait for a stalled intent.
-        let ordered_table = (self.verdict == Verdict::Blocked).then_some(self.check.table);
-        request.record_page(cursor.start_index, ordered_table, context.now);
-        if self.verdict != Verdict::Free {
+        inserted_range.take_if(|range| {
+            own_position.is_none_or(|(_, position)| !range.is_ahead(position.get_key()))
+        });
+        let last_key = self.read_rows(&source, &mut pass, inserted_range.as_ref());
+        self.examined_bytes += source.pending_rows.work_bytes + context.history.take_work_bytes();
+        if self.is_waiting {
             return Ok(encode_page(&[], Some(&cursor), true));
         }
         let Some([group, sort_key]) = &last_key else {
@@ -187,7 +211,7 @@ impl<'a> PageReader<'a> {
         };
         store.skip_later_appends(&mut pass);
         let group_end = pass.get_group_end().or(Some(sort_key));
-        let order_id = orders.register_order(primary, order);
+        let order_id = orders.register_order(&mut context.primary, order);
         cursor.positions.retain(|position| position.order_id != order_id);
         cursor.positions.push(Position { order_id, group, sort_key, group_end });
         Ok(encode_page(&self.rows, Some(&cursor), false))
@@ -197,11 +221,9 @@ impl<'a> PageReader<'a> {
     /// during the scan. Returns the new [`Position::group_end`].
     fn read_group_end<'s>(
         &mut self,
-        store: &'s Store,
+        source @ &RowSource { store, .. }: &RowSource<'s, '_>,
         position: Position<'s>,
         start_index: LogIndex,
-        positions: &[(PassOrder, Position)],
-        locks: &RowLocks,
     ) -> Option<&'s [u8]> {
         let range = (Bound::Excluded(position.sort_key), Bound::Included(position.group_end?));
         let next_record = store.scan(position.group, range, false).next();
@@ -212,53 +234,76 @@ impl<'a> PageReader<'a> {
             if self.examined_bytes >= PAGE_BUDGET_BYTES / 2 {
                 return Some(record.key.sort_key);
             }
-            self.visit_record(record, positions, locks);
+            self.visit_record(source, record);
         }
         Some(position.sort_key)
     }
 
-    /// Adds the row of `record` to the page, unless one of `positions` has passed it.
+    /// Adds the row of `record` to the page, unless the pass in another order has visited it.
     #[inline]
-    fn visit_record(
-        &mut self,
-        record: Record,
-        positions: &[(PassOrder, Position)],
-        locks: &RowLocks,
-    ) {
+    fn visit_record(&mut self, source: &RowSource, record: Record) {
+        let RowSource { store, pending_rows, min_timestamp, positions } = source;
         self.examined_bytes += RECORD_COST_BYTES;
         if let Some((table, key)) = split_group(record.key.group)
             && table == self.check.table
             && !positions.iter().any(|&(order, position)| position.has_passed(order, record.key))
         {
             self.examined_bytes += record.value.len() + self.check.bytes.len();
-            let RowLocks { manager, store, requester } = locks;
+            let resolved_row = pending_rows.resolve_row(record, *min_timestamp);
+            let record = match &resolved_row {
+                Some(RowAt::Current) => record,
+                Some(RowAt::Past(value)) => Record { value, ..record },
+                Some(RowAt::Absent) => return,
+                None => {
+                    self.is_waiting = true;
+                    return;
+                }
+            };
+            let Context { locks, service, .. } = pending_rows.context;
+            let requester = &Requester { partition: service.partition, ..Requester::default() };
             // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
             let access = Access::new(record.key, store.hash_group(record.key.group), Mode::Guard);
-            self.verdict = self.verdict.max(manager.test_mixed_additions(&access, requester));
-            self.select_row(key, record, || !manager.is_row_free(&access, requester))
+            self.select_row(key, record, || !locks.is_row_free(&access, requester))
                 .inspect(|row| encode(&mut self.rows, row));
         }
     }
 
-    /// Reads rows that none of `positions` has passed. Returns the group and the sort key at which the
-    /// budget was exhausted, if it was.
+    /// Continues `pass`. Returns the group and the sort key at which the page ends, unless the pass is complete.
     fn read_rows(
         &mut self,
-        store: &Store,
+        source: &RowSource,
         pass: &mut Cursor,
-        positions: &[(PassOrder, Position)],
-        locks: &RowLocks,
+        skipped_range: Option<&InsertedRange>,
     ) -> Option<[Vec<u8>; 2]> {
-        let (check, mut last_key) = (self.check, None);
-        store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
-            self.visit_record(record, positions, locks);
-            if self.examined_bytes < PAGE_BUDGET_BYTES {
-                return ControlFlow::Continue(());
+        let (check, mut last_key, mut reached_range) = (self.check, None, None);
+        let group_end = pass.get_group_end().map(<[u8]>::to_vec);
+        source.store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
+            reached_range = skipped_range.filter(|range| range.contains_key(record.key));
+            if reached_range.is_none() {
+                self.visit_record(source, record);
+                if self.examined_bytes < PAGE_BUDGET_BYTES {
+                    return ControlFlow::Continue(());
+                }
             }
             last_key = Some([record.key.group, record.key.sort_key].map(<[u8]>::to_vec));
             ControlFlow::Break(())
         });
-        last_key
+        let Some(range) = reached_range else { return last_key };
+        // The position must leave the range, where further inserts would follow it.
+        let [group, mut sort_key] = last_key?;
+        let is_unvisited =
+            |record: &Record| group_end.as_deref().is_none_or(|end| record.key.sort_key <= end);
+        let group_end =
+            if let Some(record) = range.find_next_record(source.store).filter(is_unvisited) {
+                self.visit_record(source, record);
+                sort_key = record.key.sort_key.to_vec();
+                group_end.as_deref()
+            } else {
+                Some(&sort_key[..])
+            };
+        *pass = Cursor::from_last_key(Key { group: &group, sort_key: &sort_key })
+            .with_group_end(group_end);
+        Some([group, sort_key])
     }
 
     /// Returns the row of `record`, unless it has expired or a condition is false.
@@ -298,7 +343,7 @@ fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) 
     let (mut cursor, mut page) = (Vec::new(), Vec::new());
     if let Some(next_cursor) = next_cursor {
         let group_ends = next_cursor.positions.iter().filter_map(|position| position.group_end);
-        encode(&mut cursor, &(next_cursor, Vec::from_iter(group_ends)));
+        encode(&mut cursor, &(next_cursor, Vec::from_iter(group_ends), &next_cursor.bounds));
     }
     encode(&mut page, &PartitionPage { rows, cursor: &cursor, is_waiting });
     page

@@ -141,7 +141,7 @@ fn compare_rows(race: &mut Race, PartitionImage { partition, snapshot, .. }: &Pa
         let VersionedMutation { version, mutation } = record;
         (mutation.space == Space::Rows).then_some((mutation.group, mutation.sort_key, version))
     }
-    let expected: BTreeSet<_> = snapshot.iterate_records(0).filter_map(describe_row).collect();
+    let expected: BTreeSet<_> = snapshot.iterate_records().filter_map(describe_row).collect();
     let records = race.wait_for_primary(*partition).get_state().iterate_records();
     let actual = records.filter_map(describe_row).collect();
     assert!(expected == actual, "partition {partition} does not hold the rows of the backup");

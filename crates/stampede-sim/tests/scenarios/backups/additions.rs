@@ -1,12 +1,12 @@
-//! What feeds and table scans show of additions that share a row (R23).
+//! What feeds and table scans show of additions that share a row (R26, R27).
 
 use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use stampede_protocol::Transaction;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
 use stampede_sim::{Options, Simulation, Verdict};
 
@@ -82,7 +82,6 @@ fn feed_has_an_acknowledged_addition_before_a_later_different_one() {
 }
 
 #[test]
-#[should_panic(expected = "the feed has another order")]
 fn feed_has_the_ids_of_equal_additions_in_their_order() {
     let mut simulation = create_accounts();
     create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
@@ -150,7 +149,6 @@ fn hot_rows_of_a_feed_take_5000_checkouts_of_different_amounts_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "a backlog remains")]
 fn hot_rows_of_a_feed_take_different_amounts_on_a_slow_network() {
     assert_mixed_checkouts_leave_no_backlog(TABLE, to_millis(5));
 }
@@ -220,4 +218,56 @@ fn scan_and_transactions_of_another_table_do_not_wait_for_each_other() {
     simulation.execute(1, &add_credit(&simulation, Transaction::new(), 100)).unwrap();
     assert_eq!(scan_balance(&mut simulation, &mut cursor), None);
     assert_runs_at_once(&mut simulation, &local_sale);
+}
+
+#[test]
+fn feed_waits_for_an_addition_that_later_ones_have_passed() {
+    // The longer rows are stored in their changes, and the longest are logged as after-images.
+    for note_bytes in [0, 3000, 5000] {
+        let (mut simulation, mut put) = (create_accounts(), Transaction::new());
+        let (key, note) = (simulation.find_key(PARTICIPANT), "x".repeat(note_bytes));
+        let create_row = |balance: i64| Row::new().with(FIELD, balance).with("note", &*note);
+        put.put((TABLE, &key), &create_row(1));
+        simulation.execute(1, &put).unwrap();
+        create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+        intercept_commits(&mut simulation, Verdict::Drop);
+        let expected_ids =
+            [(1, 10), (0, 200), (1, 3000), (0, 40_000)].map(|(home_count, amount)| {
+                let deposit = create_deposit(&simulation, &[HOME][..home_count]);
+                simulation
+                    .execute(1, &add_credit(&simulation, deposit, amount))
+                    .unwrap()
+                    .transaction_id
+            });
+        assert_eq!(drain_feed(&mut simulation, PARTICIPANT, "deposits").rows, []);
+        let primary = simulation.get_members(PARTICIPANT)[0];
+        simulation.kill_server(primary);
+        wait_for_new_primary(&mut simulation, PARTICIPANT, primary);
+        assert_eq!(drain_feed(&mut simulation, PARTICIPANT, "deposits").rows, []);
+        simulation.clear_filter();
+        assert_eq!(read_balances(&mut simulation)[1], 43_211);
+        let content = drain_feed(&mut simulation, PARTICIPANT, "deposits");
+        assert_eq!(content.rows, [11, 211, 3211, 43_211].map(|balance| Some(create_row(balance))));
+        assert_eq!(content.transaction_ids, expected_ids);
+        for (index, version) in content.versions.into_iter().enumerate() {
+            let mut check = Transaction::new();
+            check.check((TABLE, &key)).if_version(version);
+            assert_eq!(simulation.execute(1, &check).is_ok(), index == 3, "change {index}");
+        }
+    }
+}
+
+#[test]
+fn scan_reads_past_a_later_intent_without_the_additions_that_have_passed_it() {
+    let (mut simulation, mut cursor) = start_scan();
+    let credit = add_credit(&simulation, Transaction::new(), 100);
+    // The first credit may have been acknowledged before the scan began, for all that the primary knows.
+    for expected in [None, Some(103)] {
+        intercept_commits(&mut simulation, Verdict::Drop);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        simulation.execute(1, &credit).unwrap();
+        assert_eq!(scan_balance(&mut simulation, &mut cursor), expected);
+        simulation.clear_filter();
+        read_balances(&mut simulation);
+    }
 }

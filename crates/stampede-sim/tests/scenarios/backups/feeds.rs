@@ -6,7 +6,7 @@ use stampede_backup::recovery::Remedy;
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::feed::{ChangePage, ChangePosition, FeedRequest, ReadOptions};
 use stampede_protocol::frame::decode;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{
     Capture, FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended,
@@ -96,15 +96,19 @@ fn start_deposits_with_receipts(simulation: &mut Simulation, first_number: u16) 
     }
 }
 
-/// Returns the row and the version of each change in `partition`.
+/// Returns the row, the version and the transaction of each change in `partition`.
 fn read_changes(
     simulation: &mut Simulation,
     partition: PartitionId,
-) -> BTreeMap<ChangePosition, (Row, u64)> {
-    let FeedContent { positions, rows, versions, .. } =
+) -> BTreeMap<ChangePosition, (Row, u64, Option<TransactionId>)> {
+    let FeedContent { positions, rows, versions, transaction_ids, .. } =
         drain_feed(simulation, partition, "deposits");
     assert!(positions.is_sorted_by(|first, second| first < second));
-    positions.into_iter().zip(rows.into_iter().map(Option::unwrap).zip(versions)).collect()
+    let changes = rows.into_iter().zip(versions).zip(transaction_ids);
+    positions
+        .into_iter()
+        .zip(changes.map(|((row, version), id)| (row.unwrap(), version, id)))
+        .collect()
 }
 
 #[test]
@@ -139,24 +143,27 @@ fn position_names_the_same_change_in_the_source_and_after_a_restore() {
             let first_lost =
                 source_changes.keys().find(|&position| !changes.contains_key(position));
             for (position, change) in &changes {
-                if let Some(source_change) = source_changes.get(position) {
+                let source_change = &source_changes[position];
+                gap_count += usize::from(first_lost.is_some_and(|lost| lost < position));
+                if change.0.get_integer(FIELD).is_none() {
                     assert_eq!(change, source_change, "seed {seed}");
-                    gap_count += usize::from(first_lost.is_some_and(|lost| lost < position));
-                } else {
-                    // Only a balance can differ, because it lacks an addition from after the cut.
-                    assert!(
-                        change.0.get_integer(FIELD).is_some(),
-                        "seed {seed} repeats {change:?}"
-                    );
-                    assert!(Some(position) > source_changes.keys().last(), "seed {seed}");
-                    diverged_count += 1;
+                    continue;
                 }
+                // A balance can lack an addition from after the cut.
+                assert_eq!(change.2, source_change.2, "seed {seed}");
+                diverged_count += usize::from(change.0 != source_change.0);
+                let mut same_versions = (source_changes.values())
+                    .filter(|other| other.0.get_integer(FIELD).is_some() && other.1 == change.1);
+                assert!(same_versions.all(|other| other.0 == change.0), "seed {seed}");
             }
             target.execute(1, &create_deposit(&target, &[image.partition])).unwrap();
             let later_changes = read_changes(&mut target, image.partition);
             let balances = changes.values().chain(later_changes.values());
+            assert!(later_changes.keys().next() > source_changes.keys().last(), "seed {seed}");
+            let amounts = balances.clone().filter_map(|(row, ..)| row.get_integer(FIELD));
+            assert!(amounts.is_sorted_by(|first, second| first + 1 == *second), "seed {seed}");
             let versions =
-                balances.filter_map(|(row, version)| row.get_integer(FIELD).and(Some(version)));
+                balances.filter_map(|(row, version, _)| row.get_integer(FIELD).and(Some(version)));
             assert!(versions.is_sorted_by(|first, second| first < second), "seed {seed}");
         }
     }

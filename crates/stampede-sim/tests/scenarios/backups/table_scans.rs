@@ -111,7 +111,7 @@ fn cursor_without_a_group_end_continues_its_scan() {
     let (mut cursor, mut group_end) = (Vec::new(), Vec::new());
     read_page(&mut simulation, PARTICIPANT, &mut cursor);
     encode(&mut group_end, &Some(&b"b"[..]));
-    let mut cursor = cursor.strip_suffix(&group_end[..]).unwrap().to_vec();
+    cursor.truncate(cursor.windows(group_end.len()).rposition(|bytes| bytes == group_end).unwrap());
     assert_eq!(read_page(&mut simulation, PARTICIPANT, &mut cursor), [b"b"]);
 }
 
@@ -196,9 +196,7 @@ fn scan_ends_although_inserts_below_a_higher_sort_key_outpace_it() {
     assert!(is_complete, "the scan has not ended");
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the scan has not ended")]
 fn scan_ends_although_ascending_inserts_below_descending_ones_outpace_it() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.execute(1, &create_large_puts(&simulation, &["a", "m", "z"], 60_000)).unwrap();

@@ -1,0 +1,295 @@
+//! Sorts a feed's backlog by position, and computes the row after each change (R26).
+//!
+//! The queues are in the order of application, in which an addition can pass one with a lower timestamp.
+//! The index is derived state, which a primary builds when the feed is read.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use slab::Slab;
+use smallvec::SmallVec;
+use stampede_base::prefetch::Lookups;
+use stampede_protocol::feed::{ChangeKind, ChangePosition, QueuedChange};
+use stampede_protocol::mutation::Space;
+use stampede_state::{PartitionState, Term};
+use stampede_store::Key;
+
+use super::queue::{PREFETCHED_COUNT, StepLimit, prefetch_records};
+use super::record::{QueuePoint, QueueRecord, StoredChange};
+use crate::hash_index::{HashIndex, KeyHash};
+use crate::history::{add_to_field, decode_stored_row};
+
+/// What indexing or undoing one change adds to the work of a turn.
+const WORK_BYTES_PER_CHANGE: usize = 128;
+
+/// Where a [`StoredChange`] is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Location {
+    sequence: u64,
+    offset: u32,
+}
+
+impl Location {
+    fn read_record(self, state: &PartitionState) -> QueueRecord<'_> {
+        QueueRecord::find(state, self.sequence).expect("the records after a cursor are retained")
+    }
+
+    fn inspect_change<T>(
+        self,
+        state: &PartitionState,
+        inspect: impl FnOnce(StoredChange) -> T,
+    ) -> T {
+        inspect(self.read_record(state).read_change(self.offset))
+    }
+}
+
+/// The indexed changes of one row. The two orders differ only within runs of additions.
+struct RowChanges {
+    /// The group and the sort key.
+    key_bytes: SmallVec<[u8; 48]>,
+    group_length: usize,
+    hash: KeyHash,
+    sorted: VecDeque<(ChangePosition, Location)>,
+    applied: VecDeque<Location>,
+    /// The row after the change at this position. No removed change has a higher one.
+    cached_row: Option<(ChangePosition, Vec<u8>)>,
+}
+
+impl RowChanges {
+    fn get_key(&self) -> Key<'_> {
+        let (group, sort_key) = self.key_bytes.split_at(self.group_length);
+        Key { group, sort_key }
+    }
+
+    /// Returns the number of changes below `position`.
+    fn find_rank(&self, position: ChangePosition) -> usize {
+        self.sorted.partition_point(|&(other, _)| other < position)
+    }
+
+    /// Writes the row after the change `rank` to `row`, by undoing the additions that follow it. Returns
+    /// their number.
+    fn undo_additions(&self, state: &PartitionState, rank: usize, row: &mut Vec<u8>) -> usize {
+        let mut deltas = SmallVec::<[(SmallVec<[u8; 16]>, i64); 2]>::new();
+        let mut copy_row =
+            |bytes: Option<&[u8]>| bytes.map(|bytes| bytes.clone_into(row)).is_some();
+        let mut has_row = false;
+        let mut add_deltas = |change: StoredChange| {
+            for Term { field, delta, .. } in Term::iterate(change.terms.unwrap_or_default()) {
+                match deltas.iter_mut().find(|(other, _)| **other == *field) {
+                    Some((_, sum)) => *sum = sum.wrapping_add(delta),
+                    None => deltas.push((field.into(), delta)),
+                }
+            }
+            has_row = copy_row(change.previous_row);
+            change.terms.is_some()
+        };
+        let addition_count = (self.sorted.range(rank + 1..))
+            .take_while(|(_, location)| location.inspect_change(state, &mut add_deltas))
+            .count();
+        // At the end of the run, both orders have the same row.
+        let last_applied = self.applied[rank + addition_count];
+        if !has_row && !last_applied.inspect_change(state, |change| copy_row(change.row)) {
+            let record = state.get_store(Space::Rows).get(self.get_key());
+            copy_row(Some(record.map_or(&[], |record| decode_stored_row(record.value).row)));
+        }
+        deltas.iter().for_each(|(field, delta)| add_to_field(row, 0, field, delta.wrapping_neg()));
+        addition_count
+    }
+}
+
+/// The changes between a feed's cursor and `ends`.
+pub(super) struct ChangeIndex {
+    /// The last indexed record of each table.
+    ends: SmallVec<[QueuePoint; 1]>,
+    /// The key in `rows` of each change.
+    changes: BTreeMap<ChangePosition, u32>,
+    rows: Slab<RowChanges>,
+    row_keys: HashIndex<u32>,
+    /// The work that the budget of the turn has yet to be charged.
+    pub work_bytes: usize,
+}
+
+impl ChangeIndex {
+    pub fn new(points: SmallVec<[QueuePoint; 1]>) -> Self {
+        let (changes, rows, row_keys) = Default::default();
+        Self { ends: points, changes, rows, row_keys, work_bytes: 0 }
+    }
+
+    /// Indexes records up to `queue_ends`, within `limit`. Returns whether none is left.
+    pub fn extend_index(
+        &mut self,
+        state: &PartitionState,
+        queue_ends: &[QueuePoint],
+        mut limit: StepLimit,
+    ) -> bool {
+        for (table_index, &end) in queue_ends.iter().enumerate() {
+            let start = self.ends[table_index];
+            prefetch_records(state, start, end);
+            for (count, record) in (1..).zip(QueueRecord::iterate_between(state, start, end)) {
+                let previous_work_bytes = self.work_bytes;
+                for (position, offset, key) in record.iterate_keys() {
+                    let location = Location { sequence: record.point.sequence, offset };
+                    self.insert_change(state, key, position, location);
+                }
+                self.ends[table_index] = record.point;
+                let work_bytes = (self.work_bytes - previous_work_bytes) as u64;
+                if !limit.charge_record(work_bytes) && self.ends[..] != *queue_ends {
+                    return false;
+                }
+                if count % PREFETCHED_COUNT == 0 {
+                    prefetch_records(state, record.point, end);
+                }
+            }
+        }
+        true
+    }
+
+    /// Removes the changes of `record`, the first of its table, if they are indexed.
+    pub fn remove_record(&mut self, record: &QueueRecord) {
+        let queue_id = record.point.get_queue_id();
+        for end in self.ends.iter_mut().filter(|end| end.get_queue_id() == queue_id) {
+            *end = record.point.max(*end);
+        }
+        for number in record.position.to_number()..=record.get_last_position().to_number() {
+            let position = ChangePosition::from_number(number);
+            let Some(&row_key) = self.changes.get(&position) else { continue };
+            let row = &mut self.rows[row_key as usize];
+            let rank = row.find_rank(position);
+            if row.sorted[rank].1.sequence != record.point.sequence {
+                continue;
+            }
+            self.changes.remove(&position);
+            row.sorted.remove(rank);
+            row.applied.pop_front();
+            row.cached_row.take_if(|(cached_position, _)| *cached_position < position);
+            if row.sorted.is_empty() {
+                self.row_keys.remove_value(self.rows.remove(row_key as usize).hash, row_key);
+            }
+        }
+    }
+
+    /// Returns whether at least half of the changes are at or below `position`.
+    pub fn is_mostly_below(&self, position: ChangePosition) -> bool {
+        self.changes.range(..=position).count() * 2 >= self.changes.len()
+    }
+
+    /// Iterates over the positions above `start`.
+    pub fn iterate_positions(&self, start: ChangePosition) -> impl Iterator<Item = ChangePosition> {
+        self.changes
+            .range((Bound::Excluded(start), Bound::Unbounded))
+            .map(|(&position, _)| position)
+    }
+
+    /// Passes the changes above `start` and at or below `end` to `visitor`, until it returns false. The index
+    /// must be complete, and no later change may be at or below `end`.
+    pub fn visit_changes(
+        &mut self,
+        state: &PartitionState,
+        start: ChangePosition,
+        end: ChangePosition,
+        mut visitor: impl FnMut(ChangePosition, QueuedChange) -> bool,
+    ) {
+        let mut changes =
+            self.changes.range((Bound::Excluded(start), Bound::Included(end.max(start))));
+        let mut spare_buffer = Vec::new();
+        for count in 0.. {
+            if count % PREFETCHED_COUNT == 0 {
+                let row_keys = changes.clone().take(PREFETCHED_COUNT);
+                prefetch_rows(
+                    state,
+                    row_keys.map(|(_, &row_key)| self.rows[row_key as usize].get_key()),
+                );
+            }
+            let Some((&position, &row_key)) = changes.next() else { return };
+            let row = &mut self.rows[row_key as usize];
+            let rank = row.find_rank(position);
+            let (location, applied_location) = (row.sorted[rank].1, row.applied[rank]);
+            let record = location.read_record(state);
+            let StoredChange { kind, version, terms, .. } = record.read_change(location.offset);
+            let (cached_position, mut bytes) = match row.cached_row.take() {
+                Some((position, bytes)) => (Some(position), bytes),
+                None => (None, std::mem::take(&mut spare_buffer)),
+            };
+            let previous_position = rank.checked_sub(1).map(|rank| row.sorted[rank].0);
+            match (cached_position, terms) {
+                _ if kind != ChangeKind::Write || cached_position == Some(position) => {}
+                (Some(cached), Some(terms))
+                    if previous_position <= cached_position && cached < position =>
+                {
+                    Term::iterate(terms)
+                        .for_each(|term| add_to_field(&mut bytes, 0, term.field, term.delta));
+                }
+                _ => {
+                    self.work_bytes +=
+                        row.undo_additions(state, rank, &mut bytes) * WORK_BYTES_PER_CHANGE
+                }
+            }
+            // Versions follow the order of application, so that they ascend and the last one is current.
+            let version = if applied_location == location {
+                version.unwrap_or(record.index)
+            } else {
+                let record = applied_location.read_record(state);
+                record.read_change(applied_location.offset).version.unwrap_or(record.index)
+            };
+            let (Key { group, sort_key }, is_write) = (row.get_key(), kind == ChangeKind::Write);
+            let change = QueuedChange {
+                group,
+                sort_key,
+                kind,
+                version: if is_write { version } else { 0 },
+                transaction_id: record.decode_transaction_id(),
+                row: is_write.then_some(&bytes),
+            };
+            let may_continue = visitor(position, change);
+            if is_write && rank + 1 < row.sorted.len() {
+                row.cached_row = Some((position, bytes));
+            } else {
+                spare_buffer = bytes;
+            }
+            if !may_continue {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    fn insert_change(
+        &mut self,
+        state: &PartitionState,
+        key: Key,
+        position: ChangePosition,
+        location: Location,
+    ) {
+        // Only an edited backup repeats a position.
+        let std::collections::btree_map::Entry::Vacant(entry) = self.changes.entry(position) else {
+            return;
+        };
+        let hash_bytes = |bytes| state.get_store(Space::Rows).hash_group(bytes).to_bits();
+        let hash = KeyHash::from_key((hash_bytes(key.group), hash_bytes(key.sort_key)));
+        let row_key =
+            self.row_keys.find_value(hash, |other| self.rows[other as usize].get_key() == key);
+        let row_key = row_key.unwrap_or_else(|| {
+            let (mut key_bytes, group_length) = (SmallVec::from_slice(key.group), key.group.len());
+            key_bytes.extend_from_slice(key.sort_key);
+            let (sorted, applied, cached_row) = Default::default();
+            let row = RowChanges { key_bytes, group_length, hash, sorted, applied, cached_row };
+            let row_key = self.rows.insert(row) as u32;
+            self.row_keys.insert_value(hash, row_key);
+            row_key
+        });
+        let row = &mut self.rows[*entry.insert(row_key) as usize];
+        let rank = row.find_rank(position);
+        // The insertion shifts the shorter side.
+        self.work_bytes += WORK_BYTES_PER_CHANGE + rank.min(row.sorted.len() - rank);
+        row.sorted.insert(rank, (position, location));
+        row.applied.push_back(location);
+    }
+}
+
+fn prefetch_rows<'a>(state: &PartitionState, keys: impl Iterator<Item = Key<'a>>) {
+    let (rows, mut lookups) = (state.get_store(Space::Rows), Lookups::new());
+    for Key { group, sort_key } in keys {
+        lookups.add_hash(rows, rows.hash_group(group), !sort_key.is_empty());
+    }
+    while lookups.advance_lookups() {}
+}

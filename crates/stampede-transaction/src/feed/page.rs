@@ -1,0 +1,155 @@
+//! Reads the next changes of a feed, up to the partition's resolved timestamp (R27).
+
+use stampede_protocol::feed::{
+    ChangePage, ChangePosition, MAX_CHANGE_PAGE_BYTES, QueuedChange, Receipt,
+};
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::LogIndex;
+use stampede_protocol::operation::split_group;
+use stampede_protocol::time::CommitTimestamp;
+use stampede_state::{Intent, PartitionState};
+use stampede_store::Key;
+
+use super::cursor::FeedCursor;
+use super::index::ChangeIndex;
+use super::queue::{StepLimit, count_change_bytes};
+use super::record::QueuePoint;
+use crate::context::Context;
+
+const PAGE_BYTES: usize = 64 << 10;
+/// Bounds the work for a page of tiny changes. It is that of two of the largest transactions.
+const MAX_PAGE_CHANGE_COUNT: usize = 8192;
+/// The rows of intents that one page inspects. It assumes that the next one is in a table of the feed.
+const MAX_INSPECTED_KEY_COUNT: usize = 1024;
+
+/// The changes of one page.
+#[derive(Default)]
+struct PageChanges {
+    bytes: Vec<u8>,
+    count: usize,
+    last_position: ChangePosition,
+    /// The position and the size of the first resolved change that does not fit.
+    next_change: Option<(ChangePosition, usize)>,
+}
+
+impl PageChanges {
+    /// Returns whether `change` fits. See [`ReadOptions`](stampede_protocol::feed::ReadOptions) for `max_bytes`.
+    fn add_change(
+        &mut self,
+        position: ChangePosition,
+        change: QueuedChange,
+        max_bytes: Option<u32>,
+    ) -> bool {
+        let QueuedChange { group, sort_key, row, .. } = change;
+        let byte_count = count_change_bytes(Key { group, sort_key }, row.map_or(0, <[u8]>::len));
+        let max_length = match max_bytes {
+            Some(bytes) => bytes.min(MAX_CHANGE_PAGE_BYTES) as usize,
+            None if self.count == 0 => usize::MAX,
+            None => PAGE_BYTES,
+        };
+        if self.bytes.len() + byte_count > max_length || self.count == MAX_PAGE_CHANGE_COUNT {
+            self.next_change = Some((position, byte_count));
+            return false;
+        }
+        encode(&mut self.bytes, &(position, change));
+        (self.last_position, self.count) = (position, self.count + 1);
+        true
+    }
+}
+
+impl FeedCursor {
+    /// Returns the encoded [`ChangePage`]. `queue_ends` are those of the feed's tables.
+    pub fn read_page(
+        &mut self,
+        context: &mut Context,
+        queue_ends: &[QueuePoint],
+        max_bytes: Option<u32>,
+    ) -> Vec<u8> {
+        let first_intent = self.find_first_intent(context.primary.get_state());
+        let clock = context.messenger.turn.commit_clock.get_latest();
+        let mut resolved_timestamp = first_intent.map_or(clock, |(_, vote)| vote);
+        let end =
+            ChangePosition::find_last(context.service.feeds.data_loss_index, resolved_timestamp);
+        let (mut changes, mut is_indexed) = (PageChanges::default(), true);
+        if self.points[..] != *queue_ends {
+            let mut index =
+                self.index.take().unwrap_or_else(|| ChangeIndex::new(self.points.clone()).into());
+            is_indexed =
+                index.extend_index(context.primary.get_state(), queue_ends, StepLimit::REQUEST)
+                    && self.skip_dropped_changes(context, &index, end);
+            if is_indexed {
+                changes.bytes.reserve(self.backlog_bytes.min(PAGE_BYTES as u64) as usize);
+                let (state, start) = (context.primary.get_state(), self.acknowledged_position);
+                index.visit_changes(state, start, end, |position, change| {
+                    changes.add_change(position, change, max_bytes)
+                });
+            }
+            context.policies.budget.charge_work(std::mem::take(&mut index.work_bytes));
+            self.index = Some(index);
+        }
+        if !is_indexed {
+            changes.next_change = Some(Default::default());
+        }
+        if let Some((position, _)) = changes.next_change {
+            let timestamp = position.get_timestamp().unwrap_or_default();
+            resolved_timestamp =
+                resolved_timestamp.min(CommitTimestamp(timestamp.0.saturating_sub(1)));
+        }
+        context.close_through(resolved_timestamp);
+        let has_unresolved_change =
+            self.index.as_ref().is_some_and(|index| index.iterate_positions(end).next().is_some());
+        let total_lost_count = context.primary.get_recovery_index().saturating_add(self.lost_count);
+        let page = ChangePage {
+            lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
+            changes: &changes.bytes,
+            receipt: Receipt { position: changes.last_position, total_lost_count },
+            has_more: changes.next_change.is_some(),
+            feed_id: self.incarnation.id,
+            next_change_bytes: changes.next_change.map_or(0, |(_, byte_count)| byte_count as u32),
+            backlog_bytes: self.backlog_bytes,
+            first_intent_index: has_unresolved_change
+                .then_some(0)
+                .or(first_intent.map(|(index, _)| index)),
+            next_index: context.primary.get_next_index(),
+            resolved_timestamp,
+        };
+        let mut bytes = Vec::with_capacity(changes.bytes.len() + size_of::<ChangePage>());
+        encode(&mut bytes, &page);
+        bytes
+    }
+
+    /// Counts the changes up to `end` that sort below a dropped one as lost, because their rows may depend
+    /// on it. Returns whether none is left.
+    fn skip_dropped_changes(
+        &mut self,
+        context: &mut Context,
+        index: &ChangeIndex,
+        end: ChangePosition,
+    ) -> bool {
+        let positions = (index.iterate_positions(self.acknowledged_position))
+            .take_while(|&position| position <= end.min(self.dropped_position));
+        let Some((position, count)) = positions.zip(1..=MAX_PAGE_CHANGE_COUNT as u64).last() else {
+            return true;
+        };
+        (self.acknowledged_position, self.lost_count) =
+            (position, self.lost_count.saturating_add(count));
+        context.statistics.counters.dropped_change_count += count;
+        self.log_state(&mut context.primary);
+        count < MAX_PAGE_CHANGE_COUNT as u64
+    }
+
+    /// Returns the index and the vote of the oldest intent that may write a table of the feed.
+    fn find_first_intent(&self, state: &PartitionState) -> Option<(LogIndex, CommitTimestamp)> {
+        let mut inspected_count = 0;
+        let mut may_be_queued = |key: Key| {
+            inspected_count += 1;
+            inspected_count > MAX_INSPECTED_KEY_COUNT
+                || split_group(key.group).is_some_and(|(table, _)| {
+                    self.definition.tables.iter().any(|name| name.as_bytes() == table)
+                })
+        };
+        let (index, payload) = (state.get_intents().iterate())
+            .find(|(_, payload)| Intent::iterate_written_keys(payload).any(&mut may_be_queued))?;
+        Some((index, Intent::decode(payload)?.header.vote))
+    }
+}
