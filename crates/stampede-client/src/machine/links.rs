@@ -7,6 +7,8 @@
 //! If a link stays suspected while another server still follows that server as a primary, only the
 //! path has failed. A second, *proxied* link then connects through the other server, and takes the
 //! requests until the direct one answers again. Several proxies may be tried at once, and one is kept.
+//!
+//! A link to a seed address stays open only until the server that answers there has a link of its own.
 
 mod server_clock;
 
@@ -104,6 +106,8 @@ enum State {
 struct Link {
     /// `None` for a seed address.
     server: Option<ServerId>,
+    /// On a link to a seed address, the server that has answered the last connection.
+    seed_server: Option<ServerId>,
     /// The address of the server, or of its proxy.
     address: String,
     /// On a direct link, the proxied links to the same server, at most one for each proxy.
@@ -297,6 +301,9 @@ impl Links {
 
     #[cold]
     fn try_connect(&mut self, index: LinkIndex, now: Timestamp) {
+        if self.is_redundant_seed(index) {
+            return;
+        }
         self.connecting_links.retain(|&index| {
             let link = &self.links[index as usize];
             link.state == State::Connecting && !link.is_suspected
@@ -315,8 +322,32 @@ impl Links {
         link.ping_sent_at = None;
         self.connecting_links.push(index);
         self.pacer.clear_pings(index);
-        self.commands.push(Command::Connect(ConnectionId { link: index, serial: link.serial }));
         self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
+        self.close_redundant_seeds();
+        self.commands.push(Command::Connect(self.get_connection(index)));
+    }
+
+    /// Records that `server` has answered at the seed address of the link `index`.
+    pub fn set_seed_server(&mut self, index: LinkIndex, server: ServerId) {
+        self.links[index as usize].seed_server = Some(server);
+    }
+
+    fn is_redundant_seed(&self, index: LinkIndex) -> bool {
+        let is_open = |link: &Link| link.state != State::Closed && !link.is_suspected;
+        let server = self.links[index as usize].seed_server;
+        server.is_some() && self.links.iter().any(|link| link.server == server && is_open(link))
+    }
+
+    /// Closes the seed links that await no input and whose servers have another open link.
+    fn close_redundant_seeds(&mut self) {
+        let seed_count = self.links.partition_point(|link| link.server.is_none());
+        for index in 0..seed_count as LinkIndex {
+            let link = &self.links[index as usize];
+            let is_idle = !link.is_expecting_input() && !link.has_partial_frame;
+            if link.state == State::Connected && is_idle && self.is_redundant_seed(index) {
+                self.close_link(index);
+            }
+        }
     }
 
     /// Returns the request window that keeps a new transaction from the link `index`, if any.
@@ -559,7 +590,7 @@ impl Links {
         let link = &mut self.links[index as usize];
         let delay =
             compute_exponential_delay(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY, link.failure_count);
-        link.reconnect_at = now + delay;
+        (link.reconnect_at, link.seed_server) = (now + delay, None);
         link.failure_count = link.failure_count.saturating_add(1);
         link.mark_suspected(now);
         let message = format!("connection to {} failed: {}", link.address, error.message);
@@ -632,6 +663,7 @@ impl Links {
         }
         self.next_check_at = Timestamp::NEVER;
         self.stalled_count = 0;
+        self.close_redundant_seeds();
         for index in 0..self.get_link_count() {
             let link = &self.links[index as usize];
             let is_replaced = link.direct.is_some_and(|direct| {

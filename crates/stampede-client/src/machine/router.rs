@@ -428,6 +428,7 @@ impl Router {
                 self.cluster = self.cluster.or(actual_cluster);
                 self.links.handle_connected(link, now);
                 if link < self.seed_count {
+                    self.links.set_seed_server(link, identity.info.id);
                     self.links.send_control(link, PartitionId::NONE, RequestBody::GetRouting, now);
                 }
                 self.generation_search = Search::default();

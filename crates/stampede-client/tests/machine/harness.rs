@@ -72,7 +72,7 @@ pub struct Harness {
     pub new_addresses: BTreeMap<ServerId, String>,
     /// The cluster that each server reports in its handshake.
     pub clusters: BTreeMap<u32, ClusterId>,
-    connections: BTreeMap<ConnectionId, u32>,
+    pub connections: BTreeMap<ConnectionId, u32>,
     pub requests: VecDeque<Received>,
 }
 

@@ -80,3 +80,23 @@ fn named_client_fails_without_waiting_if_every_seed_has_another_name() {
     assert_eq!(harness.take_error_code(), ErrorCode::ClusterChanged);
     assert!(harness.now - start < Duration::from_millis(100));
 }
+
+#[test]
+fn client_has_one_connection_to_each_server() {
+    let mut harness = create_harness(&[1, 2, 3]);
+    let mut request = harness.execute(&create_write());
+    for next_primary in [2, 3, 1] {
+        let connections = harness.connections.values();
+        assert_eq!(connections.filter(|&&server| server == request.server).count(), 1);
+        // A long search for the primary also asks the seeds.
+        harness.route.primary = None;
+        harness.notify_role_loss(&request);
+        harness.run_for(Duration::from_millis(1400));
+        harness.requests.clear();
+        harness.elect_primary(next_primary);
+        request = harness.take_request();
+    }
+    let mut servers = Vec::from_iter(harness.connections.into_values());
+    servers.sort_unstable();
+    assert_eq!(servers, [1, 2, 3]);
+}
