@@ -354,7 +354,7 @@ impl Client {
     /// Collects a report from every server that answers, without the planner.
     pub async fn collect_snapshot(&self) -> Result<ClusterSnapshot, Error> {
         let listed = match self.call(Target::AnyServer, &RequestBody::GetRouting).await?.decode() {
-            ResponseBody::Routing(table, _) => table.servers,
+            ResponseBody::Routing(table, ..) => table.servers,
             body => return Err(create_transport_error(format!("unexpected response {body:?}"))),
         };
         // The client's own table keeps the servers that an operator has removed.

@@ -1,5 +1,7 @@
 //! The messages between a client and a server.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{PlannerRequest, PlannerResponse, ServerRequest, ServerResponse};
@@ -9,7 +11,7 @@ use crate::encoding::read_varint;
 use crate::error::Error;
 use crate::forwarding::ResponseKey;
 use crate::frame::Frame;
-use crate::id::{ClientGeneration, LogPosition, PartitionId};
+use crate::id::{ClientGeneration, LogPosition, PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
 use crate::recovery::{ReplicaRequest, ReplicaStatus, RestoreRequest};
 use crate::routing::{Route, RoutingTable};
@@ -119,7 +121,13 @@ pub enum ResponseBody<'a> {
     /// The server's cached client generation, or `None` if it has not learned one yet.
     Pong(Option<ClientGeneration>),
     /// The server's cached routing table and client generation.
-    Routing(RoutingTable, Option<ClientGeneration>),
+    ///
+    /// The last field has the `ip:port` of the server's last connection to each peer that advertises a host name.
+    Routing(
+        RoutingTable,
+        Option<ClientGeneration>,
+        #[serde(deserialize_with = "crate::frame::read_trailing_field")] BTreeMap<ServerId, String>,
+    ),
     /// The answer to a [`ServerRequest`].
     Server(ServerResponse),
     /// The answer to a [`PlannerRequest`].

@@ -1,5 +1,6 @@
 //! What the threads of a server share. Only the queue of the log is locked in every turn.
 
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
@@ -162,7 +163,7 @@ impl ServerState {
     }
 
     /// Passes a connection to the worker `worker_index`, or else to the one with fewest clients.
-    pub fn assign_connection(&self, worker_index: Option<u16>, stream: Stream, remote: Remote) {
+    pub fn assign_connection(&self, worker_index: Option<u16>, mut stream: Stream, remote: Remote) {
         let get_client_count = |worker: &&WorkerHandle| worker.client_count.load(Ordering::Relaxed);
         let worker = match worker_index {
             Some(index) => &self.workers[usize::from(index)],
@@ -170,6 +171,13 @@ impl ServerState {
         };
         if let Remote::Peer { identity: ServerIdentity { info, .. }, .. } = &remote {
             self.lock_peer_addresses().insert(info.id, info.address.clone());
+            if info.address.parse::<SocketAddr>().is_err()
+                && let Some(Ok(port)) = info.address.rsplit(':').next().map(str::parse)
+                && let Ok(remote) = stream.get_socket().peer_addr()
+            {
+                let address = SocketAddr::new(remote.ip().to_canonical(), port);
+                self.broadcast_message(|| Message::PeerSocketAddress(info.id, address));
+            }
         } else {
             worker.client_count.fetch_add(1, Ordering::Relaxed);
         }

@@ -4,6 +4,7 @@
 //! is a path between any two primaries: through a responsive peer of the sender, and through the
 //! backups of the receiver. See `journal/partial-partitions.md`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stampede_base::Turn;
@@ -29,6 +30,8 @@ pub struct ClusterView {
     pub expected_cluster_name: Option<ClusterName>,
     /// The cache of routes and addresses.
     pub routing: RoutingTable,
+    /// For each peer that advertises a host name, the `ip:port` at which it was last seen.
+    pub peer_socket_addresses: BTreeMap<ServerId, String>,
     /// The newest known client generation.
     pub client_generation: Option<ClientGeneration>,
     /// The host's wall clock. It only measures the age of the cluster, which includes downtime.
@@ -53,6 +56,7 @@ impl ClusterView {
             cluster_version: ClusterVersion::FIRST,
             client_generation: None,
             expected_cluster_name: None,
+            peer_socket_addresses: BTreeMap::new(),
             read_unix_time: None,
             voting_resumes_at: Timestamp::default(),
             has_format_3_segments: false,

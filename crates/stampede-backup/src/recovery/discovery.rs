@@ -143,7 +143,7 @@ async fn fetch_table(
             _ if connection.get_identity().cluster.is_none() => {
                 Err(create_unavailable_error(format!("{address} has not joined a cluster")))
             }
-            ResponseBody::Routing(table, _) if !table.routes.is_empty() => Ok((connection, table)),
+            ResponseBody::Routing(table, ..) if !table.routes.is_empty() => Ok((connection, table)),
             body => Err(create_response_error(&body)),
         }
     };

@@ -263,7 +263,10 @@ impl<T> ClientMachine<T> {
             !links.is_closed(link) || links.get_connection(link) == *earlier_connection
         });
         if !probe.pending_links.is_empty() {
-            probe.pending_links.keys().for_each(|&link| _ = links.acquire_link(link, now));
+            for &link in probe.pending_links.keys() {
+                links.prefer_advertised_address(link);
+                links.acquire_link(link, now);
+            }
             self.cluster_change.phase = Phase::Probing(probe);
             return;
         }

@@ -110,6 +110,10 @@ struct Link {
     seed_server: Option<ServerId>,
     /// The address of the server, or of its proxy.
     address: String,
+    /// The `ip:port` at which another server has seen this one. A cache may still resolve `address` to
+    /// an earlier one, so failed attempts alternate between the two.
+    reported_address: Option<String>,
+    uses_reported_address: bool,
     /// On a direct link, the proxied links to the same server, at most one for each proxy.
     proxied: Vec<LinkIndex>,
     /// On a proxied link, the direct link to its proxy.
@@ -147,6 +151,13 @@ struct Link {
 }
 
 impl Link {
+    fn get_address(&self) -> &str {
+        self.reported_address
+            .as_ref()
+            .filter(|_| self.uses_reported_address)
+            .unwrap_or(&self.address)
+    }
+
     fn mark_suspected(&mut self, now: Timestamp) {
         if !std::mem::replace(&mut self.is_suspected, true) {
             self.suspected_since = self.pong_awaited_since.unwrap_or(now);
@@ -241,6 +252,24 @@ impl Links {
         address.clone_into(&mut self.links[index as usize].address);
     }
 
+    /// Sets [`Link::reported_address`]. If it is new and the server is unreachable, tries it at once.
+    pub fn set_reported_address(&mut self, index: LinkIndex, address: String, now: Timestamp) {
+        let link = &mut self.links[index as usize];
+        if link.reported_address.replace(address) != link.reported_address
+            && link.is_suspected
+            && link.state != State::Connected
+        {
+            (link.uses_reported_address, link.reconnect_at) = (true, now);
+            self.close_link(index);
+        }
+    }
+
+    /// Makes the next attempt of a closed link use the advertised address.
+    pub fn prefer_advertised_address(&mut self, index: LinkIndex) {
+        let link = &mut self.links[index as usize];
+        link.uses_reported_address &= link.state != State::Closed;
+    }
+
     pub fn get_link_count(&self) -> LinkIndex {
         self.links.len() as LinkIndex
     }
@@ -249,8 +278,9 @@ impl Links {
         self.links[index as usize].server
     }
 
+    /// Returns the address of the current connection, or else of the next attempt.
     pub fn get_address(&self, index: LinkIndex) -> &str {
-        &self.links[index as usize].address
+        self.links[index as usize].get_address()
     }
 
     /// Returns why the last connection failed, unless a later one succeeded.
@@ -593,7 +623,8 @@ impl Links {
         (link.reconnect_at, link.seed_server) = (now + delay, None);
         link.failure_count = link.failure_count.saturating_add(1);
         link.mark_suspected(now);
-        let message = format!("connection to {} failed: {}", link.address, error.message);
+        let message = format!("connection to {} failed: {}", link.get_address(), error.message);
+        link.uses_reported_address = !link.uses_reported_address && link.reported_address.is_some();
         link.last_error = Some(Error::new(error.code, message));
         let link = &self.links[index as usize];
         if error.code == ErrorCode::Unauthenticated
@@ -726,7 +757,7 @@ impl Links {
                     Link { direct: Some(_), server: Some(server), address, .. } => {
                         Output::ConnectProxy(id, address, *server)
                     }
-                    link => Output::Connect(id, &link.address),
+                    link => Output::Connect(id, link.get_address()),
                 },
                 Command::Close(id) => Output::Close(id),
             });

@@ -464,6 +464,19 @@ impl Router {
         }
     }
 
+    /// Records the `ip:port` at which a server has seen each of its peers.
+    pub fn handle_socket_addresses(
+        &mut self,
+        addresses: BTreeMap<ServerId, String>,
+        now: Timestamp,
+    ) {
+        for (server, address) in addresses {
+            if let Some(&link) = self.server_links.get(&server) {
+                self.links.set_reported_address(link, address, now);
+            }
+        }
+    }
+
     /// Handles the answer of the server on `link` to a probe.
     pub fn handle_probe_answer(
         &mut self,

@@ -70,6 +70,8 @@ pub struct Harness {
     pub handshake_errors: BTreeMap<u32, ErrorCode>,
     /// The addresses that the routing table has in place of the original ones.
     pub new_addresses: BTreeMap<ServerId, String>,
+    /// The addresses at which the servers report each other. Their advertised ones are then silent.
+    pub socket_addresses: BTreeMap<ServerId, String>,
     /// The cluster that each server reports in its handshake.
     pub clusters: BTreeMap<u32, ClusterId>,
     pub connections: BTreeMap<ConnectionId, u32>,
@@ -117,6 +119,7 @@ impl Harness {
             dead_servers: BTreeSet::new(),
             handshake_errors: BTreeMap::new(),
             new_addresses: BTreeMap::new(),
+            socket_addresses: BTreeMap::new(),
             clusters: BTreeMap::new(),
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
@@ -147,6 +150,9 @@ impl Harness {
             self.machine.finish_turn();
             let (mut connects, mut sends) = (Vec::new(), Vec::new());
             self.machine.drain_output(|output| match output {
+                Output::Connect(_, address)
+                    if self.socket_addresses.keys().any(|server| server.to_string() == address) => {
+                }
                 Output::Connect(id, address) => connects.push((id, address.parse().unwrap())),
                 // A proxy answers only to refuse the handshake.
                 Output::ConnectProxy(id, address, _) => {
@@ -218,7 +224,11 @@ impl Harness {
                         servers.get_mut(id).unwrap().address.clone_from(address);
                     }
                     let routes = vec![self.route.clone(); self.partition_count + 1];
-                    ResponseBody::Routing(RoutingTable { servers, routes }, generation)
+                    ResponseBody::Routing(
+                        RoutingTable { servers, routes },
+                        generation,
+                        self.socket_addresses.clone(),
+                    )
                 }
                 _ => {
                     self.requests.push_back(Received {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use stampede_client::{ClusterName, ErrorCode, Settings};
-use stampede_protocol::id::ClusterId;
+use stampede_protocol::client::ResponseBody;
+use stampede_protocol::id::{ClusterId, ServerId};
 
 use crate::harness::{Harness, create_write};
 
@@ -99,4 +100,27 @@ fn client_has_one_connection_to_each_server() {
     let mut servers = Vec::from_iter(harness.connections.into_values());
     servers.sort_unstable();
     assert_eq!(servers, [1, 2, 3]);
+}
+
+#[test]
+fn client_follows_servers_whose_names_still_resolve_to_their_former_addresses() {
+    let mut harness = create_harness(&[1, 2, 3]);
+    let request = harness.execute(&create_write());
+    harness.commit(&request, &[]);
+    harness.take_outcome().unwrap();
+    for server in [3, 2, 1] {
+        // The leading zero makes it another address of the same server.
+        harness.socket_addresses.insert(ServerId(server), format!("0{server}"));
+        harness.reset_connections(server);
+        harness.elect_primary(server);
+        let mut request = harness.execute(&create_write());
+        if request.server != server {
+            harness.respond(&request, ResponseBody::Redirect(harness.route.clone()));
+            request = harness.take_request();
+        }
+        assert_eq!(request.server, server);
+        harness.commit(&request, &[]);
+        harness.take_outcome().unwrap();
+        harness.run_for(Duration::from_secs(3));
+    }
 }

@@ -362,6 +362,7 @@ impl Worker {
                 return Ok(Some(ResponseBody::Routing(
                     environment.view.routing.clone(),
                     generation,
+                    environment.view.peer_socket_addresses.clone(),
                 )));
             }
             RequestBody::GetTokens => return Ok(Some(self.collect_tokens(client, frame))),

@@ -93,6 +93,9 @@ impl WorkerIo {
                     let (stream, remote) = *connection;
                     self.network.add_connection(core, stream, remote, self.now);
                 }
+                Message::PeerSocketAddress(server, address) => {
+                    core.set_peer_socket_address(server, address.to_string());
+                }
                 Message::DialFailed(server) => {
                     self.network.handle_dial_failure(core, server);
                 }

@@ -49,6 +49,8 @@ pub(crate) enum Message {
     Synced(SyncReport),
     Connected(Box<(Stream, Remote)>),
     DialFailed(ServerId),
+    /// A peer that advertises a host name has connected, and probably listens at this address.
+    PeerSocketAddress(ServerId, std::net::SocketAddr),
     /// If the worker has a connection to this peer, it requests the callback with this id, and sends
     /// a receipt.
     RequestCallback(ServerId, u64, mpsc::Sender<()>),

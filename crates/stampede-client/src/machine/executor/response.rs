@@ -70,8 +70,9 @@ impl<C> Executor<C> {
                 self.router.handle_generation(generation, self.now);
             }
             ResponseBody::Clock(time) => self.router.links.handle_clock(link, time, self.now),
-            ResponseBody::Routing(table, generation) => {
+            ResponseBody::Routing(table, generation, socket_addresses) => {
                 self.router.handle_table(table);
+                self.router.handle_socket_addresses(socket_addresses, self.now);
                 self.router.handle_generation(generation, self.now);
             }
             ResponseBody::Redirect(route) => {
@@ -133,7 +134,7 @@ impl<C> Executor<C> {
                 self.handle_refusal(slot, error);
             }
             (Kind::Call(target), body) if !is_redirect_from(target, &body) => {
-                if let ResponseBody::Routing(table, _) = body {
+                if let ResponseBody::Routing(table, ..) = body {
                     self.router.handle_table(table);
                 }
                 self.complete_request(slot, Answer::Success(frame.bytes.to_vec()));

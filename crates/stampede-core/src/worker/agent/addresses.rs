@@ -92,3 +92,10 @@ pub(super) fn adopt_addresses(servers: Vec<ServerInfo>, environment: &mut Enviro
         }
     }
 }
+
+impl crate::Worker {
+    /// Records the `ip:port` of a peer, for clients whose name service still has an earlier one.
+    pub fn set_peer_socket_address(&mut self, server: ServerId, address: String) {
+        self.environment.view.peer_socket_addresses.insert(server, address);
+    }
+}

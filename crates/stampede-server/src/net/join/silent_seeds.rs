@@ -56,7 +56,7 @@ async fn fetch_server_addresses(
     let options = create_client_options(seed.to_owned(), state.credentials.as_deref());
     let mut connection = Connection::connect(seed, &options).await?;
     match connection.call(PartitionId::NONE, RequestBody::GetRouting).await?.decode() {
-        ResponseBody::Routing(table, _) => {
+        ResponseBody::Routing(table, ..) => {
             Ok(table.servers.into_values().map(|info| info.address).collect())
         }
         body => Err(Error::new(ErrorCode::Unavailable, format!("unexpected response {body:?}"))),

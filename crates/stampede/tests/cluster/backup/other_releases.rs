@@ -29,7 +29,9 @@ async fn serve_connection(
             let Request { request_id, body } = decode(&bytes).unwrap();
             let generation = Some(ClientGeneration(1));
             let body = match body {
-                RequestBody::GetRouting => ResponseBody::Routing(routing.clone(), generation),
+                RequestBody::GetRouting => {
+                    ResponseBody::Routing(routing.clone(), generation, Default::default())
+                }
                 RequestBody::Ping => ResponseBody::Pong(generation),
                 _ => ResponseBody::Refused(Error::new(ErrorCode::InvalidRequest, "malformed")),
             };

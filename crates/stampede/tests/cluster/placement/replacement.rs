@@ -95,7 +95,7 @@ async fn status_without_a_planner_omits_a_removed_server() {
         let options = ClientOptions::new([address]);
         let mut connection = Connection::connect(address, &options).await.unwrap();
         let response = connection.call(PartitionId::NONE, RequestBody::GetRouting).await.unwrap();
-        matches!(response.decode(), ResponseBody::Routing(table, _) if table.servers.len() == 3)
+        matches!(response.decode(), ResponseBody::Routing(table, ..) if table.servers.len() == 3)
     })
     .await;
     [1, 2].into_iter().for_each(|index| cluster.kill_server(index));
