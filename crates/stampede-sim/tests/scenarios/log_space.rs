@@ -163,7 +163,8 @@ fn copy_without_disk_space_pauses_between_its_fetches() {
         file_system_bytes: 4 * SEGMENT_BYTES,
         ..create_options()
     });
-    simulation.load_rows(HOME, 64, ROW_BYTES as usize);
+    // The image takes five segments. One of exactly four sometimes fits, and then no fetch fails.
+    simulation.load_rows(HOME, 80, ROW_BYTES as usize);
     simulation.kill_server(ServerId(3));
     simulation.damage_disk(ServerId(3), DiskDamage::Erase);
     simulation.start_server(ServerId(3));
