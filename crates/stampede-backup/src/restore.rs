@@ -18,7 +18,9 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::recovery::{ReplicaStatus, RestorePart, RestoreRequest};
+use stampede_protocol::recovery::{
+    ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
+};
 use stampede_protocol::transaction::TransactionRequest;
 
 use self::capacity::check_capacity;
@@ -28,7 +30,7 @@ use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
     fetch_client_generation, inspect_replica, query_primary, wait_for_generation,
 };
-use crate::versions::fetch_median_time;
+use crate::versions::{compute_version_clock_offset, fetch_median_time};
 use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
@@ -282,7 +284,9 @@ fn encode_image(
     unix_time: Duration,
 ) -> Image {
     let backup_time = Duration::from_millis(info.created_unix_ms);
-    let index = choose_first_index(cut.index, backup_time, unix_time, &mut rand::rng());
+    let source_offset = decode(snapshot.get_metadata(VERSION_CLOCK_GROUP)).unwrap_or_default();
+    let index =
+        choose_first_index(cut.index, source_offset, backup_time, unix_time, &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
     let mut add_record = |record: VersionedMutation| {
         let record_offset = part.len();
@@ -291,19 +295,20 @@ fn encode_image(
             parts.push(part.drain(..record_offset).collect());
         }
     };
-    let (space, group) = (Space::Metadata, SOURCE_CLUSTERS_GROUP);
-    let (mut sources, mut value) = (Vec::new(), Vec::new());
-    for record in snapshot.iterate_records() {
-        if (record.mutation.space, record.mutation.group) == (space, group) {
-            sources = decode(record.mutation.value.unwrap_or_default()).unwrap_or_default();
-        } else {
-            add_record(record);
-        }
-    }
+    let mut sources: Vec<_> =
+        decode(snapshot.get_metadata(SOURCE_CLUSTERS_GROUP)).unwrap_or_default();
     sources.push(info.cluster.id);
-    encode(&mut value, &sources);
-    let mutation = Mutation { space, group, sort_key: &[], value: Some(&value) };
-    add_record(VersionedMutation { version: index, mutation });
+    let (space, groups) = (Space::Metadata, [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP]);
+    let mut values = [Vec::new(), Vec::new()];
+    encode(&mut values[0], &sources);
+    encode(&mut values[1], &compute_version_clock_offset(index, unix_time));
+    (snapshot.iterate_records())
+        .filter(|record| record.mutation.space != space || !groups.contains(&record.mutation.group))
+        .for_each(&mut add_record);
+    for (group, value) in groups.into_iter().zip(&values) {
+        let mutation = Mutation { space, group, sort_key: &[], value: Some(value) };
+        add_record(VersionedMutation { version: index, mutation });
+    }
     parts.push(part);
     Image { position: LogPosition { index, ..cut }, parts, row_count: snapshot.get_row_count() }
 }

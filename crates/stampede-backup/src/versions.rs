@@ -3,7 +3,12 @@
 //! A client may still hold a version that a lost commit wrote, so no later write may get it. No
 //! surviving copy knows how far the lost log went, nor how often a backup was restored elsewhere.
 //! So each command skips more indexes than the lost log can have used, including the skips of the
-//! lesser commands in it. See `journal/versions-from-the-wall-clock.md`.
+//! lesser commands in it.
+//!
+//! A later restore of the same backup cannot know of those skips. So a restore starts a *version clock*,
+//! which gains one index per microsecond, and a recovery of a restored partition skips only up to it. The
+//! log stays below that clock, and every later restore starts above it (R38).
+//! See `journal/versions-from-the-wall-clock.md`.
 
 mod clock;
 
@@ -11,6 +16,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::recovery::ForcedQuorum;
 
@@ -19,7 +25,7 @@ pub(crate) use self::clock::fetch_median_time;
 /// Trusted disks lose entries only if one was rolled back. At 100,000 a second, this is 12 hours.
 const TRUSTED_SKIPPED_COUNT: Range<u64> = 1 << 32..1 << 33;
 /// The entries of 63 days, or 64 recoveries from trusted disks.
-const LOSSY_SKIPPED_COUNT: u64 = stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
+const LOSSY_SKIPPED_COUNT: u64 = 1 << 39;
 /// The entries of 2.8 years, or seven lossy recoveries. Through a chain of 400 restores, versions stay
 /// below 2^53, so that every JSON parser reads them exactly.
 const RESTORE_SKIPPED_COUNT: u64 = 1 << 43;
@@ -35,19 +41,40 @@ const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
 /// Returns the first index after a recovery by `quorum`, whose highest known index is `known_index`.
 pub(crate) fn choose_recovery_index(
     known_index: LogIndex,
+    version_clock_offset: Option<u64>,
     quorum: &ForcedQuorum,
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    if matches!(quorum, ForcedQuorum::NewLineage { .. }) {
+    let clock_index = version_clock_offset.map(|offset| read_version_clock(offset, unix_time));
+    let is_lossy = matches!(quorum, ForcedQuorum::NewLineage { .. });
+    let min_index = known_index.saturating_add(if is_lossy { MIN_DATA_LOSS_INDEX_GAP } else { 1 });
+    // A log that is ahead of its version clock shows that `unix_time` or an earlier time is wrong.
+    if let Some(index) = clock_index.filter(|&index| index >= min_index) {
+        return index.saturating_add(rng.random_range(0..MAX_CLOCK_JITTER_US));
+    }
+    if is_lossy {
         return skip_indexes(known_index, LOSSY_SKIPPED_COUNT, unix_time, rng);
     }
     known_index.saturating_add(rng.random_range(TRUSTED_SKIPPED_COUNT))
 }
 
+/// Returns the time from `unix_time` until the version clock allows a lossy recovery. It is at most a few
+/// seconds, and zero unless a restore or a recovery was that recent.
+pub(crate) fn compute_lossy_recovery_delay(
+    known_index: LogIndex,
+    version_clock_offset: u64,
+    unix_time: Duration,
+) -> Duration {
+    let gap = read_version_clock(version_clock_offset, unix_time).saturating_sub(known_index);
+    Duration::from_micros((MIN_DATA_LOSS_INDEX_GAP + MAX_CLOCK_JITTER_US).saturating_sub(gap))
+}
+
 /// Returns the first index after the restore of a log that ended at `known_index` at `backup_time`.
+/// `version_clock_offset` is that of the source, or 0 if it was never restored.
 pub fn choose_first_index(
     known_index: LogIndex,
+    version_clock_offset: u64,
     backup_time: Duration,
     unix_time: Duration,
     rng: &mut impl Rng,
@@ -57,7 +84,18 @@ pub fn choose_first_index(
         to_clock_us(unix_time + MAX_BACKUP_CLOCK_SKEW).wrapping_sub(to_clock_us(backup_time));
     let base_index = known_index.saturating_add(age_us % MAX_BACKUP_AGE_US);
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
-    base_index.max(to_clock_us(unix_time)).saturating_add(skipped_count)
+    base_index
+        .max(read_version_clock(version_clock_offset, unix_time))
+        .saturating_add(skipped_count)
+}
+
+/// Returns the offset of the version clock that shows `first_index` at `unix_time`.
+pub(crate) fn compute_version_clock_offset(first_index: LogIndex, unix_time: Duration) -> u64 {
+    first_index.saturating_sub(to_clock_us(unix_time))
+}
+
+fn read_version_clock(offset: u64, unix_time: Duration) -> LogIndex {
+    offset.saturating_add(to_clock_us(unix_time))
 }
 
 fn to_clock_us(unix_time: Duration) -> u64 {
@@ -82,6 +120,7 @@ fn skip_indexes(
 mod tests {
     use rand::SeedableRng;
     use rand::rngs::SmallRng;
+    use rand::seq::IndexedRandom;
 
     use super::*;
 
@@ -90,7 +129,61 @@ mod tests {
 
     fn choose_at(known_index: LogIndex, clock_us: u64) -> LogIndex {
         let rng = &mut SmallRng::seed_from_u64(clock_us);
-        choose_first_index(known_index, BACKUP_TIME, Duration::from_micros(clock_us), rng)
+        choose_first_index(known_index, 0, BACKUP_TIME, Duration::from_micros(clock_us), rng)
+    }
+
+    fn list_quorums() -> [ForcedQuorum; 2] {
+        let (lineage, voters, superseded_recoveries) = Default::default();
+        [
+            ForcedQuorum::TrustedDisks(Default::default()),
+            ForcedQuorum::NewLineage { lineage, voters, superseded_recoveries },
+        ]
+    }
+
+    /// Each step restores any earlier backup, or recovers the last cluster from any of its earlier states.
+    #[test]
+    fn versions_rise_through_any_sequence_of_restores_and_recoveries() {
+        for seed in 0..200 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let (mut now, mut last_index, mut offset) = (BACKUP_TIME, 50, 0);
+            let (mut backups, mut known_indexes) = (vec![(last_index, offset, now)], Vec::new());
+            for step in 0..20 {
+                let first_index = if step == 0 || rng.random() {
+                    let &(index, source_offset, backup_time) = backups.choose(rng).unwrap();
+                    let first_index =
+                        choose_first_index(index, source_offset, backup_time, now, rng);
+                    offset = compute_version_clock_offset(first_index, now);
+                    // A restore knows nothing of the descendants of a later backup.
+                    backups.retain(|backup| backup.2 == backup_time);
+                    known_indexes.clear();
+                    first_index
+                } else {
+                    let known_index = *known_indexes.choose(rng).unwrap();
+                    let quorum = &list_quorums()[rng.random_range(0..2)];
+                    if matches!(quorum, ForcedQuorum::NewLineage { .. }) {
+                        now += compute_lossy_recovery_delay(known_index, offset, now);
+                    }
+                    choose_recovery_index(known_index, Some(offset), quorum, now, rng)
+                };
+                assert!(first_index > last_index, "seed {seed}, step {step}");
+                let uptime_s = 1 << rng.random_range(0..24);
+                last_index = first_index + rng.random_range(0..uptime_s * 1_000_000);
+                now += Duration::from_secs(uptime_s + 1);
+                known_indexes.extend([first_index, last_index]);
+                backups.push((last_index, offset, now));
+            }
+        }
+    }
+
+    #[test]
+    fn recovery_skips_a_fixed_count_if_the_log_is_ahead_of_its_version_clock() {
+        let (known_index, rng) = (choose_at(50, NOW_US), &mut SmallRng::seed_from_u64(1));
+        let offset = Some(compute_version_clock_offset(known_index, BACKUP_TIME));
+        for quorum in list_quorums() {
+            let unix_time = BACKUP_TIME - Duration::from_secs(3600);
+            let index = choose_recovery_index(known_index, offset, &quorum, unix_time, rng);
+            assert!(index >= known_index + TRUSTED_SKIPPED_COUNT.start);
+        }
     }
 
     #[test]
@@ -118,7 +211,7 @@ mod tests {
         for backup_time in [Duration::ZERO, BACKUP_TIME + 2 * MAX_BACKUP_CLOCK_SKEW] {
             let [first_index, second_index] = [0, 1].map(|seconds| {
                 let unix_time = BACKUP_TIME + Duration::from_secs(seconds);
-                choose_first_index(known_index, backup_time, unix_time, rng)
+                choose_first_index(known_index, 0, backup_time, unix_time, rng)
             });
             assert!(second_index > first_index + 700_000, "backup_time {backup_time:?}");
         }
@@ -139,7 +232,8 @@ mod tests {
         let (now, rng) = (Duration::from_micros(NOW_US), &mut SmallRng::seed_from_u64(1));
         let source_index = skip_indexes(50, LOSSY_SKIPPED_COUNT, now, rng);
         assert!(
-            choose_first_index(50, now, now - Duration::from_secs(80 * 86_400), rng) > source_index
+            choose_first_index(50, 0, now, now - Duration::from_secs(80 * 86_400), rng)
+                > source_index
         );
     }
 }

@@ -18,8 +18,9 @@ pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
 /// The highest effective [`ReadOptions::max_bytes`], which every change fits.
 pub const MAX_CHANGE_PAGE_BYTES: u32 = MAX_ROW_BYTES as u32 + (64 << 10);
 
-/// A restore or a lossy recovery skips at least this many log indexes, and any other recovery far fewer.
-pub const MIN_DATA_LOSS_INDEX_GAP: u64 = 1 << 39;
+/// A restore or a lossy recovery skips at least this many log indexes, so that each [`ChangePosition`]
+/// after it is above those before.
+pub const MIN_DATA_LOSS_INDEX_GAP: u64 = 1 << ChangePosition::DATA_LOSS_INDEX_SHIFT;
 
 /// A random number that distinguishes a feed from others that have had its name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,9 @@ use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::membership::{Configuration, Member};
 
+/// The group of the metadata record in which a restore stores [`ReplicaStatus::version_clock_offset`].
+pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
+
 /// A request to one replica. Each is answered with the resulting [`ReplicaStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaRequest {
@@ -128,4 +131,7 @@ pub struct ReplicaStatus {
     /// The wall clock of the server, if it reports one.
     #[serde(deserialize_with = "read_trailing_field")]
     pub unix_time: Option<Duration>,
+    /// The first log index of the last restore, minus its Unix time in microseconds.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub version_clock_offset: Option<u64>,
 }

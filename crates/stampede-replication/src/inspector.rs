@@ -7,7 +7,7 @@ use stampede_protocol::recovery::ReplicaStatus;
 use stampede_protocol::routing::Route;
 
 use crate::primary::Primary;
-use crate::restore::get_restore_stream_id;
+use crate::restore::{get_restore_stream_id, get_version_clock_offset};
 use crate::{PrimaryReport, Replica, View};
 
 /// The queries about a replica whose answers depend on the time and on which peers are responsive.
@@ -85,6 +85,7 @@ impl<'a> ReplicaInspector<'a> {
             },
             byte_count: copy.state.get_byte_count(),
             restore_stream_id: get_restore_stream_id(&copy.state),
+            version_clock_offset: get_version_clock_offset(&copy.state),
             recovery_history: copy.read_recovery_history(),
             unix_time: self.view.cluster.read_unix_time.map(|read_time| read_time()),
         }

@@ -63,6 +63,8 @@ pub use self::primary::{
 };
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;
-pub use self::restore::{apply_restore_request, get_restore_index, get_restore_stream_id};
+pub use self::restore::{
+    apply_restore_request, get_data_loss_index, get_restore_index, get_restore_stream_id,
+};
 pub use self::shared::disk::DiskWriter;
 pub use self::shared::{BatchSender, SentPart, SharedResources};

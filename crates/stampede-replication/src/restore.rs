@@ -7,9 +7,10 @@
 //! that is elected without it abandons it. Unlike an entry, it can only be undone by another image.
 
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::recovery::{RestorePart, RestoreRequest};
+use stampede_protocol::recovery::{RestorePart, RestoreRequest, VERSION_CLOCK_GROUP};
 use stampede_protocol::replication::ElectionKind;
 use stampede_state::PartitionState;
 use stampede_store::Key;
@@ -17,6 +18,9 @@ use stampede_store::Key;
 use crate::election::{Candidate, MAX_FIRST_INDEX, Purpose};
 use crate::local_copy::RESTORE_GROUP;
 use crate::{Context, Replica};
+
+/// The group of the metadata record that the barrier of a lossy recovery writes. Only its version is read.
+pub(crate) const DATA_LOSS_GROUP: &[u8] = b"data loss";
 
 /// Returns the id of the stream that last restored the partition, if any has.
 pub fn get_restore_stream_id(state: &PartitionState) -> Option<u64> {
@@ -28,6 +32,18 @@ pub fn get_restore_stream_id(state: &PartitionState) -> Option<u64> {
 pub fn get_restore_index(state: &PartitionState) -> LogIndex {
     let record = state.get_store(Space::Metadata).get(Key { group: RESTORE_GROUP, sort_key: &[] });
     record.map_or(0, |record| record.version)
+}
+
+pub(crate) fn get_version_clock_offset(state: &PartitionState) -> Option<u64> {
+    let key = Key { group: VERSION_CLOCK_GROUP, sort_key: &[] };
+    decode(state.get_store(Space::Metadata).get(key)?.value).ok()
+}
+
+/// Returns the log index of the last restore or lossy recovery of the partition, or 0.
+pub fn get_data_loss_index(state: &PartitionState) -> LogIndex {
+    let record =
+        state.get_store(Space::Metadata).get(Key { group: DATA_LOSS_GROUP, sort_key: &[] });
+    record.map_or(0, |record| record.version).max(get_restore_index(state))
 }
 
 /// Takes one step of a restore on the serving primary `replica`. The caller has checked that the

@@ -21,7 +21,7 @@ use stampede_protocol::operation::{
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
-use stampede_replication::get_restore_index;
+use stampede_replication::get_data_loss_index;
 use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
     PartitionState, decode_expiry_key, write_image_changes,
@@ -234,6 +234,12 @@ impl Snapshot {
         records.filter(|record| record.mutation.space != Space::Expiry)
     }
 
+    /// Returns the value of the metadata record of `group`, which is empty if there is none.
+    pub fn get_metadata(&self, group: &[u8]) -> &[u8] {
+        let record = self.state.get_store(Space::Metadata).get(Key { group, sort_key: &[] });
+        record.map(|record| record.value).unwrap_or_default()
+    }
+
     /// Iterates over the rows that are not overdue. The rows of one group are in order.
     pub fn iterate_rows(&self) -> impl Iterator<Item = Result<SnapshotRow<'_>, SnapshotError>> {
         let clock_ms = self.read_clock_ms();
@@ -262,7 +268,7 @@ impl Snapshot {
         let (diverged_version, mut builder) =
             (tail.issue_diverged_version(), RecordBuilder::default());
         builder.start_transaction(
-            locate_commit(get_restore_index(state), stamp, diverged_version),
+            locate_commit(get_data_loss_index(state), stamp, diverged_version),
             id,
         );
         for access in AccessRecord::iterate(accesses).filter(|access| access.kind.is_write()) {

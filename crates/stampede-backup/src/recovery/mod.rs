@@ -25,7 +25,7 @@ use crate::cluster::{
     inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
-use crate::versions::fetch_median_time;
+use crate::versions::{compute_lossy_recovery_delay, fetch_median_time};
 use crate::{BackupError, ReportProgress};
 
 /// The number of partitions that are inspected at once.
@@ -154,7 +154,7 @@ pub async fn force_recovery(
     if is_lossy {
         skip_lost_generations(client).await?;
     }
-    let unix_time = fetch_median_time(client).await?;
+    let unix_time = wait_for_version_clocks(plans, fetch_median_time(client).await?).await;
     let mut recoveries = stream::iter(plans)
         .map(|&plan| async move {
             let result = recover_partition(client, plan, unix_time).await;
@@ -182,6 +182,18 @@ async fn skip_lost_generations(client: &Client) -> Result<(), Error> {
     let highest = advance_server_generations(client, &servers, ClientGeneration::default()).await?;
     let generation = highest.skip_lost_generations(rand::random());
     advance_server_generations(client, &servers, generation).await.map(drop)
+}
+
+/// Waits until each lossy plan can continue at its version clock, and returns the Unix time then.
+async fn wait_for_version_clocks(plans: &[&PartitionPlan], unix_time: Duration) -> Duration {
+    let lossy_plans = plans.iter().filter(|plan| plan.remedy == Remedy::AcceptDataLoss);
+    let delays = lossy_plans.filter_map(|plan| {
+        let &Continuation { max_index, version_clock_offset, .. } = plan.continuation.as_ref()?;
+        Some(compute_lossy_recovery_delay(max_index, version_clock_offset?, unix_time))
+    });
+    let delay = delays.max().unwrap_or_default();
+    tokio::time::sleep(delay).await;
+    unix_time + delay
 }
 
 async fn recover_partition(

@@ -59,6 +59,9 @@ pub struct Continuation {
     pub max_lineage: Lineage,
     /// The highest log index that a replica reports.
     pub max_index: LogIndex,
+    /// The highest [`ReplicaStatus::version_clock_offset`].
+    #[serde(skip)]
+    pub version_clock_offset: Option<u64>,
     /// The recoveries that a replica knows of.
     pub known_recoveries: BTreeSet<RecoveryId>,
     /// The copies from recoveries that the newest copy does not know of.
@@ -88,8 +91,14 @@ impl PartitionPlan {
         unix_time: Duration,
         rng: &mut impl Rng,
     ) -> Option<ForcedElection> {
-        let Continuation { voters, max_lineage, max_index, known_recoveries, .. } =
-            self.continuation.as_ref()?;
+        let Continuation {
+            voters,
+            max_lineage,
+            max_index,
+            version_clock_offset,
+            known_recoveries,
+            ..
+        } = self.continuation.as_ref()?;
         let quorum = match self.remedy {
             Remedy::AcceptDataLoss => ForcedQuorum::NewLineage {
                 lineage: max_lineage.to_next(rng.random())?,
@@ -101,7 +110,13 @@ impl PartitionPlan {
             _ => ForcedQuorum::TrustedDisks(voters[..].into()),
         };
         Some(ForcedElection {
-            first_index: choose_recovery_index(*max_index, &quorum, unix_time, rng),
+            first_index: choose_recovery_index(
+                *max_index,
+                *version_clock_offset,
+                &quorum,
+                unix_time,
+                rng,
+            ),
             quorum,
             unix_time,
         })
@@ -174,6 +189,10 @@ pub fn plan_partition(
         voters,
         max_lineage,
         max_index: replicas.values().map(|replica| replica.last.index).max()?,
+        version_clock_offset: replicas
+            .values()
+            .filter_map(|replica| replica.version_clock_offset)
+            .max(),
         known_recoveries: known_recoveries.collect(),
         conflicting_copies,
     };
@@ -298,6 +317,7 @@ mod tests {
                 intent_count: 0,
                 byte_count: 0,
                 restore_stream_id: None,
+                version_clock_offset: None,
                 recovery_history: Default::default(),
                 unix_time: None,
             };

@@ -21,7 +21,7 @@ use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::recovery::ForcedElection;
+use stampede_protocol::recovery::{ForcedElection, ForcedQuorum};
 use stampede_protocol::replication::{Acknowledgement, Rejection, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 use stampede_state::EntryWriter;
@@ -42,6 +42,7 @@ use self::tracker::{ProgressTracker, Quorum};
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
 use crate::marks::Mark;
+use crate::restore::DATA_LOSS_GROUP;
 use crate::{Context, LocalCopy, View};
 
 /// The state that a replica has only while it is the primary.
@@ -248,8 +249,12 @@ impl Primary {
             value: Some(&record),
         };
         let mut data = Vec::new();
-        EntryWriter::new(&mut copy.state, &mut data, index, copy.log.get_commit_index())
-            .write_mutation(mutation);
+        let mut writer =
+            EntryWriter::new(&mut copy.state, &mut data, index, copy.log.get_commit_index());
+        writer.write_mutation(mutation);
+        if matches!(election.quorum, ForcedQuorum::NewLineage { .. }) {
+            writer.write_mutation(Mutation { group: DATA_LOSS_GROUP, ..mutation });
+        }
         copy.log
             .append_recovery_barrier(epoch, &RecoveryBarrier { index, configuration, data: &data });
         self.barrier_index = index;

@@ -36,7 +36,7 @@ impl RestoreStream<'_> {
 
     fn choose_index(self, simulation: &Simulation) -> LogIndex {
         let rng = &mut SmallRng::seed_from_u64(simulation.get_digest());
-        choose_first_index(self.image.cut_index, START_UNIX_TIME, get_unix_time(simulation), rng)
+        choose_first_index(self.image.cut_index, 0, START_UNIX_TIME, get_unix_time(simulation), rng)
     }
 
     fn send_part(self, simulation: &mut Simulation, sequence: u64, part: RestorePart) -> Ticket {

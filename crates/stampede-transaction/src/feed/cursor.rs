@@ -6,8 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_protocol::feed::{
-    ChangePosition, FeedDefinition, FeedId, FeedStatus, FencingToken, MIN_DATA_LOSS_INDEX_GAP,
-    Receipt,
+    ChangePosition, FeedDefinition, FeedId, FeedStatus, FencingToken, Receipt,
 };
 use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::LogIndex;
@@ -167,8 +166,8 @@ impl FeedCursor {
 
     /// Suspends the feed if a restore or a lossy recovery has followed `logged_index`, the last entry
     /// that wrote the cursor.
-    pub fn detect_data_loss(&mut self, logged_index: LogIndex, recovery_index: LogIndex) {
-        self.is_suspended |= recovery_index.saturating_sub(logged_index) >= MIN_DATA_LOSS_INDEX_GAP;
+    pub fn detect_data_loss(&mut self, logged_index: LogIndex, data_loss_index: LogIndex) {
+        self.is_suspended |= data_loss_index > logged_index;
     }
 
     /// Moves the cursor forward to `point`, in the queue of that point.

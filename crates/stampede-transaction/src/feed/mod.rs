@@ -61,15 +61,15 @@ pub(crate) struct Feeds {
 }
 
 impl Feeds {
-    /// Reads the feeds from `state`, whose last restore or forced recovery is at `recovery_index`. Returns
+    /// Reads the feeds from `state`, whose last restore or lossy recovery is at `data_loss_index`. Returns
     /// `None` if there are none.
-    pub fn load(state: &PartitionState, recovery_index: LogIndex) -> Option<Box<Self>> {
+    pub fn load(state: &PartitionState, data_loss_index: LogIndex) -> Option<Box<Self>> {
         let range = (Bound::Unbounded, Bound::Unbounded);
         let records = state.get_store(Space::Metadata).scan(CURSOR_GROUP, range, false);
         let mut feeds: Option<Box<Self>> = None;
         for record in records {
             let mut cursor: FeedCursor = decode_record(record.value);
-            cursor.detect_data_loss(record.version, recovery_index);
+            cursor.detect_data_loss(record.version, data_loss_index);
             feeds.get_or_insert_default().load_cursor(state, cursor);
         }
         feeds

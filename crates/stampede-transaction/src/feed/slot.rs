@@ -33,9 +33,9 @@ pub(crate) struct FeedSlot {
 
 impl FeedSlot {
     pub fn load(primary: &PrimaryHandle) -> Self {
-        let data_loss_index = stampede_replication::get_restore_index(primary.get_state());
+        let data_loss_index = stampede_replication::get_data_loss_index(primary.get_state());
         let mut slot = Self { feeds: None, table_filter: 0, data_loss_index };
-        slot.set_feeds(Feeds::load(primary.get_state(), primary.get_recovery_index()));
+        slot.set_feeds(Feeds::load(primary.get_state(), data_loss_index));
         slot
     }
 

@@ -36,7 +36,7 @@ async fn assert_counters(client: &Client, expected: i64) {
 }
 
 /// Waits until all partitions need `remedy` and `unreachable_count` servers do not answer.
-async fn wait_for_plan(cluster: &TestCluster, remedy: &str, unreachable_count: usize) {
+pub async fn wait_for_plan(cluster: &TestCluster, remedy: &str, unreachable_count: usize) {
     wait_until(&format!("every partition needs {remedy}"), async || {
         let output = run_on_cluster(cluster, &["recover", "--json"]).await;
         let plan = &serde_json::from_str::<Value>(&output).unwrap()["plan"];

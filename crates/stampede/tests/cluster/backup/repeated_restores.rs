@@ -16,8 +16,10 @@ use super::{
     export_lines, get_path, increment_and_read_version, start_wide_cluster, start_wide_source,
 };
 use crate::harness::{
-    EXECUTABLE, TestCluster, create_increment, read_counter, run_on_cluster, run_to_exit,
+    EXECUTABLE, TEST_TIMEOUT, TestCluster, create_increment, read_counter, run_on_cluster,
+    run_to_exit,
 };
+use crate::recover::wait_for_plan;
 
 /// Returns a backup of `source`, and an empty cluster with a client.
 async fn prepare_restore(source: TestCluster) -> (Arc<Backup>, TestCluster, Client) {
@@ -130,4 +132,27 @@ async fn restore_by_a_command_with_a_wrong_clock_continues_above_the_earlier_res
         versions.push(increment_and_read_version(&target.connect().await, "lamp").await);
     }
     assert!(versions[0] < versions[1], "versions {versions:?}");
+}
+
+#[tokio::test]
+async fn restore_continues_above_an_earlier_restore_that_was_recovered() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = get_path(directory.path(), "shop.backup");
+    run_on_cluster(&TestCluster::start().await, &["backup", "--output", &path]).await;
+    let mut versions = Vec::new();
+    for is_lossy in [true, false, false] {
+        let mut target = TestCluster::start().await;
+        run_on_cluster(&target, &["restore", "--input", &path]).await;
+        versions.push(increment_and_read_version(&target.connect().await, "lamp").await);
+        target.wait_until_ready(TEST_TIMEOUT).await.unwrap();
+        target.shut_down().await;
+        if is_lossy {
+            std::fs::remove_dir_all(&target.get_servers()[1].data_dir).unwrap();
+        }
+        (0..2).for_each(|index| target.restart_server(index).unwrap());
+        wait_for_plan(&target, if is_lossy { "accept_data_loss" } else { "trust_disks" }, 1).await;
+        run_on_cluster(&target, &["recover", "--accept-data-loss", "--yes"]).await;
+        versions.push(increment_and_read_version(&target.connect().await, "lamp").await);
+    }
+    assert!(versions.is_sorted_by(|earlier, later| earlier < later), "versions {versions:?}");
 }
