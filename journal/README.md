@@ -158,7 +158,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [simultaneous-expiry](simultaneous-expiry.md)
 - **Clients and HTTP:** [abandoned-writes-blocked-other-partitions](abandoned-writes-blocked-other-partitions.md),
   [blocking-client-between-calls](blocking-client-between-calls.md), [cancelled-read-blocked-its-commit](cancelled-read-blocked-its-commit.md),
-  [choice-of-proxies](choice-of-proxies.md), [client-left-a-live-cluster](client-left-a-live-cluster.md), [client-never-connects](client-never-connects.md), [cluster-names](cluster-names.md),
+  [choice-of-proxies](choice-of-proxies.md), [client-left-a-live-cluster](client-left-a-live-cluster.md), [client-never-connects](client-never-connects.md), [cluster-names](cluster-names.md), [seeds-and-host-names](seeds-and-host-names.md),
   [clients-misjudged-delays](clients-misjudged-delays.md), [close-loses-the-transaction-id](close-loses-the-transaction-id.md),
   [commit-after-the-timeout](commit-after-the-timeout.md), [committed-call-reported-as-failed](committed-call-reported-as-failed.md),
   [fork-with-a-reused-process-id](fork-with-a-reused-process-id.md), [http-half-close](http-half-close.md), [index-of-an-invalid-write](index-of-an-invalid-write.md),

@@ -47,3 +47,24 @@ A model tester restored a backup, ran `recover --trust-disks`, and restored the 
 - That exhausts 64 bits in 388 days, and the 53 bits that JSON readers keep in five hours.
 
 The other choice, a recovery that skips only up to the clock, is the bug at the top of this entry: it reuses versions within one cluster.
+
+### The version clock
+
+That argument holds, but the last choice is much narrower if it applies only to restored partitions, and only while the clock is ahead of the log. These options were compared on paper:
+
+| Option | Result |
+|---|---|
+| Each version check also states a cluster id | Exact, but a program that stores a version as a number is not protected |
+| A random tag in each version | 53 bits leave ten for it |
+| Recoveries skip multiples of 2^43, and clusters differ in the remainder | Disjoint for only 102 days, and still unordered |
+| **A restore starts a clock of one version per microsecond, and a recovery skips up to it (R38)** | Every restore and recovery continues above the earlier ones, with no change to the API |
+
+A cluster that was never restored keeps its fixed skips, and so does a partition whose log is ahead of its version clock. A restore of a restored cluster starts 2^43 above that cluster's clock.
+
+**Cost.** In a restored cluster a recovery now depends on the median clock. It reuses versions if commits were lost and that clock is so far behind that it points into them.
+After 10^9 surviving and 10^6 lost entries, that is a window of one second, 17 minutes after the restore or the last recovery.
+
+The size of a skip no longer shows a loss of data, so the barrier of a lossy recovery writes a record, from which feeds learn of it. Feed positions need a skip of 2^22, so
+`recover --accept-data-loss` waits until 4.5 s after the last restore or recovery.
+
+Tests: `versions_rise_through_any_sequence_of_restores_and_recoveries`, and `restore_continues_above_an_earlier_restore_that_was_recovered` on real processes.
