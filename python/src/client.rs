@@ -3,7 +3,7 @@
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
@@ -19,7 +19,7 @@ use crate::options::{KeyArgument, Options, ResendPolicy};
 use crate::outcome::{create_exception, export_commit, export_results, export_status};
 use crate::request::{Request, Runtime, create_closed_failure, lock_mutex};
 use crate::table_scan::TableScan;
-use crate::value::convert_seconds;
+use crate::value::{Key, convert_seconds};
 
 /// What the clients of one Python object, in a process and its forks, know of their cluster.
 #[pyclass(module = "stampede._native", frozen)]
@@ -91,9 +91,18 @@ impl Client {
         let (client, transaction) = (self.client.clone(), operations.copy_transaction()?);
         let (options, started_at) = (options.0.clone(), options.1);
         Ok(create_commit_request(&self.runtime, async move {
-            let request =
-                client.execute_delayed(&transaction, &options, Duration::ZERO, started_at);
+            let request = client.execute_since(&transaction, &options, started_at);
             decode_commit(request.await?, &transaction)
+        }))
+    }
+
+    /// The result is `str` unless `scope` is not UTF-8.
+    fn generate_key(&self, scope: Key, timeout: Option<f64>) -> PyResult<Request> {
+        let (client, timeout) = (self.client.clone(), convert_seconds("timeout", timeout)?);
+        let future = async move { client.generate_key_with(scope.0, timeout).await };
+        Ok(self.runtime.create_request(future, |py, key| match str::from_utf8(key.get_name()) {
+            Ok(name) => name.into_bound_py_any(py),
+            Err(_) => key.get_name().into_bound_py_any(py),
         }))
     }
 
@@ -134,9 +143,7 @@ impl Client {
             }
         };
         let (client, timeout) = (self.client.clone(), convert_seconds("timeout", timeout)?);
-        let future = async move {
-            client.get_status_since(query, Duration::ZERO, timeout, started_at).await
-        };
+        let future = async move { client.get_status_since(query, timeout, started_at).await };
         Ok(self.runtime.create_request(future, export_status))
     }
 

@@ -32,7 +32,7 @@ mod _native {
         Ok(crate::process::register_fork_handler()?)
     }
 
-    /// Return a unique idempotency key that carries its time, so that a status query needs no `age`.
+    /// Return a UUID of version 7, dated by this machine's clock. Prefer `Client.generate_key`.
     #[pyo3::pyfunction]
     fn generate_key() -> String {
         stampede_client::IdempotencyKey::generate_name()

@@ -32,7 +32,7 @@ impl FromPyObject<'_, '_> for KeyArgument {
     }
 }
 
-/// An idempotency key and a timeout, and the start of the call, from which the age of the key counts.
+/// An idempotency key and a timeout, and the start of the call, from which the timeout counts.
 #[pyclass(module = "stampede._native", frozen)]
 pub struct Options(pub TransactionOptions, pub Instant);
 
@@ -57,6 +57,14 @@ impl ResendPolicy {
     fn get_options(&self) -> Options {
         let started_at = Instant::now();
         Options(self.0.get_options(), started_at)
+    }
+
+    fn needs_key(&self) -> bool {
+        self.0.needs_key()
+    }
+
+    fn set_key(&mut self, key: KeyArgument) {
+        self.0.set_key(key.0);
     }
 
     fn is_in_doubt(&self) -> bool {

@@ -182,6 +182,16 @@ class AsyncClient(BaseClient):
         prepared = await _run_request(self._client.prepare(transaction._operations))
         return AsyncPreparedTransaction(prepared)
 
+    @overload
+    async def generate_key(self, scope: str = "") -> str: ...
+
+    @overload
+    async def generate_key(self, scope: bytes) -> Key: ...
+
+    async def generate_key(self, scope: Key = "") -> Key:
+        """Return a new idempotency key: see `Client.generate_key`."""
+        return await _run_request(self._client.generate_key(scope, None))
+
     async def get_status(
         self,
         *,
@@ -232,6 +242,8 @@ class AsyncClient(BaseClient):
     async def _send_request(send: Callable[[_native.Options], Awaitable[T]], call: CallState) -> T:
         while True:
             try:
+                if key_request := call.create_key_request():
+                    call.set_key(await _run_request(key_request))
                 return await send(call.start_request())
             except Exception as error:
                 with contextlib.suppress(StampedeError, RuntimeError):

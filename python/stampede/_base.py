@@ -7,7 +7,7 @@ from pathlib import Path
 
 from stampede import _native
 from stampede._errors import OutcomeUnknownError, RetryableError, StampedeError
-from stampede._operations import WriteBuffer
+from stampede._operations import Key, WriteBuffer
 from stampede._results import Status
 
 _TRANSIENT_ERRORS = (RetryableError, OutcomeUnknownError, ConnectionError, TimeoutError)
@@ -108,6 +108,18 @@ class CallState:
         # The requests whose outcome is unknown, and the statuses of those that were queried.
         self._unsettled_ids: list[str] = []
         self._statuses: set[str] = set()
+
+    def create_key_request(self) -> "_native.Request[Key] | None":
+        """Return the generation of a key that must precede the next request."""
+        if not (self._policy and self._policy.needs_key()):
+            return None
+        self._abort = None
+        return self._client.generate_key("", self._policy.get_request_timeout())
+
+    def set_key(self, key: Key) -> None:
+        """Take the result of `create_key_request`."""
+        if self._policy:
+            self._policy.set_key(key)
 
     def start_request(self) -> _native.Options:
         """Return the options of the next request."""

@@ -140,6 +140,20 @@ class Client(BaseClient):
         """Give `transaction` its id without sending it, so that another process can settle it."""
         return PreparedTransaction(self._client.prepare(transaction._operations).wait())
 
+    @overload
+    def generate_key(self, scope: str = "") -> str: ...
+
+    @overload
+    def generate_key(self, scope: bytes) -> Key: ...
+
+    def generate_key(self, scope: Key = "") -> Key:
+        """Return a new idempotency key, which holds the cluster, the cluster's time and `scope`.
+
+        The key is stored with the rows whose partition key is `scope`, such as the shopper, so it
+        adds no partition to their transactions. A connected client sends no request.
+        """
+        return self._client.generate_key(scope, None).wait()
+
     def get_status(
         self,
         *,
@@ -150,9 +164,8 @@ class Client(BaseClient):
     ) -> Status:
         """Return the definite outcome of a transaction. One that has none yet is cancelled.
 
-        `age` is the number of seconds since the first request under `idempotency_key`. A key
-        without a commit is "expired" unless `age`, or a version 7 UUID at the end of the key, shows
-        that a commit would still be known.
+        A key from `generate_key` needs no other argument. An undated key without a commit is
+        "expired" unless `age`, the seconds since its first request, shows that one would be known.
         """
         return self._client.get_status(transaction_id, idempotency_key, age, timeout).wait()
 
@@ -199,6 +212,8 @@ class Client(BaseClient):
     def _send_request(send: Callable[[_native.Options], T], call: CallState) -> T:
         while True:
             try:
+                if key_request := call.create_key_request():
+                    call.set_key(key_request.wait())
                 return send(call.start_request())
             except Exception as error:
                 with contextlib.suppress(StampedeError, RuntimeError):

@@ -50,6 +50,10 @@ class AlreadyCommittedError(StampedeError):
     """Other operations have committed under the key. Under a new key, these would apply too."""
 
 
+class KeyExpiredError(StampedeError):
+    """The request was not executed, but an earlier one under its key may have committed."""
+
+
 class AbortedError(StampedeError):
     """The request did not and cannot commit."""
 
@@ -100,6 +104,7 @@ _ERROR_CLASSES: dict[str, type[StampedeError]] = {
     "unauthenticated": AccessDeniedError,
     "permission_denied": AccessDeniedError,
     "already_committed": AlreadyCommittedError,
+    "key_expired": KeyExpiredError,
     "function_failed": FunctionFailedError,
     "cluster_changed": ClusterChangedError,
     "feed_suspended": FeedSuspendedError,

@@ -106,6 +106,25 @@ def test_unused_key_is_aborted_only_if_its_age_is_known(client, table):
     assert client.get_status(idempotency_key=stampede.generate_key()).status == "aborted"
 
 
+@pytest.mark.parametrize("scope", ["", "ada", b"\xff"])
+def test_generated_key_needs_no_other_argument(client, table, scope):
+    increment = Transaction().update(table, "ada", add={"count": 1})
+    key, unsent_key = client.generate_key(scope), client.generate_key(scope)
+    assert type(key) is type(scope)
+    for is_replay in (False, True):
+        assert client.execute(increment, idempotency_key=key).is_replay == is_replay
+    assert client.get_status(idempotency_key=key).status == "committed"
+    assert client.get_status(idempotency_key=unsent_key).status == "aborted"
+
+
+def test_old_uuid_is_not_executed(client, table):
+    key = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
+    with pytest.raises(stampede.KeyExpiredError):
+        client.execute(Transaction().put(table, "k", row={}), idempotency_key=key)
+    assert client.get_status(idempotency_key=key).status == "expired"
+    assert client.get(table, "k") is None
+
+
 def test_exception_of_a_function_closes_its_key_unless_it_is_transient(client, table):
     def fail_with(error):
         def logic(transaction):

@@ -29,8 +29,11 @@ def test_key_commits_once_across_clients(cluster, client, table):
     assert client.get(table, "k") == {"count": 2}
 
 
-def test_cancelled_key_is_closed_for_every_client(cluster, client, table):
-    assert client.get_status(idempotency_key=table, age=0.001).status == "aborted"
+def test_cancelled_key_is_closed_for_every_client(private_servers, table):
+    # The shared cluster has keys with a separate scope, so a query there must state its scope.
+    cluster = [server["address"] for server in private_servers]
+    with stampede.Client(cluster) as client:
+        assert client.get_status(idempotency_key=table, age=0.001).status == "aborted"
     assert send_increment(cluster, table, table)["error"]["code"] == "cancelled"
 
 

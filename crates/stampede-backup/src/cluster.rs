@@ -83,7 +83,13 @@ pub(crate) async fn call_primaries(
         .await
 }
 
-/// Makes `partitions` answer `expired` instead of `aborted` for the idempotency keys from before now.
+/// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects.
+pub async fn record_import(client: &Client) -> Result<(), BackupError> {
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    call_primaries(client, partitions, TransactionRequest::RecordImport).await
+}
+
+/// Makes `partitions` expire every idempotency key so far that names no lineage.
 pub async fn record_key_loss(
     client: &Client,
     partitions: impl Iterator<Item = PartitionId>,

@@ -11,21 +11,17 @@ mod capture;
 mod cluster;
 mod error;
 mod export;
-mod export_origin;
 mod file;
-mod import_recorder;
 pub mod recovery;
 mod restore;
 mod versions;
 
 pub use backup::Backup;
 pub use capture::capture_backup;
-pub use cluster::record_key_loss;
+pub use cluster::{record_import, record_key_loss};
 pub use error::BackupError;
 pub use export::export_rows;
-pub use export_origin::ExportFileId;
 pub use file::{BackupInfo, copy_backup};
-pub use import_recorder::ImportRecorder;
 pub use restore::restore_backup;
 pub use versions::choose_first_index;
 

@@ -17,6 +17,7 @@ use stampede_protocol::client::{RequestBody, SOURCE_CLUSTERS_GROUP};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
+use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{
     ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
@@ -141,7 +142,10 @@ pub async fn restore_backup(
         (restored_count, total_row_count) = (restored_count + 1, total_row_count + row_count);
         report("restoring", restored_count, backup_count.into());
     }
+    // Until then, a new UUID is below the key floor.
+    let floor_passed = tokio::time::sleep(MAX_KEY_CLOCK_SKEW);
     end_uncertain_generations(client).await?;
+    floor_passed.await;
     Ok(total_row_count)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 pub use stampede_pacing::SendSettings;
 use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::handshake::Durability;
+use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
 /// The settings of a worker. The simulator shrinks the budgets to reach rare branches.
 #[derive(Clone, Debug)]
@@ -76,6 +77,8 @@ pub struct Settings {
     pub client_generation_period: Duration,
     /// The number of past client generations whose transaction outcomes a partition keeps.
     pub retained_generation_count: u32,
+    /// How long after its creation a dated idempotency key is accepted and kept.
+    pub key_retention: Duration,
     /// The bounds on the work of one turn.
     pub turn: TurnBudgets,
     /// When output waits for a packet to share.
@@ -118,6 +121,7 @@ impl Default for Settings {
             repair_delay: Duration::from_secs(10),
             client_generation_period: Duration::from_secs(60),
             retained_generation_count: 64,
+            key_retention: DEFAULT_KEY_RETENTION,
             turn: TurnBudgets::default(),
             send: SendSettings::default(),
         }

@@ -1,17 +1,14 @@
 //! The idempotency key of a request.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use stampede_protocol::RowKey;
-use stampede_protocol::idempotency::KEY_TABLE;
-use uuid::fmt::Hyphenated;
-use uuid::{Uuid, Variant, Version};
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, GeneratedKey, KEY_TABLE, KeyDate};
+use uuid::Uuid;
 
-/// How far the clock that dated a key may be ahead of the clock that computes its age.
-pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(60);
-
-/// At most one transaction commits under a key, and any process can query its outcome. Strings and
-/// bytes convert into a key.
+/// At most one transaction commits under a key, and any process can query its outcome. Create one with
+/// [`Client::generate_key`](crate::Client::generate_key). Strings and bytes convert into a key, and the name
+/// of a generated key is all that another process needs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IdempotencyKey {
     pub(crate) name: Vec<u8>,
@@ -22,9 +19,13 @@ pub struct IdempotencyKey {
 impl IdempotencyKey {
     /// Returns the address of the key's row in the reserved table.
     pub fn get_row_key(&self) -> RowKey<'_> {
-        match &self.scope {
+        if let Some(GeneratedKey { scope: Some(scope), .. }) = GeneratedKey::parse_name(&self.name)
+        {
+            return (KEY_TABLE, scope, &self.name[..=GeneratedKey::LENGTH]).into();
+        }
+        match self.scope.as_deref() {
+            None | Some([]) => (KEY_TABLE, &self.name).into(),
             Some(scope) => (KEY_TABLE, scope, &self.name).into(),
-            None => (KEY_TABLE, &self.name).into(),
         }
     }
 
@@ -33,8 +34,8 @@ impl IdempotencyKey {
         Self { name: name.into(), scope: None, retention: None }
     }
 
-    /// Returns a unique name that carries its time, a UUID of version 7. A status query for a key
-    /// that ends with one needs no age.
+    /// Returns a UUID of version 7, which this machine's clock dates. Prefer
+    /// [`Client::generate_key`](crate::Client::generate_key), whose keys depend on no clock.
     pub fn generate_name() -> String {
         Uuid::now_v7().to_string()
     }
@@ -56,49 +57,46 @@ impl IdempotencyKey {
 
     /// Stores the key with the rows whose partition key is `scope`, such as a shopper, so that it adds
     /// no partition to their transactions. The scope is part of the key: every resend and every status
-    /// query must repeat it.
+    /// query must repeat it. An empty scope states that there is none. A generated key holds its own.
     #[must_use]
     pub fn with_scope(self, scope: impl Into<Vec<u8>>) -> Self {
         Self { scope: Some(scope.into()), ..self }
     }
 
-    /// Overrides [`Settings::key_retention`](crate::Settings::key_retention). In a status query it
-    /// states the retention with which the transaction was sent.
+    /// Overrides [`Settings::key_retention`](crate::Settings::key_retention). For a dated key it has an effect
+    /// only above 24 hours.
     #[must_use]
     pub fn with_retention(self, retention: impl Into<Option<Duration>>) -> Self {
         Self { retention: retention.into(), ..self }
     }
 
-    /// Returns an upper bound on the age of a key that carries its time.
-    pub(crate) fn compute_max_age(&self, now: SystemTime) -> Option<Duration> {
-        let uuid = Uuid::try_parse_ascii(self.name.last_chunk::<{ Hyphenated::LENGTH }>()?).ok()?;
-        if (uuid.get_version(), uuid.get_variant()) != (Some(Version::SortRand), Variant::RFC4122) {
-            return None;
+    /// Returns for how long requests under the key may run. A resend of an undated key starts in the first
+    /// half of its retention, and must end while a commit would still be known.
+    pub(crate) fn get_max_timeout(&self, default_retention: Duration) -> Duration {
+        let retention = self.retention.unwrap_or(default_retention);
+        let is_short = retention < DEFAULT_KEY_RETENTION;
+        if is_short && KeyDate::parse_name(&self.name).is_some() {
+            DEFAULT_KEY_RETENTION / 2
+        } else {
+            retention / 2
         }
-        let (seconds, nanoseconds) = uuid.get_timestamp()?.to_unix();
-        (now + MAX_CLOCK_SKEW).duration_since(UNIX_EPOCH + Duration::new(seconds, nanoseconds)).ok()
+    }
+
+    /// Returns whether the name is that of a [generated key](crate::Client::generate_key).
+    pub fn is_generated(&self) -> bool {
+        GeneratedKey::parse_name(&self.name).is_some()
+    }
+}
+
+/// Writes the name, with replacement characters for bytes that are not UTF-8.
+impl std::fmt::Display for IdempotencyKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&String::from_utf8_lossy(&self.name))
     }
 }
 
 impl<T: Into<Vec<u8>>> From<T> for IdempotencyKey {
     fn from(name: T) -> Self {
         Self::new(name)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_version_7_uuid_from_the_past_dates_a_key() {
-        let created_at = UNIX_EPOCH + Duration::from_millis(0x017f_22e2_79b0);
-        let hour = Duration::from_secs(3600);
-        let key = IdempotencyKey::new("pay/017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
-        assert_eq!(key.compute_max_age(created_at + hour), Some(hour + MAX_CLOCK_SKEW));
-        assert_eq!(key.compute_max_age(created_at - hour), None);
-        for name in ["017f22e2-79b0-4cc3-98c4-dc0c0c07398f", "order-17"] {
-            assert_eq!(IdempotencyKey::new(name).compute_max_age(created_at), None);
-        }
     }
 }

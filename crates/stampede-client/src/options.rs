@@ -82,7 +82,7 @@ pub struct Settings {
     pub connection_timeout: Duration,
     /// The largest number of unfinished requests. More fail with `overloaded`.
     pub max_pending_requests: usize,
-    /// How long idempotency keys are kept, unless a key has its own retention.
+    /// How long undated idempotency keys are kept, unless a key has its own retention.
     pub key_retention: Duration,
     /// Whether the client sends a transaction's operations to all of its partitions at once. That saves
     /// one hop, and takes more packets from the client.

@@ -115,8 +115,8 @@ pub enum StatusQuery {
     Key {
         /// The key.
         key: IdempotencyKey,
-        /// At least the time since the transaction was first sent. Without it, an uncommitted key
-        /// is [`Status::Expired`] unless it [carries its time](IdempotencyKey::generate_name).
+        /// For an undated key, at least the time since the transaction was first sent. Without it, such a
+        /// key is [`Status::Expired`] unless it has committed.
         age: Option<Duration>,
     },
 }
@@ -130,12 +130,12 @@ pub enum Status {
     Aborted {
         /// The cause: `cancelled` if a status query settled it.
         error: Error,
-        /// For a key, the answer covers the transactions sent within this period.
+        /// For an undated key, the answer covers the transactions sent within this period.
         covered_period: Option<Duration>,
     },
     /// It cannot commit from now on, but it may have committed before the retained outcomes begin.
     Expired {
-        /// For a key, no transaction that was sent within this period has committed under it.
+        /// For an undated key, no transaction that was sent within this period has committed under it.
         covered_period: Option<Duration>,
     },
 }

@@ -19,10 +19,6 @@ const EVICTED_SHARE_DIVISOR: usize = 32;
 pub(crate) struct Connection {
     start: Instant,
     wait_start_us: AtomicU64,
-    /// The time of the last response, or 0 once the next request has begun.
-    last_response_us: AtomicU64,
-    /// The time of the last response after which there was no input. A pipelined request precedes later ones.
-    idle_response_us: AtomicU64,
     /// Its part of the [`MemoryBudget`](crate::budget::MemoryBudget).
     pub charged_bytes: AtomicUsize,
     /// Whether the client has ended its input. It may still wait for a response, or be gone.
@@ -33,30 +29,6 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn begin_wait(&self) {
         self.wait_start_us.store(self.start.elapsed().as_micros() as u64, Relaxed);
-    }
-
-    /// Begins the wait for the client to read a response and to send the next request.
-    pub fn record_response(&self) {
-        self.begin_wait();
-        self.last_response_us.store(self.wait_start_us.load(Relaxed), Relaxed);
-    }
-
-    /// Ends the wait for a request, whose headers have arrived.
-    pub fn record_request(&self) {
-        self.end_wait();
-        self.last_response_us.store(0, Relaxed);
-    }
-
-    /// Notes that a read has found no input.
-    pub fn record_empty_input(&self) {
-        self.idle_response_us.fetch_max(self.last_response_us.load(Relaxed), Relaxed);
-    }
-
-    /// Returns the time since the last response that preceded the arrival of the current request, or else
-    /// since the connection was accepted.
-    pub fn get_time_since_response(&self, now: Instant) -> Duration {
-        (now - self.start)
-            .saturating_sub(Duration::from_micros(self.idle_response_us.load(Relaxed)))
     }
 
     pub fn end_wait(&self) {
@@ -90,8 +62,6 @@ impl ConnectionTable {
         let connection = Arc::new(Connection {
             start: Instant::now(),
             wait_start_us: AtomicU64::new(0),
-            last_response_us: AtomicU64::new(0),
-            idle_response_us: AtomicU64::new(0),
             charged_bytes: AtomicUsize::new(0),
             has_input_ended: AtomicBool::new(false),
             eviction: Notify::new(),

@@ -11,30 +11,27 @@ mod bulk_reads;
 mod cluster;
 mod connections;
 mod dashboard;
-mod delayed_requests;
 mod event_loop;
 mod host;
+mod keys;
 mod latency;
 mod listener;
 mod monitoring;
 mod response;
 mod routes;
 mod socket;
-mod stall_detector;
 mod thread;
 mod transactions;
 mod upgrade;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
 
 use stampede_client::{Client, ClientOptions};
 use stampede_credentials::Credentials;
 
 use crate::budget::MemoryBudget;
 use crate::listener::{accept_connections, enforce_timeouts};
-use crate::stall_detector::StallDetector;
 use crate::thread::GatewayThread;
 
 pub use event_loop::EventLoop;
@@ -65,21 +62,19 @@ struct Gateway {
     policy: access::AccessPolicy,
     event_loop: Arc<EventLoop>,
     monitor: Arc<dyn Monitor>,
-    stall_detector: Arc<StallDetector>,
 }
 
 /// Serves the API until `shutdown` completes and the requests in progress have been answered.
 pub async fn serve_api(options: HttpOptions, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let (table, budget) = (Arc::default(), Arc::new(MemoryBudget::new(options.max_buffered_bytes)));
-    let stall_detector = Arc::new(StallDetector::new(Instant::now()));
     let threads = (0..options.event_loops.len())
-        .map(|index| GatewayThread::spawn(index, &options, &budget, &stall_detector))
+        .map(|index| GatewayThread::spawn(index, &options, &budget))
         .collect::<io::Result<Vec<_>>>()?;
     options.listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(options.listener)?;
     tokio::select! {
         never = accept_connections(listener, &threads, &table, options.max_connection_count) => match never {},
-        never = enforce_timeouts(&table, &budget, &stall_detector) => match never {},
+        never = enforce_timeouts(&table, &budget) => match never {},
         () = shutdown => {}
     }
     for exit in Vec::from_iter(threads.into_iter().map(GatewayThread::begin_stop)) {

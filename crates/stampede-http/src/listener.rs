@@ -11,9 +11,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::budget::MemoryBudget;
 use crate::connections::ConnectionTable;
-use crate::stall_detector::{StallDetector, TICK_INTERVAL};
 use crate::thread::{AcceptedSocket, GatewayThread};
 
+/// How often the timeouts below are checked.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest wait for a client to read a response and send the next headers. It exceeds the usual
 /// idle timeout of load balancers, 60 s, so that they close first.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -69,14 +70,9 @@ async fn acquire_descriptor(
 }
 
 /// Closes the connections whose clients take too long. One timer serves all of them.
-pub(crate) async fn enforce_timeouts(
-    table: &ConnectionTable,
-    budget: &MemoryBudget,
-    stall_detector: &StallDetector,
-) -> Infallible {
+pub(crate) async fn enforce_timeouts(table: &ConnectionTable, budget: &MemoryBudget) -> Infallible {
     loop {
         sleep(TICK_INTERVAL).await;
-        stall_detector.record_tick(Instant::now());
         table.evict_waiting(Instant::now(), CLIENT_TIMEOUT, 0);
         if budget.take_refusal() {
             table.evict_half_closed(1);

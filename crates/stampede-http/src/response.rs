@@ -1,15 +1,12 @@
 //! JSON responses, and the status code of each error.
 
-use std::time::Duration;
-
 use axum::body::Bytes;
-use axum::http::header::{CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use stampede_client::{Error, ErrorCode, Failure};
 use stampede_json::TransactionResponse;
-use stampede_protocol::idempotency::create_delay_error;
 
 use crate::budget::Charge;
 use crate::transactions::STATUS_PATH;
@@ -55,20 +52,12 @@ pub(crate) struct ApiError {
     status: StatusCode,
     failure: Box<Failure>,
     is_status_query: bool,
-    closes_connection: bool,
 }
 
 impl ApiError {
     /// Creates an `invalid_request` with a more specific `status` than 400.
     pub fn from_status(status: StatusCode, message: String) -> Self {
         Self { status, ..Error::new(ErrorCode::InvalidRequest, message).into() }
-    }
-
-    /// Converts the `failure` of a request with `max_delay`. A refusal for that delay closes the connection,
-    /// on which the pause before each resend would count as a delay again.
-    pub fn from_delayed_request(failure: impl Into<Failure>, max_delay: Duration) -> Self {
-        let failure = failure.into();
-        Self { closes_connection: failure.error == create_delay_error(max_delay), ..failure.into() }
     }
 
     /// Attributes the error to a request for `path`. A failed status query is reported as unknown,
@@ -92,6 +81,7 @@ impl From<Failure> for ApiError {
             Unauthenticated => StatusCode::UNAUTHORIZED,
             PermissionDenied => StatusCode::FORBIDDEN,
             ConditionFailed | Cancelled | FeedSuspended | FunctionFailed => StatusCode::CONFLICT,
+            KeyExpired => StatusCode::GONE,
             AlreadyCommitted => StatusCode::UNPROCESSABLE_ENTITY,
             LimitExceeded => StatusCode::PAYLOAD_TOO_LARGE,
             Conflict | Unavailable | Overloaded | OutOfMemory | Timeout | ClusterChanged => {
@@ -99,12 +89,7 @@ impl From<Failure> for ApiError {
             }
             OutcomeUnknown => StatusCode::GATEWAY_TIMEOUT,
         };
-        Self {
-            status,
-            failure: Box::new(failure),
-            is_status_query: false,
-            closes_connection: false,
-        }
+        Self { status, failure: Box::new(failure), is_status_query: false }
     }
 }
 
@@ -119,7 +104,6 @@ impl IntoResponse for ApiError {
         let (name, value) = match self.failure.error.code {
             ErrorCode::Unauthenticated => (WWW_AUTHENTICATE, "Bearer"),
             ErrorCode::Overloaded | ErrorCode::OutOfMemory => (RETRY_AFTER, "1"),
-            _ if self.closes_connection => (CONNECTION, "close"),
             _ => return response,
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));

@@ -24,7 +24,9 @@ use crate::body::JsonBody;
 use crate::budget::Account;
 use crate::response::{ApiError, create_response, encode_json};
 use crate::transactions::TRANSACTIONS_PATH;
-use crate::{Gateway, bulk_reads, cluster, dashboard, latency, monitoring, transactions, upgrade};
+use crate::{
+    Gateway, bulk_reads, cluster, dashboard, keys, latency, monitoring, transactions, upgrade,
+};
 
 /// The errors of every endpoint that takes a token.
 const COMMON_ERRORS: [(&str, &str); 4] = [
@@ -92,6 +94,7 @@ fn create_router(gateway: Arc<Gateway>) -> Router {
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(transactions::execute_transaction))
         .routes(routes!(transactions::query_status))
+        .routes(routes!(keys::generate_key))
         .routes(routes!(bulk_reads::scan_table))
         .routes(routes!(bulk_reads::read_feed))
         .routes(routes!(bulk_reads::resume_feed))

@@ -1,4 +1,4 @@
-//! Observes when a socket has no input, and when its input ends while the connection does not read it.
+//! Observes when the input of a socket ends while the connection does not read it.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -6,41 +6,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use rustix::net::{Shutdown, shutdown};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedWriteHalf;
-use tokio::task::coop::has_budget_remaining;
-
-use crate::connections::Connection;
-
-/// Returns `stream`, whose reads tell `connection` when they find no input.
-pub(crate) fn watch_empty_input(
-    stream: impl AsyncRead + AsyncWrite + Send,
-    connection: Arc<Connection>,
-) -> impl AsyncRead + AsyncWrite + Unpin + Send {
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::io::join(WatchedReader { reader, connection }, writer)
-}
-
-struct WatchedReader<R> {
-    reader: R,
-    connection: Arc<Connection>,
-}
-
-impl<R: AsyncRead + Unpin> AsyncRead for WatchedReader<R> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let result = Pin::new(&mut self.reader).poll_read(context, buffer);
-        // A task without budget yields even if there is input.
-        if result.is_pending() && has_budget_remaining() {
-            self.connection.record_empty_input();
-        }
-        result
-    }
-}
 
 /// Returns the stream of `socket`, and a future that completes once its client has closed or half-closed it.
 pub(crate) fn watch_input_end(

@@ -25,8 +25,7 @@ use crate::budget::{Account, MemoryBudget};
 use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
-use crate::socket::{watch_empty_input, watch_input_end};
-use crate::stall_detector::StallDetector;
+use crate::socket::watch_input_end;
 use crate::{EventLoop, Gateway, HttpOptions};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,11 +51,9 @@ impl GatewayThread {
         index: usize,
         options: &HttpOptions,
         budget: &Arc<MemoryBudget>,
-        stall_detector: &Arc<StallDetector>,
     ) -> io::Result<Self> {
         let event_loop = &options.event_loops[index];
-        let service =
-            ConnectionService::new(options, event_loop, Arc::clone(budget), stall_detector)?;
+        let service = ConnectionService::new(options, event_loop, Arc::clone(budget))?;
         let (sockets, receiver) = mpsc::unbounded_channel();
         let exit =
             event_loop.spawn_thread(format!("http-{index}"), service.serve_sockets(receiver))?;
@@ -86,7 +83,6 @@ impl ConnectionService {
         options: &HttpOptions,
         event_loop: &Arc<EventLoop>,
         budget: Arc<MemoryBudget>,
-        stall_detector: &Arc<StallDetector>,
     ) -> io::Result<Self> {
         let _context = event_loop.handle.enter();
         let credentials = &options.credentials;
@@ -95,7 +91,6 @@ impl ConnectionService {
             policy: AccessPolicy::new(credentials.clone(), options.listener.local_addr()?.ip()),
             event_loop: Arc::clone(event_loop),
             monitor: Arc::clone(&options.monitor),
-            stall_detector: Arc::clone(stall_detector),
         };
         let tls = credentials.as_ref().map(|credentials| credentials.get_http_tls_config().into());
         Ok(Self { tls, dispatcher: Dispatcher::new(gateway), budget })
@@ -160,16 +155,15 @@ impl Session {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
         let Self { dispatcher, account, refusal, watcher } = self;
-        let stream = watch_empty_input(stream, Arc::clone(&account.connection));
         let (dispatcher, account, refusal) = (&dispatcher, &account, &refusal);
         let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
                 let error = ApiError::from(error.clone()).with_path(request.uri().path());
                 return Ok::<_, Infallible>(error.into_response());
             }
-            account.connection.record_request();
+            account.connection.end_wait();
             let response = dispatcher.handle_request(request, account).await;
-            account.connection.record_response();
+            account.connection.begin_wait();
             Ok(response)
         };
         let connection = http1::Builder::new()

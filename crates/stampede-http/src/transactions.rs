@@ -1,7 +1,7 @@
 //! The endpoints that run and settle transactions.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
@@ -14,7 +14,6 @@ use crate::Gateway;
 use crate::access::Caller;
 use crate::body::JsonBody;
 use crate::budget::{Account, MAX_SMALL_BYTES, join_task, run_blocking};
-use crate::delayed_requests::compute_max_delay;
 use crate::response::{ApiError, create_charged_response, create_json_response};
 
 pub(crate) const TRANSACTIONS_PATH: &str = "/v1/transactions";
@@ -33,6 +32,7 @@ const RESULT_COPY_COUNT: usize = 3;
     responses(
         (status = 200, body = TransactionResponse, description = "Committed"),
         (status = 409, body = TransactionResponse, description = "`condition_failed` or `cancelled`"),
+        (status = 410, body = TransactionResponse, description = "`key_expired`: not executed, but an earlier request under the key may have committed"),
         (status = 422, body = TransactionResponse, description = "`already_committed`: other operations committed under the key"),
         (status = 504, body = TransactionResponse, description = "`outcome_unknown`: query the status"),
     ),
@@ -43,8 +43,8 @@ pub(crate) async fn execute_transaction(
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    let ((transaction, options), charge) = body.parse_with(parse_transaction).await?;
-    let (started_at, mut max_delay) = (Instant::now(), Duration::ZERO);
+    let ((transaction, options, started_at), charge) = body.parse_with(parse_transaction).await?;
+
     if transaction.can_write() {
         access.require_level(AccessLevel::ReadWrite)?;
         if options.idempotency_key.is_none() {
@@ -52,15 +52,12 @@ pub(crate) async fn execute_transaction(
                            its outcome can be queried if the response is lost";
             return Err(Error::new(ErrorCode::InvalidRequest, message).into());
         }
-        max_delay = compute_max_delay(&gateway, &account);
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
     let execution = async move {
         let _charge = charge;
-        let commit =
-            (gateway.client.execute_delayed(&transaction, &options, max_delay, started_at).await)
-                .map_err(|failure| ApiError::from_delayed_request(failure, max_delay))?;
+        let commit = gateway.client.execute_since(&transaction, &options, started_at).await?;
         Ok(create_commit_response(commit, transaction, &account).await?)
     };
     // A task keeps the charge after the caller has disconnected, as long as the request runs.
@@ -97,13 +94,14 @@ async fn create_commit_response(
     .await
 }
 
-fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), Error> {
+fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions, Instant), Error> {
     let request: TransactionRequest = parse_json(body)?;
+    let started_at = Instant::now();
     let mut options = request.build_options()?;
     let transaction = request.into_transaction()?;
     // A read has no outcome to record, and its resend must return rows instead of a replay.
     options.idempotency_key.take_if(|_| !transaction.can_write());
-    Ok((transaction, options))
+    Ok((transaction, options, started_at))
 }
 
 /// Settle the outcome of a transaction
@@ -123,16 +121,13 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions), E
 pub(crate) async fn query_status(
     State(gateway): State<Arc<Gateway>>,
     caller: Result<Caller, ApiError>,
-    account: Account,
     request: Request,
 ) -> Result<Response, ApiError> {
     let run_query = async {
         caller?.0.require_level(AccessLevel::ReadWrite)?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-        let max_delay = compute_max_delay(&gateway, &account);
-        let status = (query.query_status(&gateway.client, max_delay).await)
-            .map_err(|error| ApiError::from_delayed_request(error, max_delay))?;
+        let status = query.query_status(&gateway.client).await?;
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };
     run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))

@@ -12,14 +12,13 @@ pub struct JsonLinesReader<R> {
     input: BufReader<R>,
     buffer: Vec<u8>,
     line: u64,
-    has_exported_line: bool,
 }
 
 impl<R: Read> JsonLinesReader<R> {
     /// Creates a reader of UTF-8 text.
     pub fn new(input: R) -> Self {
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-        Self { input, buffer: Vec::new(), line: 0, has_exported_line: false }
+        Self { input, buffer: Vec::new(), line: 0 }
     }
 
     fn parse_line(&mut self, put: &mut Transaction) -> Result<(), ImportError> {
@@ -34,8 +33,6 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
-        self.has_exported_line =
-            self.has_exported_line || parsed.version.is_some() || is_exported_line(text);
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {
@@ -45,22 +42,7 @@ impl<R: Read> JsonLinesReader<R> {
     }
 }
 
-/// Returns whether the valid `line` has the form that `export` writes, with `table`, `key`, `sort_key`
-/// and `row` in that order and without spaces, or keeps its empty `sort_key` after a reformatting.
-fn is_exported_line(line: &[u8]) -> bool {
-    let line = str::from_utf8(line).unwrap_or_default();
-    let Some((head, tail)) = line.split_once(r#""sort_key":"#) else { return false };
-    let is_compact = head.starts_with(r#"{"table":""#)
-        && head.contains(r#"","key":"#)
-        && tail.contains(r#","row":{"#);
-    is_compact || tail.trim_start().starts_with(r#""""#)
-}
-
 impl<R: Read> RowReader for JsonLinesReader<R> {
-    fn has_exported_rows(&self) -> bool {
-        self.has_exported_line
-    }
-
     fn read_row(&mut self, put: &mut Transaction) -> Result<Option<u64>, ImportError> {
         loop {
             self.buffer.clear();

@@ -57,11 +57,6 @@ pub trait RowReader {
     /// Replaces the content of `put` by one validated `put` of the next row. Returns its line, or
     /// `None` at the end of the input.
     fn read_row(&mut self, put: &mut Transaction) -> Result<Option<u64>, ImportError>;
-
-    /// Returns whether a row that has been read appears to come from `export`.
-    fn has_exported_rows(&self) -> bool {
-        false
-    }
 }
 
 fn validate_put(put: &Transaction, line: u64) -> Result<(), ImportError> {

@@ -1,10 +1,10 @@
 //! The bodies of requests.
 
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde::Deserialize;
-use stampede_client::{Client, IdempotencyKey, Status, StatusQuery, TransactionOptions};
+use stampede_client::{Client, IdempotencyKey, Settings, Status, StatusQuery, TransactionOptions};
 use stampede_protocol::Transaction;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
@@ -17,12 +17,15 @@ use crate::{create_invalid_error, shorten_message};
 #[derive(Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "an object with `operations`")]
 pub struct TransactionRequest {
-    /// Identifies the transaction for a resend or a status query. Required if it could write.
+    /// Identifies the transaction for a resend or a status query. Required if it could write. Use a key from
+    /// `/v1/keys`, or a new UUID of version 7.
     pub idempotency_key: Option<String>,
-    /// Stores the key with the rows of this partition key, which makes their transactions cheaper.
-    /// Every resend and status query must repeat it.
+    /// Stores a key that is not from `/v1/keys` with the rows of this partition key, which makes their
+    /// transactions cheaper. Every resend and status query must repeat it.
     pub key_scope: Option<String>,
-    /// How long the key is kept. The default is 24 hours.
+    /// The Unix time in ms from which the request is refused, however long a proxy has held it.
+    pub deadline_unix_ms: Option<u64>,
+    /// How long an undated key is kept. The default is 24 hours.
     #[schema(minimum = 1000)]
     pub key_retention_ms: Option<u64>,
     /// The time after which the request is answered, whatever is known of its outcome.
@@ -39,16 +42,26 @@ impl TransactionRequest {
         self.operations.0
     }
 
-    /// Validates the timeout, and returns it with the idempotency key.
+    /// Returns the timeout from now, which ends by the deadline, and the idempotency key.
     pub fn build_options(&self) -> Result<TransactionOptions, Error> {
+        let mut timeout = convert_timeout(self.timeout_ms)?;
+        if let Some(deadline_ms) = self.deadline_unix_ms {
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let remaining = Duration::from_millis(deadline_ms).checked_sub(now).ok_or_else(|| {
+let now_ms = now.as_millis();
+let message = format!("the request was not executed: deadline_unix_ms is {deadline_ms}, and the time is {now_ms}");
+Error::new(ErrorCode::Timeout, message)
+})?;
+            timeout = Some(timeout.unwrap_or(Settings::default().timeout).min(remaining));
+        }
         Ok(TransactionOptions {
-            timeout: convert_timeout(self.timeout_ms)?,
+            timeout,
             idempotency_key: self.idempotency_key.as_deref().map(|name| self.build_key(name)),
         })
     }
 
     /// Returns the key `name` with the key options of the request.
-    pub fn build_key(&self, name: &str) -> IdempotencyKey {
+    fn build_key(&self, name: &str) -> IdempotencyKey {
         create_key(name, self.key_scope.as_deref(), self.key_retention_ms)
     }
 }
@@ -61,12 +74,12 @@ pub struct StatusRequest {
     pub idempotency_key: Option<String>,
     /// The id that a native client gave the transaction.
     pub transaction_id: Option<String>,
-    /// With a key: the time since the first send. A key without a commit is `aborted` only if this,
-    /// or a version 7 UUID at its end, shows that a commit would still be known. Else it is `expired`.
+    /// With an undated key: at least the time since the first send. Without it, such a key is `expired` unless
+    /// it has committed.
     pub age_ms: Option<u64>,
-    /// With a key: the `key_scope` of the transaction, if it had one.
+    /// With a key that is not from `/v1/keys`: the `key_scope` of the transaction, or `""` if it had none.
     pub key_scope: Option<String>,
-    /// With a key: the `key_retention_ms` of the transaction, if known.
+    /// With an undated key: the `key_retention_ms` of the transaction, if it exceeds 24 hours.
     #[schema(minimum = 1000)]
     pub key_retention_ms: Option<u64>,
     /// The time after which the request is answered, whatever is known of the outcome.
@@ -75,8 +88,8 @@ pub struct StatusRequest {
 }
 
 impl StatusRequest {
-    /// Validates the request and settles its transaction. `age_ms` was measured up to `max_delay` ago.
-    pub async fn query_status(self, client: &Client, max_delay: Duration) -> Result<Status, Error> {
+    /// Validates the request and settles its transaction.
+    pub async fn query_status(self, client: &Client) -> Result<Status, Error> {
         let has_key_options =
             self.age_ms.or(self.key_retention_ms).is_some() || self.key_scope.is_some();
         let query = match (self.idempotency_key, self.transaction_id) {
@@ -98,16 +111,15 @@ impl StatusRequest {
                 return Err(create_invalid_error(message));
             }
         };
-        client
-            .get_delayed_status(query, max_delay, convert_timeout(self.timeout_ms)?)
-            .await
-            .map_err(|mut error| {
+        client.get_status_with(query, convert_timeout(self.timeout_ms)?).await.map_err(
+            |mut error| {
                 // "aborted" would be read as the outcome of the transaction instead of that of the query.
                 if error.code.is_retryable() {
                     error.code = ErrorCode::OutcomeUnknown;
                 }
                 error
-            })
+            },
+        )
     }
 }
 

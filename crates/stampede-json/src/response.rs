@@ -57,7 +57,7 @@ pub struct TransactionResponse<'a> {
     /// The cause of an abort or of an unknown outcome.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<JsonError<'a>>,
-    /// For an aborted or expired key: no transaction sent in this period before the query committed
+    /// For an undated key: no transaction sent in this period before the query committed
     /// under it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_ms: Option<u64>,
@@ -119,8 +119,11 @@ impl<'a> TransactionResponse<'a> {
 
     /// Creates the response of a failed request.
     pub fn from_error(error: &'a Error) -> Self {
-        let is_unknown = error.code == ErrorCode::OutcomeUnknown;
-        let status = if is_unknown { Status::Unknown } else { Status::Aborted };
+        let status = match error.code {
+            ErrorCode::OutcomeUnknown => Status::Unknown,
+            ErrorCode::KeyExpired => Status::Expired,
+            _ => Status::Aborted,
+        };
         Self { error: Some(error.into()), ..Self::new(status) }
     }
 }
@@ -130,7 +133,7 @@ impl<'a> TransactionResponse<'a> {
 pub struct JsonError<'a> {
     /// One of `condition_failed`, `invalid_request`, `limit_exceeded`, `conflict`, `unavailable`,
     /// `overloaded`, `out_of_memory`, `timeout`, `cancelled`, `outcome_unknown`, `unauthenticated`,
-    /// `permission_denied`, `already_committed` and `function_failed`.
+    /// `permission_denied`, `key_expired`, `already_committed` and `function_failed`.
     #[schema(value_type = String)]
     code: ErrorCode,
     /// The index of a failing operation: the first one, if any operation has a `label`.

@@ -40,6 +40,9 @@ pub enum ErrorCode {
     /// A restore or a lossy recovery may have lost changes that a feed had delivered. Only a client
     /// creates this code.
     FeedSuspended,
+    /// The idempotency key is too old, or was made for another history of the cluster. This request did not
+    /// execute, but an earlier one may have committed. A server sends `cancelled` with an operation index.
+    KeyExpired,
 }
 
 impl ErrorCode {

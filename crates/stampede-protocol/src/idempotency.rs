@@ -1,13 +1,16 @@
 //! What clients and servers agree on about idempotency keys.
 
+mod date;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::date::{GeneratedKey, KeyDate};
 use crate::error::{Error, ErrorCode};
-use crate::frame::{decode, read_trailing_field};
+
+use crate::RowRef;
 use crate::id::LogIndex;
-use crate::{RowRef, ValueRef};
 
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
@@ -15,8 +18,12 @@ pub const KEY_TABLE: &str = "$keys";
 pub const PERIOD_START_FIELD: &str = "period_start_ms";
 /// The field with the same time on the clock of the key's partition. It can be negative.
 pub const PERIOD_START_CLOCK_FIELD: &str = "period_start_clock_ms";
-/// In a condition of a key's `insert`, this field denotes the clock of the key's partition, in ms.
-pub const CLOCK_FIELD: &str = "clock_ms";
+/// The field of a key's row with the digest of the request's operations. A cancellation has none.
+pub const DIGEST_FIELD: &str = "digest";
+/// The field with the encoded [`Error`] of a failure or a cancellation.
+pub const ERROR_FIELD: &str = "error";
+/// How far the time of a UUID may be ahead of the server that executes its key.
+pub const MAX_KEY_CLOCK_SKEW: Duration = Duration::from_millis(500);
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long an expired key stays known, for a request or status query that was sent in time but delayed.
@@ -33,24 +40,47 @@ pub fn create_cancellation() -> Error {
     Error::new(ErrorCode::Cancelled, "a status query settled the key first")
 }
 
-/// Returns the refusal of a request whose key may have been used and forgotten within `max_delay`.
-pub fn create_delay_error(max_delay: Duration) -> Error {
-    let message = format!(
-        "the request may have been delayed by {} ms, too long for the retention of its key; send it again",
-        max_delay.as_millis()
-    );
-    Error::new(ErrorCode::OutcomeUnknown, message)
-}
-
 /// Returns whether `row`, of [`KEY_TABLE`], records a failure or a cancellation instead of a commit.
 pub fn is_failure(row: RowRef) -> bool {
-    row.get_field("error").is_some()
+    row.get_field(ERROR_FIELD).is_some()
 }
 
-/// Returns whether `row`, of [`KEY_TABLE`], records that a status query has cancelled its key.
-pub fn is_cancellation(row: RowRef) -> bool {
-    let error = row.get_field("error").and_then(ValueRef::as_bytes).map(decode::<Error>);
-    matches!(error, Some(Ok(Error { code: ErrorCode::Cancelled, .. })))
+/// A status query by idempotency key. It closes a key that has no outcome (R34).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SettleKey<'a> {
+    /// The partition key of the key's row.
+    #[serde(with = "serde_bytes")]
+    pub key: &'a [u8],
+    /// The sort key of that row.
+    #[serde(with = "serde_bytes")]
+    pub sort_key: &'a [u8],
+    /// For an undated key, at least the time since it was first sent.
+    pub age_ms: Option<u64>,
+    /// An undated key stays closed for at least half of this time.
+    pub retention_ms: u64,
+    /// Whether the caller knows that no request used the key's name under another scope.
+    pub is_scope_certain: bool,
+}
+
+/// The answer to a [`SettleKey`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyStatus {
+    /// A transaction committed under the key.
+    Committed,
+    /// None did, and none can.
+    Aborted {
+        /// The recorded failure.
+        error: Error,
+        /// For an undated key, the answer covers the requests that were sent within this period.
+        covered_period: Option<Duration>,
+    },
+    /// None can, but one may have.
+    Expired {
+        /// For an undated key, no request that was sent within this period has committed.
+        covered_period: Option<Duration>,
+    },
+    /// The answer is [`Self::Aborted`] once the scope is certain.
+    UncertainScope,
 }
 
 /// How far back the absence of a key proves that no transaction committed under it.
@@ -64,19 +94,7 @@ pub struct KeyHorizon {
     pub time_since_key_loss: Option<Duration>,
 }
 
-impl KeyHorizon {
-    /// Returns the period for which the partition has every key that was written with `retention`,
-    /// or with any retention.
-    pub fn get_covered_period(self, retention: Option<Duration>) -> Duration {
-        let unexpired_period = retention.unwrap_or_default().max(self.unexpired_period);
-        [self.time_since_recovery, self.time_since_key_loss]
-            .into_iter()
-            .flatten()
-            .fold(unexpired_period, Duration::min)
-    }
-}
-
-/// What a partition knows about one key.
+/// What a partition knows about one key, for a client of release 0.1, which derives the status itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyReport<'a> {
     /// The key's row, unless it is absent or has been deleted.
@@ -89,13 +107,6 @@ pub struct KeyReport<'a> {
     /// The time since `init` or an import into the unused cluster, if it is recorded. An older request may
     /// have gone to another cluster.
     pub cluster_age: Option<Duration>,
-    /// A lower bound of the partition's clock under this and every later primary. It is recent unless
-    /// `row` is unexpired. The message may end before this field.
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub logged_clock_ms: Option<u64>,
-    /// The partition's clock, at which the periods end. The message may end before this field.
-    #[serde(deserialize_with = "read_trailing_field")]
-    pub clock_ms: Option<u64>,
 }
 
 /// The stored row of a key.

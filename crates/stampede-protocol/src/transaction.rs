@@ -9,6 +9,7 @@ use crate::error::Error;
 use crate::frame::FrameError;
 use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, PartitionId, TransactionId};
+use crate::idempotency::SettleKey;
 use crate::table_scan::TableScanRequest;
 use crate::time::{CommitTimestamp, Timestamp};
 
@@ -59,8 +60,8 @@ pub enum TransactionRequest<'a> {
     },
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),
-    /// Records that idempotency keys from before now may be missing, so that no status query reports
-    /// them as aborted. Answered by [`TransactionResponse::Committed`].
+    /// Raises the key floor above every UUID that a server has accepted so far (R33). Answered by
+    /// [`TransactionResponse::Committed`].
     RecordKeyLoss,
     /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
     /// They are committed, and leave without a replication round if possible (R21).
@@ -70,15 +71,18 @@ pub enum TransactionRequest<'a> {
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
     IsAwaitingRestore,
-    /// Asks whether the partition stores a committed idempotency key. Answered by
-    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`.
+    /// Only release 0.1 sends this. Answered by [`TransactionResponse::Committed`] with an encoded `false`.
     HasCommittedKeys,
-    /// Records that earlier requests may have gone to another cluster, like those from before `init`.
-    /// Answered by [`TransactionResponse::Committed`].
+    /// Raises the key floor above the UUIDs that are older than
+    /// [`MAX_KEY_CLOCK_SKEW`](crate::idempotency::MAX_KEY_CLOCK_SKEW), which may have committed in another
+    /// cluster (R33). Answered by [`TransactionResponse::Committed`].
     RecordImport,
     /// Sends the partition's marker to this partition, which logs it unless the message is lost. Answered
     /// like [`Self::LogMarker`].
     SendMarker(PartitionId),
+    /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
+    /// [`KeyStatus`](crate::idempotency::KeyStatus).
+    SettleKey(#[serde(borrow)] SettleKey<'a>),
 }
 
 /// A transaction to run.

@@ -5,7 +5,7 @@
 //! without a version or an entry in the expiry index. Undo records and images hold it as a *packed
 //! record*, whose sort key is the fingerprint.
 //!
-//! A cancellation takes the same form once its row has expired, and is never deleted.
+//! Release 0.1 gave a cancellation the same form once its row had expired. Those are never deleted.
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;
@@ -69,7 +69,7 @@ impl Fingerprint {
         )
     }
 
-    /// Returns the fingerprint of the key's [tombstone](KeyTable::create_tombstone).
+    /// Returns the fingerprint of the key's [tombstone](PackedKey::create_tombstone).
     fn to_tombstone(self) -> Self {
         Self(self.0 ^ 1)
     }
@@ -104,12 +104,12 @@ impl PackedKey {
         Some(Self { fingerprint, value })
     }
 
-    /// Returns the packed cancellation of `key`, or `None` if that is no row of `$keys`.
-    pub fn from_cancelled_key(key: Key) -> Option<Self> {
-        Some(Self {
-            fingerprint: Fingerprint::from_key(key)?.to_bytes(),
-            value: CANCELLATION_VALUE,
-        })
+    /// Returns a record that no transaction finds. It shows until `expiry_ms` that `key` may have committed.
+    pub fn create_tombstone(key: Key, expiry_ms: u64) -> Option<Self> {
+        let mut value = [0; _];
+        value[DIGEST_BYTES..]
+            .copy_from_slice(&u32::try_from(expiry_ms.div_ceil(1000)).ok()?.to_le_bytes());
+        Some(Self { fingerprint: Fingerprint::from_key(key)?.to_tombstone().to_bytes(), value })
     }
 
     /// Returns whether the key was cancelled instead of committed.
@@ -185,17 +185,7 @@ impl KeyTable {
         Some(Record { key, version: PACKED_VERSION, value: buffer })
     }
 
-    /// Returns a copy of the packed row `key` that no transaction finds. It records the commit from the
-    /// deletion of the overdue row until the sweep.
-    pub fn create_tombstone(&self, key: Key) -> Option<PackedKey> {
-        let fingerprint = Fingerprint::from_key(key)?;
-        Some(PackedKey {
-            fingerprint: fingerprint.to_tombstone().to_bytes(),
-            ..*self.find_key(fingerprint).filter(|key| !key.is_cancellation())?
-        })
-    }
-
-    /// Returns whether the table holds the [tombstone](Self::create_tombstone) of `key`.
+    /// Returns whether the table holds the [tombstone](PackedKey::create_tombstone) of `key`.
     pub fn has_tombstone(&self, key: Key) -> bool {
         Fingerprint::from_key(key)
             .is_some_and(|fingerprint| self.find_key(fingerprint.to_tombstone()).is_some())

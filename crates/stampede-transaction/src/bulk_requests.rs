@@ -14,7 +14,6 @@ use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::feed::FeedSlot;
-use crate::key_coverage;
 use crate::records::{read_metadata, write_metadata};
 use crate::service::AWAITING_RESTORE_GROUP;
 use crate::table_scan::PageReader;
@@ -112,12 +111,6 @@ pub(crate) fn hold_value(context: &mut Context, caller: Caller, value: impl serd
     let mut results = Vec::new();
     encode(&mut results, &value);
     hold_result(context, caller, Ok(results));
-}
-
-pub(crate) fn record_key_loss(context: &mut Context, caller: Caller) {
-    key_coverage::record_loss(context);
-    context.primary.finish_entry();
-    hold_result(context, caller, Ok(Vec::new()));
 }
 
 /// Rejects work in a partition whose rows are still in a backup.

@@ -5,14 +5,11 @@ use std::collections::VecDeque;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken};
 use stampede_protocol::error::Error;
-use stampede_protocol::frame::encode;
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::{
-    DirectPrepare, Execute, TransactionRequest, TransactionResponse,
-};
+use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_transport::FailureDetector;
@@ -31,7 +28,7 @@ use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
     Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feed,
-    interactive, key_coverage, outcomes,
+    interactive, keys, outcomes,
 };
 
 /// The timeouts that one turn checks.
@@ -143,7 +140,7 @@ impl Engine {
     /// asks about those intents and repeats its decisions. The partition is open at once.
     pub fn attach_partition(&mut self, partition: ServingPartition) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
-        key_coverage::record_history_start(&mut context);
+        keys::update_floor(&mut context);
         context.finish_entry();
         context
             .messenger
@@ -208,17 +205,17 @@ impl Engine {
                     interactive::handle_schedule(context, caller, schedule)
                 }
                 TransactionRequest::GetKeyHorizon => {
-                    let results = &mut Vec::new();
-                    encode(results, &key_coverage::get_partition_horizon(context));
-                    caller.hold_response(
-                        &mut context.primary,
-                        TransactionResponse::Committed { results },
+                    bulk_requests::hold_value(
+                        context,
+                        caller,
+                        keys::get_partition_horizon(context),
                     );
                     Ok(())
                 }
-                TransactionRequest::InspectKey(get) => {
-                    key_coverage::inspect_key(context, caller, get)
+                TransactionRequest::SettleKey(ref query) => {
+                    keys::settle_key(context, caller, query)
                 }
+                TransactionRequest::InspectKey(get) => keys::inspect_key(context, caller, get),
                 TransactionRequest::ScanTable(ref scan) => {
                     bulk_requests::handle_table_scan(context, caller, scan)
                 }
@@ -229,16 +226,18 @@ impl Engine {
                     bulk_requests::set_awaiting_restore(context, caller, restore_id, last_stream_id)
                 }
                 TransactionRequest::RecordKeyLoss => {
-                    bulk_requests::record_key_loss(context, caller);
+                    keys::record_loss(context);
+                    context.finish_entry();
+                    bulk_requests::hold_value(context, caller, ());
                     Ok(())
                 }
                 TransactionRequest::HasCommittedKeys => {
-                    let has_commits = context.primary.get_state().get_keys().has_commits();
-                    bulk_requests::hold_value(context, caller, has_commits);
+                    bulk_requests::hold_value(context, caller, false);
                     Ok(())
                 }
                 TransactionRequest::RecordImport => {
-                    key_coverage::record_import(context);
+                    keys::record_earlier_loss(context);
+                    context.finish_entry();
                     bulk_requests::hold_value(context, caller, ());
                     Ok(())
                 }

@@ -14,6 +14,7 @@ use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
 use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source};
 use crate::expiry::{delete_overdue_row, is_skipped_row};
+use crate::keys::check_new_keys;
 use crate::marks::Mark;
 
 /// How often one evaluation deletes overdue rows and starts over before it yields to other work.
@@ -50,6 +51,7 @@ pub(crate) fn evaluate_operations<'a>(
         let source = Source {
             rows: context.primary.get_state().get_store(Space::Rows),
             keys: context.primary.get_state().get_keys(),
+            key_retention: context.messenger.turn.settings.key_retention,
             overdue_ranges: context.primary.get_state().get_overdue_ranges(),
             write_version: context.primary.get_next_index(),
             clock_ms: context.get_clock_ms(),
@@ -81,6 +83,7 @@ pub(crate) fn evaluate_operations<'a>(
             let error = find_contended_check(context, execution, operations, requester);
             return error.map_or(blocked, Evaluation::Failed);
         }
+        let result = result.and_then(|()| check_new_keys(context, execution, operations));
         return match result.and_then(|()| check_growth(context, execution)) {
             Ok(()) => {
                 let sizes = execution.get_accesses().iter().map(Access::count_staged_bytes);

@@ -1,16 +1,13 @@
 //! Row expiry.
 
-pub(crate) mod key_lifetimes;
-
 use std::time::Duration;
 
 use stampede_protocol::RowRef;
-use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_failure, is_key_group};
-use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
+use stampede_protocol::mutation::Space;
 use stampede_state::{PackedKey, encode_expiry_key};
-use stampede_store::{Key, Record};
+use stampede_store::Key;
 
-use self::key_lifetimes::pack_cancellation;
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
@@ -18,8 +15,7 @@ use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::execution::Access;
-use crate::key_coverage::watch_covered_period;
-use crate::key_history::KEY_HISTORY_GROUP;
+use crate::keys::{apply_due_steps, record_key, watch_undated_floor};
 use crate::records::{delete_record, write_metadata};
 use crate::service::Timer;
 use crate::service::clock::CLOCK_GROUP;
@@ -62,13 +58,8 @@ pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
 
 /// Notes that the open entry writes `row` under `key` with `expiry_ms`, at once or as an intent.
 pub(crate) fn record_expiring_row(context: &mut Context, key: Key, row: RowRef, expiry_ms: u64) {
-    let (clock_ms, history) = (context.get_clock_ms(), &mut context.service.key_history);
     if is_key_group(key.group) {
-        // Only the expiry of a commit limits the covered period.
-        if !is_failure(row) && history.record_key(key, expiry_ms.saturating_sub(clock_ms), clock_ms)
-        {
-            write_metadata(&mut context.primary, KEY_HISTORY_GROUP, history);
-        }
+        record_key(context, key, row, expiry_ms);
         context.service.advance_timer(Timer::KeyExpiry, context.now + KEY_SWEEP_PERIOD);
     }
     watch_expiry(context, expiry_ms);
@@ -145,7 +136,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if let Some((expiry_ms, _)) = first_row {
         watch_expiry(context, expiry_ms);
     }
-    watch_covered_period(context);
+    watch_undated_floor(context);
     context.policies.budget.charge_work(work_bytes);
     if is_budget_exhausted {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
@@ -161,6 +152,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     if defer_sweep(context, Timer::KeyExpiry) {
         return;
     }
+    apply_due_steps(context);
     let (state, clock_ms) = (context.primary.get_state(), context.get_clock_ms());
     // An inherited intent may insert a key.
     if !state.get_keys().has_commits() && state.count_records(Space::Intents) == 0 {
@@ -190,22 +182,12 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.primary.finish_entry();
 }
 
-fn write_packed_key(context: &mut Context, key: PackedKey) {
-    let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
-    let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
-    context.primary.open_entry().write_mutation(mutation);
-}
-
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry.
 pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
-    let state = context.primary.get_state();
-    if let Some(cancellation) = pack_cancellation(state, key) {
+    if is_key_group(key.group) {
+        apply_due_steps(context);
         delete_record(&mut context.primary, Space::Rows, key);
-        write_packed_key(context, cancellation);
-    } else if let Some(tombstone) = state.get_keys().create_tombstone(key) {
-        write_packed_key(context, tombstone);
-        delete_record(&mut context.primary, Space::Rows, key);
-    } else if state.get_store(Space::Rows).get(key).is_some() {
+    } else if context.primary.get_state().get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;
         write_expiry(context, key);
     }

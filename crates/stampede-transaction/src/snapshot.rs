@@ -12,7 +12,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::feed::FeedStatus;
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
-use stampede_protocol::idempotency::is_key_group;
+use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, is_key_group};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
@@ -35,7 +35,6 @@ use crate::changes::CommitStamp;
 use crate::execution::{Execution, Source};
 use crate::feed::{Feeds, RecordBuilder, is_valid_feed_record, locate_commit};
 use crate::history::RowChange;
-use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
 use crate::service::AWAITING_RESTORE_GROUP;
@@ -106,7 +105,6 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
         Space::Metadata if group == AWAITING_RESTORE_GROUP => decode::<bool>(value).is_ok(),
         Space::Metadata if group == AWAITED_RESTORE_GROUP => decode::<Option<u64>>(value).is_ok(),
         Space::Metadata if group == MARKER_GROUP => decode::<u64>(value).is_ok(),
-        Space::Metadata if group == KEY_HISTORY_GROUP => decode::<KeyHistory>(value).is_ok(),
         Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
@@ -321,6 +319,7 @@ impl Snapshot {
         let source = Source {
             rows,
             keys: self.state.get_keys(),
+            key_retention: DEFAULT_KEY_RETENTION,
             overdue_ranges: self.state.get_overdue_ranges(),
             write_version: index,
             clock_ms,

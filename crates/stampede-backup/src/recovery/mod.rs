@@ -169,6 +169,8 @@ pub async fn force_recovery(
     if is_lossy {
         // Without the planner, the uncertain generations end by themselves once it is back.
         end_uncertain_generations(client).await.ok();
+        // Until then, a new UUID is below the key floor.
+        tokio::time::sleep(stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW).await;
     }
     Ok(())
 }

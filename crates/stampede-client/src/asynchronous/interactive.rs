@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::transient::{record_failure, run_logic};
 use super::{Client, create_stopped_error};
-use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply, can_outlive_key};
+use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure};
 
@@ -144,7 +144,6 @@ struct SharedState {
 
 #[derive(Debug)]
 enum StepKind {
-    Start,
     Read(Transaction),
     Commit,
     Abort,
@@ -166,24 +165,9 @@ async fn run_steps(
     started_at: Instant,
     mut steps: mpsc::UnboundedReceiver<QueuedStep>,
 ) -> Result<(), Error> {
-    let timeout = options.timeout.unwrap_or(client.settings.timeout);
-    let starts_early = options.idempotency_key.as_ref().is_some_and(|key| {
-        let retention = key.retention.unwrap_or(client.settings.key_retention);
-        can_outlive_key(retention, Duration::ZERO, timeout)
-    });
-    let mut first_step = if starts_early {
-        let (writes, reply) = (Transaction::new(), oneshot::channel().0);
-        Some(QueuedStep { writes, keeps_key_open: false, kind: StepKind::Start, reply })
-    } else {
-        steps.recv().await
-    };
-    let delay = started_at.elapsed();
-    let mut state =
-        InteractiveTransaction::new(options.with_timeout(timeout.saturating_sub(delay)));
+    let mut state = InteractiveTransaction::new(options);
     let read_handle = state.get_read_handle();
-    while let Some(QueuedStep { writes, keeps_key_open, kind, mut reply }) =
-        if first_step.is_some() { first_step.take() } else { steps.recv().await }
-    {
+    while let Some(QueuedStep { writes, keeps_key_open, kind, mut reply }) = steps.recv().await {
         state.buffer_writes(&writes);
         if keeps_key_open {
             state.keep_key_open();
@@ -195,7 +179,6 @@ async fn run_steps(
         let request = client.run_command(move |machine, sender| {
             state.set_start_delay(started_at.elapsed());
             match kind {
-                StepKind::Start => machine.start_transaction(state, sender),
                 StepKind::Read(reads) => machine.read(state, &reads, sender),
                 StepKind::Commit => machine.commit(state, sender),
                 StepKind::Abort => machine.abort(state, sender),

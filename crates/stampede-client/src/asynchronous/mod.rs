@@ -7,14 +7,15 @@ mod resend;
 mod transient;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use stampede_protocol::Transaction;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{ClusterId, TransactionId};
-use stampede_protocol::limits::MAX_REQUEST_FRAME_BYTES;
+use stampede_protocol::idempotency::GeneratedKey;
+use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_REQUEST_FRAME_BYTES};
 use stampede_protocol::routing::RoutingTable;
 use tokio::sync::{mpsc, oneshot};
 
@@ -22,8 +23,7 @@ use self::driver::{Command, Machine, spawn_driver};
 pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
 pub use self::resend::ResendPolicy;
 use crate::handshake::create_transport_error;
-use crate::key::MAX_CLOCK_SKEW;
-use crate::machine::QueryTiming;
+use crate::key::IdempotencyKey;
 use crate::machine::{PreparedId, Reply};
 use crate::options::{ClientOptions, Settings, TransactionOptions};
 use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
@@ -96,28 +96,50 @@ impl Client {
         transaction: &Transaction,
         options: &TransactionOptions,
     ) -> Result<Commit, Failure> {
-        self.execute_delayed(transaction, options, Duration::ZERO, Instant::now()).await
+        self.execute_since(transaction, options, Instant::now()).await
     }
 
-    /// Like [`Self::execute_with`], for a request that was sent up to `max_delay` before `started_at`. Fails
-    /// with `outcome_unknown` if a commit under its key may have expired since.
+    /// Like [`Self::execute_with`], for a call that began at `started_at`.
     #[doc(hidden)]
-    pub async fn execute_delayed(
+    pub async fn execute_since(
         &self,
         transaction: &Transaction,
         options: &TransactionOptions,
-        max_delay: Duration,
         started_at: Instant,
     ) -> Result<Commit, Failure> {
-        // The key of a resend that has no time left may have expired.
-        if options.timeout == Some(Duration::ZERO) && transaction.can_write() {
-            let message = "the timeout passed before the transaction was sent";
-            return Err(Error::new(ErrorCode::Timeout, message).into());
-        }
         let (transaction, options) = (transaction.clone(), options.clone());
         await_reply!(self, Transaction, move |machine, reply| {
-            machine.execute_delayed(&transaction, &options, max_delay, started_at.elapsed(), reply);
+            machine.execute_delayed(&transaction, &options, started_at.elapsed(), reply);
         })
+    }
+
+    /// Returns a new idempotency key. It is stored with the rows whose partition key is `scope`, such as the
+    /// shopper, so that it adds no partition to their transactions. An empty `scope` means none.
+    ///
+    /// The name holds the cluster, the cluster's time and the scope. A connected client sends no request.
+    pub async fn generate_key(&self, scope: impl AsRef<[u8]>) -> Result<IdempotencyKey, Error> {
+        self.generate_key_with(scope, None).await
+    }
+
+    /// Like [`Self::generate_key`], with a timeout for reaching the cluster.
+    pub async fn generate_key_with(
+        &self,
+        scope: impl AsRef<[u8]>,
+        timeout: Option<Duration>,
+    ) -> Result<IdempotencyKey, Error> {
+        let (scope, max_bytes) = (scope.as_ref(), MAX_KEY_BYTES - GeneratedKey::LENGTH - 1);
+        if scope.len() > max_bytes {
+            let message =
+                format!("scope has {} bytes: at most {max_bytes} are allowed", scope.len());
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        loop {
+            let scope = scope.to_vec();
+            match self.access_machine(move |machine| machine.generate_key(&scope)).await? {
+                Some(key) => return Ok(key),
+                None => self.wait_until_ready(timeout).await?,
+            }
+        }
     }
 
     /// Gives `transaction` its id without sending it, so that another process can settle it.
@@ -146,40 +168,22 @@ impl Client {
         query: StatusQuery,
         timeout: Option<Duration>,
     ) -> Result<Status, Error> {
-        self.get_delayed_status(query, Duration::ZERO, timeout).await
+        self.get_status_since(query, timeout, Instant::now()).await
     }
 
-    /// Like [`Self::get_status_with`], for a forwarded query whose age was measured up to `max_delay` ago.
-    /// Fails with `outcome_unknown` if the answer depends on that delay.
-    #[doc(hidden)]
-    pub async fn get_delayed_status(
-        &self,
-        query: StatusQuery,
-        max_delay: Duration,
-        timeout: Option<Duration>,
-    ) -> Result<Status, Error> {
-        self.get_status_since(query, max_delay, timeout, Instant::now()).await
-    }
-
-    /// Like [`Self::get_delayed_status`], for a call that began at `started_at`.
+    /// Like [`Self::get_status_with`], for a call that began at `started_at`.
     #[doc(hidden)]
     pub async fn get_status_since(
         &self,
         mut query: StatusQuery,
-        max_delay: Duration,
         timeout: Option<Duration>,
         started_at: Instant,
     ) -> Result<Status, Error> {
         let submit_query = move |machine: &mut Machine, reply| {
-            let now = SystemTime::now();
-            let start_unix_time = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            let mut timing = QueryTiming { start_unix_time, ..QueryTiming::default() };
-            if let StatusQuery::Key { key, age: age @ None } = &mut query {
-                (*age, timing.skew_margin) = (key.compute_max_age(now), MAX_CLOCK_SKEW);
-            } else if let StatusQuery::Key { age: Some(age), .. } = &mut query {
-                (*age, timing.max_delay) = (age.saturating_add(started_at.elapsed()), max_delay);
+            if let StatusQuery::Key { age: Some(age), .. } = &mut query {
+                *age = age.saturating_add(started_at.elapsed());
             }
-            machine.query_status_with_timing(&query, timing, timeout, reply);
+            machine.query_status(&query, timeout, reply);
         };
         await_reply!(self, Status, submit_query)
     }

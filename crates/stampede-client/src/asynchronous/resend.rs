@@ -14,10 +14,20 @@ use crate::outcome::{Commit, Failure};
 const MIN_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
+/// Where the key of a call comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum KeySource {
+    Caller,
+    /// It is to be replaced by a generated key before the next request.
+    Provisional,
+    Generated,
+}
+
 /// Decides whether and when a keyed request is sent again.
 #[derive(Debug)]
 pub struct ResendPolicy {
     key: IdempotencyKey,
+    key_source: KeySource,
     request_timeout: Duration,
     request_started_at: Instant,
     started_at: Instant,
@@ -34,6 +44,17 @@ impl ResendPolicy {
     pub fn get_options(&self) -> TransactionOptions {
         let timeout = Some(self.request_timeout.min(self.get_remaining_time()));
         TransactionOptions { timeout, idempotency_key: Some(self.key.clone()) }
+    }
+
+    /// Returns whether the next request should get a [generated key](Client::generate_key). Without one, it has a
+    /// UUID, which depends on this machine's clock.
+    pub fn needs_key(&self) -> bool {
+        self.key_source == KeySource::Provisional && !self.is_in_doubt
+    }
+
+    /// Takes the key that [`Self::needs_key`] asks for.
+    pub fn set_key(&mut self, key: IdempotencyKey) {
+        (self.key, self.key_source) = (key, KeySource::Generated);
     }
 
     /// Returns whether a request may have committed.
@@ -59,7 +80,16 @@ impl ResendPolicy {
                 failure.transaction_id.filter(|_| has_same_key && !self.is_in_doubt);
             self.is_in_doubt = true;
         }
-        let is_transient = failure.is_outcome_unknown() || failure.is_retryable();
+        // Only this call knows its key, so one that no request has used can be replaced after a restore.
+        let is_key_replaced = has_same_key
+            && failure.error.code == ErrorCode::KeyExpired
+            && self.key_source == KeySource::Generated
+            && !self.is_in_doubt;
+        if is_key_replaced {
+            self.key_source = KeySource::Provisional;
+        }
+        let is_transient =
+            failure.is_outcome_unknown() || failure.is_retryable() || is_key_replaced;
         let delay = rand::random_range(self.max_delay / 2..=self.max_delay);
         if is_transient && delay + MIN_DELAY < self.get_remaining_time() {
             self.max_delay = MAX_DELAY.min(2 * self.max_delay);
@@ -107,7 +137,7 @@ impl Client {
     ) -> Result<Commit, Failure> {
         let started_at = Instant::now();
         self.run_until_settled(options, |options| async move {
-            self.execute_delayed(transaction, &options, Duration::ZERO, started_at).await
+            self.execute_since(transaction, &options, started_at).await
         })
         .await
     }
@@ -124,6 +154,13 @@ impl Client {
     ) -> Result<V, Failure> {
         let mut policy = self.create_resend_policy(options);
         loop {
+            if policy.needs_key() {
+                match self.generate_key_with("", policy.get_options().timeout).await {
+                    Ok(key) => policy.set_key(key),
+                    Err(error) => tokio::time::sleep(policy.handle_error(error.into())?).await,
+                }
+                continue;
+            }
             let failure = match send_request(policy.get_options()).await {
                 Ok(value) => return Ok(value),
                 Err(failure) => failure,
@@ -134,10 +171,16 @@ impl Client {
 
     /// Returns the policy of [`Self::run_until_settled`], for a caller that runs the loop itself.
     pub fn create_resend_policy(&self, options: TransactionOptions) -> ResendPolicy {
+        let key_source = if options.idempotency_key.is_some() {
+            KeySource::Caller
+        } else {
+            KeySource::Provisional
+        };
         let key = options.idempotency_key.unwrap_or_else(|| IdempotencyKey::generate_name().into());
-        let max_timeout = key.retention.unwrap_or(self.settings.key_retention) / 2;
+        let max_timeout = key.get_max_timeout(self.settings.key_retention);
         ResendPolicy {
             key,
+            key_source,
             request_timeout: self.settings.timeout,
             request_started_at: Instant::now(),
             started_at: Instant::now(),
@@ -161,17 +204,20 @@ mod tests {
     async fn fail_requests(codes: &[ErrorCode], is_key_closed: bool) -> Failure {
         let client = Client::new(ClientOptions::new(["127.0.0.1:1"])).unwrap();
         let mut requests = (0..).zip(codes);
-        let call = client.run_until_settled(TransactionOptions::default(), |options| {
-            let (sequence, &code) = requests.next().unwrap();
-            let (generation, client, home) = (ClientGeneration(1), ClientId(1), PartitionId(0));
-            let id = TransactionId { generation, client, home, sequence };
-            std::future::ready(Err::<(), _>(Failure {
-                transaction_id: Some(id),
-                idempotency_key: options.idempotency_key.map(Box::new),
-                is_key_closed: is_key_closed && sequence as usize == codes.len() - 1,
-                ..Error::new(code, format!("transaction {id} failed")).into()
-            }))
-        });
+        let call = client.run_until_settled(
+            TransactionOptions::default().with_idempotency_key("order"),
+            |options| {
+                let (sequence, &code) = requests.next().unwrap();
+                let (generation, client, home) = (ClientGeneration(1), ClientId(1), PartitionId(0));
+                let id = TransactionId { generation, client, home, sequence };
+                std::future::ready(Err::<(), _>(Failure {
+                    transaction_id: Some(id),
+                    idempotency_key: options.idempotency_key.map(Box::new),
+                    is_key_closed: is_key_closed && sequence as usize == codes.len() - 1,
+                    ..Error::new(code, format!("transaction {id} failed")).into()
+                }))
+            },
+        );
         call.await.unwrap_err()
     }
 

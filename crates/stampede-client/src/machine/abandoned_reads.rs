@@ -45,13 +45,6 @@ impl<T> ClientMachine<T> {
                     transactions.push((token, transaction));
                     Continuation::Release
                 }
-                // The commit needs the inspection too.
-                Continuation::KeyInspection(token, mut transaction, _)
-                    if transaction.0.has_abandoned_read() =>
-                {
-                    let step = cancel_read(&mut transaction);
-                    Continuation::KeyInspection(token, transaction, Box::new(step))
-                }
                 other => other,
             };
         }

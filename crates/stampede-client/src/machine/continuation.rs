@@ -7,10 +7,9 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 
 use super::executor::{Answer, Completion, Submission};
-use super::expiry_guard::ExpiryGuard;
 use super::idempotency::{KeyClaim, create_unsettled_error};
 use super::interactive::{InteractiveEvent, InteractiveState, InteractiveTransaction, Step};
-use super::key_query::KeyQuery;
+use super::keys::KeyQuery;
 use super::one_shot::OneShot;
 use super::requests::Session;
 use super::{ClientMachine, Reply};
@@ -25,8 +24,7 @@ pub(super) enum Continuation<T> {
     OneShot(T, Box<OneShot>),
     KeyQuery(T, Box<KeyQuery>),
     Interactive(T, InteractiveTransaction),
-    /// The inspection of the key that precedes a step.
-    KeyInspection(T, InteractiveTransaction, Box<Step>),
+    ScopeMarker,
     /// The number of a pending reservation, and the partition that schedules it.
     Schedule(u64, PartitionId),
     /// One partition of a pending reservation: its number and the reserved reads.
@@ -69,31 +67,13 @@ impl<T> ClientMachine<T> {
                 let result = result.map_err(|failure| failure.with_label_from(&state.operations));
                 (token, Reply::Transaction(result))
             }
-            Continuation::KeyQuery(token, mut query) => {
-                match query.handle_result(completion.into_result(), self.executor.now).transpose() {
-                    Some(status) => (token, Reply::Status(status)),
-                    None => return self.submit_key_query(token, query),
-                }
+            Continuation::KeyQuery(token, query) => {
+                return self.continue_key_query(token, query, completion.into_result());
             }
+            Continuation::ScopeMarker => return self.finish_scope_marker(completion.into_result()),
             Continuation::Interactive(token, mut transaction) => {
-                let step = match completion.into_result() {
-                    Err(failure)
-                        if transaction.0.should_retry_commit(&failure, self.executor.now) =>
-                    {
-                        Step::Reserve(None)
-                    }
-                    result => transaction.0.handle_result(result),
-                };
+                let step = transaction.0.handle_result(completion.into_result());
                 return self.run_step(token, transaction, step);
-            }
-            Continuation::KeyInspection(token, mut transaction, step) => {
-                let (state, now) = (&mut *transaction.0, self.executor.now);
-                if let Some(guard) = &mut state.guard
-                    && let Some(result) = guard.handle_inspection(completion.into_result(), now)
-                {
-                    (state.guard, state.inspection_result) = (None, Some(Box::new(result)));
-                }
-                return self.run_step(token, transaction, *step);
             }
             Continuation::Reservation(reservation, reads) => {
                 return self.continue_reservation(reservation, &reads, completion.answer);
@@ -110,13 +90,8 @@ impl<T> ClientMachine<T> {
     }
 
     pub(super) fn submit_one_shot(&mut self, token: T, mut state: Box<OneShot>) {
-        let submission = state.create_submission(self.executor.now, &mut self.buffer);
+        let submission = state.create_submission(&mut self.buffer);
         self.executor.submit_request(submission, Continuation::OneShot(token, state));
-    }
-
-    pub(super) fn submit_key_query(&mut self, token: T, query: Box<KeyQuery>) {
-        let submission = query.create_submission(&mut self.buffer);
-        self.executor.submit_request(submission, Continuation::KeyQuery(token, query));
     }
 
     /// Starts a step of an interactive transaction, and first its session if it has none.
@@ -130,22 +105,14 @@ impl<T> ClientMachine<T> {
         if state.session.is_none() {
             let key = state.options.idempotency_key.as_ref();
             let retention = self.settings.key_retention;
-            match key.map(|key| KeyClaim::new(key, Some(&[]), retention)).transpose() {
+            match key.map(|key| KeyClaim::new(key, &[], retention)).transpose() {
                 Ok(claim) => state.claim = claim,
                 Err(error) => {
                     let step = state.finish(Err(error.into()));
                     return self.run_step(token, transaction, step);
                 }
             }
-            let session = self.create_session(state.options.timeout);
-            state.guard = (state.claim.as_ref()).and_then(|claim| {
-                ExpiryGuard::new(
-                    claim,
-                    session,
-                    Duration::ZERO,
-                    self.executor.now - state.start_delay,
-                )
-            });
+            let session = self.start_session(state.options.timeout, key, state.start_delay);
             state.session = Some(Session { is_interactive: true, ..session });
         }
         let step = create_step(state);
@@ -160,28 +127,7 @@ impl<T> ClientMachine<T> {
     ) {
         let state = &mut *transaction.0;
         let session = state.session.unwrap_or_else(|| self.create_session(Some(Duration::ZERO)));
-        let now = self.executor.now;
-        let step_session =
-            if matches!(step, Step::Settle(_)) { session.to_settling() } else { session };
-        if let Some(guard) = &mut state.guard
-            && !matches!(
-                step,
-                Step::Emit(InteractiveEvent::Finished(_) | InteractiveEvent::Aborted)
-            )
-            && now < step_session.cutoff
-            && guard.needs_inspection(session, now)
-        {
-            let submission = guard.start_inspection(step_session, now, &mut self.buffer);
-            let continuation = Continuation::KeyInspection(token, transaction, Box::new(step));
-            return self.executor.submit_request(submission, continuation);
-        }
-        if let Some(result) = &state.inspection_result
-            && matches!(step, Step::Validate(_) | Step::Settle(_))
-        {
-            let step = state.finish((**result).clone());
-            return self.run_step(token, transaction, step);
-        }
-        let (mut operations, mut session) = match step {
+        let (operations, session) = match step {
             // Reservations are not deferred, so at the offered rate they would take the whole capacity.
             Step::Fetch(ref reads)
                 if state.is_first_fetch()
@@ -231,10 +177,6 @@ impl<T> ClientMachine<T> {
                 return self.replies.push_back((token, Reply::Interactive(transaction, event)));
             }
         };
-        if let Some(guard) = state.guard.as_ref().filter(|_| operations.can_write()) {
-            session = guard.limit_session(session);
-            guard.add_write_deadline(&mut operations);
-        }
         let submission = Submission::from_transaction(&operations, session);
         self.executor.submit_request(submission, Continuation::Interactive(token, transaction));
     }

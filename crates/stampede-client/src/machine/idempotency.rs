@@ -1,14 +1,14 @@
 //! Idempotency keys, as rows of a reserved table.
 //!
 //! A keyed transaction inserts its key's row, so at most one commits. Before a keyed request is
-//! reported as failed for good, or a status query is answered, an "aborted" row is inserted if there
-//! is none, and the answer is what the row says.
+//! reported as failed for good, a row with its error is inserted if there is none, and the answer is
+//! what the row says.
 
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
+use stampede_protocol::idempotency::{DIGEST_FIELD, ERROR_FIELD, GeneratedKey};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::{Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
@@ -17,8 +17,6 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::key::IdempotencyKey;
 use crate::outcome::{Commit, Failure};
 
-const DIGEST_FIELD: &str = "digest";
-const ERROR_FIELD: &str = "error";
 const LABEL_FIELD: &str = "label";
 /// A key with a shorter retention would expire during an ordinary failover.
 const MIN_RETENTION_MS: u64 = 1000;
@@ -27,43 +25,41 @@ const MIN_RETENTION_MS: u64 = 1000;
 #[derive(Clone, Debug)]
 pub(super) struct KeyClaim {
     key: IdempotencyKey,
-    /// The digest of the operations, or `None` in a status query.
-    digest: Option<[u8; 16]>,
+    /// The digest of the operations.
+    digest: [u8; 16],
     retention: Duration,
 }
 
 impl KeyClaim {
-    /// `operations` is `None` for a status query, and empty for an interactive transaction, whose
-    /// operations differ between runs.
+    /// `operations` is empty for an interactive transaction, whose operations differ between runs.
     pub fn new(
         key: &IdempotencyKey,
-        operations: Option<&[u8]>,
+        operations: &[u8],
         default_retention: Duration,
     ) -> Result<Self, Error> {
         validate_key_length("idempotency_key", &key.name)?;
-        key.scope.iter().try_for_each(|scope| validate_key_length("key_scope", scope))?;
+        if let Some(scope) = key.get_scope().filter(|scope| !scope.is_empty()) {
+            validate_key_length("key_scope", scope)?;
+            if GeneratedKey::parse_name(&key.name).is_some_and(|own| own.scope != Some(scope)) {
+                let message = format!(
+                    "key_scope {} is not the scope with which idempotency_key {} was generated; omit it",
+                    quote_bytes(scope),
+                    quote_bytes(&key.name)
+                );
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
+            }
+        }
         let retention = key.retention.unwrap_or(default_retention);
         if !(MIN_RETENTION_MS.into()..=MAX_TTL_MS.into()).contains(&retention.as_millis()) {
             let message = format!("key retention is {retention:?}: 1 s to 100 years are allowed");
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
-        let digest = operations.map(|operations| xxh3_128(operations).to_le_bytes());
+        let digest = xxh3_128(operations).to_le_bytes();
         Ok(Self { key: key.clone(), digest, retention })
     }
 
-    /// Returns the lifetime of the row that this request writes. The cancellation of a status query
-    /// must outlast delayed requests, whatever their retention.
-    pub fn get_row_lifetime(&self) -> Duration {
-        if self.digest.is_some() {
-            self.retention
-        } else {
-            self.retention.max(DEFAULT_KEY_RETENTION)
-        }
-    }
-
-    /// Returns the retention that the key itself states, or else zero.
-    pub fn get_stated_retention(&self) -> Duration {
-        self.key.retention.unwrap_or_default()
+    pub fn get_retention(&self) -> Duration {
+        self.retention
     }
 
     pub fn get_row_key(&self) -> RowKey<'_> {
@@ -86,40 +82,33 @@ impl KeyClaim {
         if let Some(label) = label.filter(|label| label.len() <= MAX_KEY_BYTES) {
             row.set(LABEL_FIELD, label);
         }
-        if let Some(digest) = &self.digest {
-            row.set(DIGEST_FIELD, digest.as_slice());
-        }
+        row.set(DIGEST_FIELD, self.digest.as_slice());
         if let Some(error) = error {
             let mut encoded_error = Vec::new();
             encode(&mut encoded_error, error);
             row.set(ERROR_FIELD, encoded_error);
         }
-        transaction.insert(self.get_row_key(), &row).set_ttl(self.get_row_lifetime());
+        transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
     }
 
-    /// Returns the failure of a request that has not executed.
-    pub fn create_failure(&self, error: Error) -> Failure {
-        Failure {
-            attempt_count: 1,
-            idempotency_key: Some(Box::new(self.key.clone())),
-            ..error.into()
+    /// Returns the error to report for the `error` in the key's row.
+    pub fn convert_recorded_error(&self, error: Error) -> Error {
+        if error != create_function_failure() {
+            return error;
         }
+        let message = format!(
+            "the function of an earlier transaction failed under idempotency_key {}, and none can \
+             commit under it; use a new key",
+            quote_bytes(&self.key.name)
+        );
+        Error::new(ErrorCode::FunctionFailed, message)
     }
 
-    /// Returns the result of a request that finds `row` under its key.
-    pub fn repeat_outcome(&self, row: RowRef) -> Result<Commit, Failure> {
-        let failure =
-            self.create_failure(Error::new(ErrorCode::ConditionFailed, "the key is used"));
-        let mut settlement = Settlement::new(self.clone(), failure, true);
-        let verdict = settlement.handle_row(row);
-        settlement.into_result(verdict)
-    }
-
-    pub fn interpret_row(&self, row: RowRef) -> Verdict {
+    fn interpret_row(&self, row: RowRef) -> Verdict {
         let get_bytes = |field| row.get_field(field).and_then(ValueRef::as_bytes);
         let key = quote_bytes(&self.key.name);
         let has_other_operations =
-            self.digest.zip(get_bytes(DIGEST_FIELD)).is_some_and(|(own, stored)| own != stored);
+            get_bytes(DIGEST_FIELD).is_some_and(|stored| stored != self.digest);
         let recorded_error: Option<Error> = match get_bytes(ERROR_FIELD).map(decode).transpose() {
             Ok(recorded_error) => recorded_error,
             Err(error) => {
@@ -142,14 +131,7 @@ impl KeyClaim {
                      and none can commit under it; use a new key"
                 ),
             ),
-            Some(error) if error == create_function_failure() => Error::new(
-                ErrorCode::FunctionFailed,
-                format!(
-                    "the function of an earlier transaction failed under idempotency_key {key}, \
-                     and none can commit under it; use a new key"
-                ),
-            ),
-            Some(error) => error,
+            Some(error) => self.convert_recorded_error(error),
         })
     }
 }
@@ -213,7 +195,7 @@ impl Settlement {
         // A read of the key after each refusal would add to the overload.
         if matches!(
             failure.error.code,
-            OutcomeUnknown | Overloaded | Unauthenticated | PermissionDenied
+            OutcomeUnknown | Overloaded | KeyExpired | Unauthenticated | PermissionDenied
         ) {
             return Err(failure);
         }
@@ -223,7 +205,7 @@ impl Settlement {
             // Reported only if the row expires before it is read.
             failure.error = Error::new(Conflict, "the idempotency key expired during the request");
         } else if failure.error.code == Timeout {
-            // Only the deadline of the key's insertion names an operation, which is not the caller's.
+            // Only a key from the future names an operation, which is not the caller's.
             failure.error.operation_index = None;
         }
         Ok(Self::new(claim, failure, expects_row))
@@ -258,7 +240,10 @@ impl Settlement {
             Err(_) if self.failure.is_retryable() && !self.expects_row => {
                 return Some(Verdict::Unchanged);
             }
-            Err(failure) => return Some(Verdict::Unknown(create_unsettled_error(failure.error))),
+            Err(failure) => {
+                let error = Error { operation_index: None, ..failure.error };
+                return Some(Verdict::Unknown(create_unsettled_error(error)));
+            }
         }
         None
     }

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, Transaction};
 
 use super::abandoned_reads::ReadHandle;
@@ -14,7 +13,6 @@ use super::diagnosis::{
     Diagnosis, DiagnosisResult, append_get, create_earlier_reads, find_failed_operation,
     find_first_error,
 };
-use super::expiry_guard::ExpiryGuard;
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
 use super::reserved_reads::{ReadHistory, select_reserved_reads};
@@ -169,9 +167,6 @@ pub(super) struct InteractiveState {
     pub session: Option<Session>,
     pub claim: Option<KeyClaim>,
     pub start_delay: Duration,
-    pub guard: Option<Box<ExpiryGuard>>,
-    /// What an inspection of the key has determined. It replaces every write and settlement.
-    pub inspection_result: Option<Box<Result<Commit, Failure>>>,
     /// The partitions in which the attempt holds a reservation that nothing has released.
     pub reserved_partitions: Vec<PartitionId>,
     /// The partition whose scheduler may hold a grant for the attempt.
@@ -426,16 +421,6 @@ impl InteractiveState {
         self.write_failure = None;
         (self.fetch_count, self.read_call_count, self.keeps_key_open) = (0, 0, false);
         Ok((reads, check_index.map(|index| index as u32)))
-    }
-
-    /// Returns whether the commit failed only because the retention of the key limited its wait.
-    pub fn should_retry_commit(&self, failure: &Failure, now: Timestamp) -> bool {
-        matches!(self.phase, Phase::Committing { .. })
-            && self
-                .guard
-                .as_ref()
-                .zip(self.session)
-                .is_some_and(|(guard, session)| guard.should_retry_write(failure, session, now))
     }
 
     /// Caches the rows that a reservation returned. Without them the attempt reads them itself.

@@ -14,13 +14,12 @@ mod continuation;
 mod diagnosis;
 mod direct;
 mod executor;
-mod expiry_guard;
 mod forwarding;
 mod home;
 mod idempotency;
 mod ids;
 mod interactive;
-mod key_query;
+mod keys;
 mod known_cluster;
 mod links;
 mod one_shot;
@@ -54,18 +53,16 @@ use self::cluster_change::ClusterChange;
 use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
 use self::executor::{Executor, Submission};
-use self::expiry_guard::ExpiryGuard;
-pub(crate) use self::expiry_guard::can_outlive_key;
 use self::idempotency::KeyClaim;
+use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
-use self::interactive::{InteractiveState, Step};
-use self::key_query::KeyQuery;
-pub(crate) use self::key_query::QueryTiming;
+use self::keys::ScopeMarker;
 pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
 use self::requests::{Kind, Session};
 use self::reservation::PendingReservation;
+use crate::key::IdempotencyKey;
 use crate::options::{Settings, TransactionOptions};
 use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
 
@@ -123,6 +120,7 @@ pub struct ClientMachine<T> {
     has_abandoned_reads: bool,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
+    scope_marker: ScopeMarker,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
     settings: Settings,
@@ -144,6 +142,7 @@ impl<T> ClientMachine<T> {
             has_abandoned_reads: false,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
+            scope_marker: ScopeMarker::default(),
             buffer: Transaction::new(),
             settings,
             rng,
@@ -160,44 +159,40 @@ impl<T> ClientMachine<T> {
     /// Runs a one-shot transaction. One that cannot write ignores its idempotency key.
     #[inline]
     pub fn execute(&mut self, transaction: &Transaction, options: &TransactionOptions, token: T) {
-        self.execute_delayed(transaction, options, Duration::ZERO, Duration::ZERO, token);
+        self.execute_delayed(transaction, options, Duration::ZERO, token);
     }
 
-    /// Like [`Self::execute`], for a request that has waited `queue_delay` in this process, and up to
-    /// `max_delay` before that.
+    /// Like [`Self::execute`], for a request that has waited `queue_delay` in this process.
     #[inline]
     pub(crate) fn execute_delayed(
         &mut self,
         transaction: &Transaction,
         options: &TransactionOptions,
-        max_delay: Duration,
         queue_delay: Duration,
         token: T,
     ) {
-        let consistency = transaction.get_consistency();
-        let session = Session { consistency, ..self.create_session(options.timeout) };
         if let Err(error) = validate_user_operations(transaction) {
             return self.reject_transaction(token, error);
         }
         let key = options.idempotency_key.as_ref().filter(|_| transaction.can_write());
+        let claim_key =
+            |key| KeyClaim::new(key, transaction.as_bytes(), self.settings.key_retention);
+        let claim = match key.map(claim_key).transpose() {
+            Ok(claim) => claim,
+            Err(error) => return self.reject_transaction(token, error),
+        };
+        let delay = if transaction.can_write() { queue_delay } else { Duration::ZERO };
+        let consistency = transaction.get_consistency();
+        let session = Session { consistency, ..self.start_session(options.timeout, key, delay) };
+        if session.deadline <= self.executor.now && transaction.can_write() {
+            let message = "the timeout passed before the transaction was sent";
+            return self.reject_transaction(token, Error::new(ErrorCode::Timeout, message));
+        }
         if key.is_none() && !transaction.has_labels() {
             let submission = Submission::from_transaction(transaction, session);
             return self.executor.submit_request(submission, Continuation::Transaction(token));
         }
-        let claim_key =
-            |key| KeyClaim::new(key, Some(transaction.as_bytes()), self.settings.key_retention);
-        match key.map(claim_key).transpose() {
-            Ok(claim) => {
-                let guard = (claim.as_ref()).and_then(|claim| {
-                    ExpiryGuard::new(claim, session, max_delay, self.executor.now - queue_delay)
-                });
-                self.submit_one_shot(
-                    token,
-                    Box::new(OneShot::new(transaction, claim, guard, session)),
-                )
-            }
-            Err(error) => self.reject_transaction(token, error),
-        }
+        self.submit_one_shot(token, Box::new(OneShot::new(transaction, claim, session)));
     }
 
     /// Issues an id for `transaction`. Returns `None` until [`Self::await_readiness`] has succeeded,
@@ -243,37 +238,13 @@ impl<T> ClientMachine<T> {
 
     /// Settles the outcome of a transaction: if it has none, it is cancelled.
     pub fn query_status(&mut self, query: &StatusQuery, timeout: Option<Duration>, token: T) {
-        let unix_us = self.executor.now.0.wrapping_add(self.wall_clock_offset_us);
-        let timing = QueryTiming {
-            start_unix_time: Duration::from_micros(unix_us),
-            ..QueryTiming::default()
-        };
-        self.query_status_with_timing(query, timing, timeout, token);
-    }
-
-    /// Like [`Self::query_status`], for an age that `timing` qualifies.
-    pub(crate) fn query_status_with_timing(
-        &mut self,
-        query: &StatusQuery,
-        timing: QueryTiming,
-        timeout: Option<Duration>,
-        token: T,
-    ) {
         let session = self.create_session(timeout);
         match query {
             StatusQuery::Id(id) => {
                 let submission = Submission::new(Kind::Status, session, &[]).with_id(*id);
                 self.executor.submit_request(submission, Continuation::Status(token));
             }
-            StatusQuery::Key { key, age } => {
-                match KeyClaim::new(key, None, self.settings.key_retention) {
-                    Ok(claim) => {
-                        let query = KeyQuery::new(claim, *age, session, self.executor.now, timing);
-                        self.submit_key_query(token, Box::new(query));
-                    }
-                    Err(error) => self.replies.push_back((token, Reply::Status(Err(error)))),
-                }
-            }
+            StatusQuery::Key { key, age } => self.start_key_query(key, *age, session, token),
         }
     }
 
@@ -319,11 +290,6 @@ impl<T> ClientMachine<T> {
     pub fn await_readiness(&mut self, timeout: Option<Duration>, token: T) {
         let submission = Submission::new(Kind::AwaitReadiness, self.create_session(timeout), &[]);
         self.executor.submit_request(submission, Continuation::Readiness(token));
-    }
-
-    /// Starts `transaction` ahead of its first read, so that its key is inspected before the logic runs.
-    pub(crate) fn start_transaction(&mut self, transaction: InteractiveTransaction, token: T) {
-        self.start_step(token, transaction, |_| Step::Emit(InteractiveEvent::Read(Ok(Vec::new()))));
     }
 
     /// Runs `get` and `scan` operations in `transaction`. They see its buffered writes.
@@ -429,6 +395,22 @@ impl<T> ClientMachine<T> {
     /// Returns the cluster that the client uses, once a server has answered.
     pub fn get_cluster_id(&self) -> Option<ClusterId> {
         self.executor.router.get_cluster()
+    }
+
+    /// Starts the session of a transaction under `key` whose call began `delay` ago.
+    #[inline]
+    fn start_session(
+        &mut self,
+        timeout: Option<Duration>,
+        key: Option<&IdempotencyKey>,
+        delay: Duration,
+    ) -> Session {
+        let mut timeout = timeout.unwrap_or(self.settings.timeout);
+        if let Some(key) = key {
+            self.mark_separate_scope(key);
+            timeout = timeout.min(key.get_max_timeout(self.settings.key_retention));
+        }
+        self.create_session(Some(timeout.saturating_sub(delay)))
     }
 
     #[inline]

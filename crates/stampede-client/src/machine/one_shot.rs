@@ -6,7 +6,6 @@ use stampede_protocol::time::Timestamp;
 
 use super::diagnosis::{Diagnosis, DiagnosisResult};
 use super::executor::Submission;
-use super::expiry_guard::ExpiryGuard;
 use super::idempotency::{KeyClaim, Settlement};
 use super::requests::Session;
 use crate::outcome::{Commit, Failure};
@@ -21,7 +20,6 @@ enum Phase {
 pub(super) struct OneShot {
     pub operations: Transaction,
     claim: Option<KeyClaim>,
-    guard: Option<Box<ExpiryGuard>>,
     session: Session,
     phase: Phase,
     /// Whether the transaction has a prepared id, and so cannot run again.
@@ -29,16 +27,10 @@ pub(super) struct OneShot {
 }
 
 impl OneShot {
-    pub fn new(
-        transaction: &Transaction,
-        claim: Option<KeyClaim>,
-        guard: Option<Box<ExpiryGuard>>,
-        session: Session,
-    ) -> Self {
+    pub fn new(transaction: &Transaction, claim: Option<KeyClaim>, session: Session) -> Self {
         Self {
             operations: transaction.clone(),
             claim,
-            guard,
             session,
             phase: Phase::Executing,
             is_prepared: false,
@@ -47,15 +39,11 @@ impl OneShot {
 
     /// For a transaction that the caller submits under its prepared id.
     pub fn from_prepared(transaction: &Transaction, session: Session) -> Self {
-        Self { is_prepared: true, ..Self::new(transaction, None, None, session) }
+        Self { is_prepared: true, ..Self::new(transaction, None, session) }
     }
 
     /// Returns the next request, whose operations overwrite `buffer`.
-    pub fn create_submission<'a>(
-        &mut self,
-        now: Timestamp,
-        buffer: &'a mut Transaction,
-    ) -> Submission<'a> {
+    pub fn create_submission<'a>(&mut self, buffer: &'a mut Transaction) -> Submission<'a> {
         let mut session = self.session;
         buffer.clear();
         match &self.phase {
@@ -71,13 +59,6 @@ impl OneShot {
                 buffer.append(&settlement.create_transaction());
             }
         }
-        if let Some(guard) = self.guard.as_mut().filter(|_| buffer.can_write()) {
-            if guard.needs_inspection(session, now) {
-                return guard.start_inspection(session, now, buffer);
-            }
-            session = guard.limit_session(session);
-            guard.add_write_deadline(buffer);
-        }
         Submission::from_transaction(buffer, session)
     }
 
@@ -87,18 +68,8 @@ impl OneShot {
         result: Result<Commit, Failure>,
         now: Timestamp,
     ) -> Option<Result<Commit, Failure>> {
-        if let Some(guard) = self.guard.as_mut().filter(|guard| guard.is_inspecting()) {
-            let result = guard.handle_inspection(result, now)?;
-            return Some(self.operations.validate().map_err(Failure::from).and(result));
-        }
         match (std::mem::replace(&mut self.phase, Phase::Executing), result) {
             (Phase::Executing, Ok(commit)) => return Some(Ok(commit)),
-            (Phase::Executing, Err(failure))
-                if self
-                    .guard
-                    .as_ref()
-                    .is_some_and(|guard| guard.should_retry_write(&failure, self.session, now)) => {
-            }
             (Phase::Executing, Err(failure)) => match Diagnosis::new(&self.operations, failure) {
                 Ok(diagnosis) => self.phase = Phase::Diagnosing(diagnosis),
                 Err(failure) => return self.settle_key(failure),

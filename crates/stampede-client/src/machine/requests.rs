@@ -45,8 +45,7 @@ pub(super) enum Kind {
     ReserveUnconfirmed,
     Schedule,
     Status,
-    KeyHorizon,
-    /// A [`Self::KeyHorizon`] that may reach a cluster that the client has not accepted.
+    /// A request that may reach a cluster that the client has not accepted.
     RestoreCheck,
     /// An encoded `RequestBody`.
     Call(Target),

@@ -6,7 +6,7 @@ use stampede_client::machine::Reply;
 use stampede_client::{ErrorCode, Status, StatusQuery, Transaction, TransactionOptions};
 use stampede_protocol::VersionedRow;
 use stampede_protocol::frame::encode;
-use stampede_protocol::idempotency::{DEFAULT_KEY_RETENTION, KeyHorizon, KeyReport, KeyRow};
+use stampede_protocol::idempotency::{KeyStatus, create_cancellation};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::write_get_result;
 use stampede_protocol::transaction::TransactionRequest;
@@ -28,37 +28,6 @@ pub fn answer_key_read(harness: &mut Harness, writer: Option<&Received>) {
     let mut results = Vec::new();
     write_get_result(&mut results, row.map(|row| VersionedRow { row, version: 1 }));
     harness.commit(&read, &results);
-}
-
-/// Answers the next request, an inspection of the key, with the row that `writer` inserted.
-fn answer_inspection(
-    harness: &mut Harness,
-    writer: Option<&Received>,
-    time_since_recovery: Option<Duration>,
-) {
-    let (request, mut results) = (harness.take_request(), Vec::new());
-    assert!(matches!(request.get_body(), TransactionRequest::InspectKey(_)));
-    let row = writer.and_then(|writer| {
-        let insert = iterate_operations(writer.get_execute().operations).last()?;
-        Some(KeyRow { version: 2, ttl_ms: insert.ttl_ms?, fields: insert.get_row()?.as_bytes() })
-    });
-    let horizon = KeyHorizon {
-        unexpired_period: DEFAULT_KEY_RETENTION,
-        time_since_recovery,
-        time_since_key_loss: None,
-    };
-    encode(
-        &mut results,
-        &KeyReport {
-            row,
-            has_expired_commit: false,
-            horizon,
-            cluster_age: None,
-            logged_clock_ms: None,
-            clock_ms: None,
-        },
-    );
-    harness.commit(&request, &results);
 }
 
 fn query_key(harness: &mut Harness, age: Option<Duration>) {
@@ -107,46 +76,23 @@ fn failed_condition_is_unknown_until_it_is_recorded_under_the_key() {
 }
 
 #[test]
-fn status_query_cancels_an_unused_key() {
-    let mut harness = Harness::new();
-    query_key(&mut harness, Some(Duration::from_secs(60)));
-    answer_inspection(&mut harness, None, None);
-    let cancellation = harness.take_request();
-    harness.commit(&cancellation, &[]);
-    answer_inspection(&mut harness, Some(&cancellation), None);
-    let answer = harness.take_request();
-    harness.commit(&answer, &[]);
-    let Reply::Status(Ok(Status::Aborted { error, covered_period })) = harness.take_reply() else {
-        panic!("expected an aborted status");
-    };
-    assert_eq!(
-        (error.code, covered_period),
-        (ErrorCode::Cancelled, Some(Duration::from_secs(86_400)))
-    );
-
-    let late = execute_keyed(&mut harness, &create_write());
-    harness.fail_condition(&late, 1);
-    answer_key_read(&mut harness, Some(&cancellation));
-    assert_eq!(harness.take_error_code(), ErrorCode::Cancelled);
-}
-
-#[test]
-fn absent_key_is_expired_unless_its_age_is_within_the_horizon() {
-    let minute = Duration::from_secs(60);
-    for (age, time_since_recovery, expected_period) in [
-        (None, None, DEFAULT_KEY_RETENTION),
-        (Some(DEFAULT_KEY_RETENTION), None, DEFAULT_KEY_RETENTION),
-        (Some(Duration::MAX), None, DEFAULT_KEY_RETENTION),
-        (Some(2 * minute), Some(minute), minute),
-    ] {
-        let mut harness = Harness::new();
-        query_key(&mut harness, age);
-        answer_inspection(&mut harness, None, None);
-        let cancellation = harness.take_request();
-        harness.commit(&cancellation, &[]);
-        answer_inspection(&mut harness, Some(&cancellation), time_since_recovery);
-        let Reply::Status(status) = harness.take_reply() else { panic!("expected a status") };
-        assert_eq!(status, Ok(Status::Expired { covered_period: Some(expected_period) }));
+fn undated_key_is_aborted_only_if_its_age_at_the_answer_is_covered() {
+    for (delay_ms, is_aborted) in [(100, true), (1100, false)] {
+        let (mut harness, covered_period) = (Harness::new(), Some(Duration::from_secs(61)));
+        query_key(&mut harness, Some(Duration::from_secs(60)));
+        let (request, mut results) = (harness.take_request(), Vec::new());
+        assert!(matches!(request.get_body(), TransactionRequest::SettleKey(_)));
+        harness.run_for(Duration::from_millis(delay_ms));
+        let error = create_cancellation();
+        encode(&mut results, &KeyStatus::Aborted { error: error.clone(), covered_period });
+        harness.commit(&request, &results);
+        let Reply::Status(Ok(status)) = harness.take_reply() else { panic!("expected a status") };
+        let expected = if is_aborted {
+            Status::Aborted { error, covered_period }
+        } else {
+            Status::Expired { covered_period }
+        };
+        assert_eq!(status, expected);
     }
 }
 

@@ -9,6 +9,5 @@ mod outcomes;
 mod pacing;
 mod routing;
 mod seeds;
-mod short_retentions;
 mod slow_paths;
 mod unavailability;

@@ -27,7 +27,8 @@ impl Workload {
             Reply::Status(status) => {
                 tracing::debug!(transaction_index = index, ?status, "status");
                 match status {
-                    Ok(Status::Expired { .. }) => {
+                    // An undated key is queried without an age, and no run forgets a commit.
+                    Ok(Status::Expired { covered_period: None }) => {
                         panic!("transaction {index} is reported as expired")
                     }
                     Ok(status) => self.record_verdict(index, status == Status::Committed),

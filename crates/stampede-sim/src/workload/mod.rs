@@ -246,10 +246,10 @@ impl Workload {
         let record = Record {
             is_interactive,
             is_rolled_back: has_rollback && !has_key && matches!(program, Program::Fixed(_)),
-            idempotency_key: (has_key && can_write)
-                .then(|| format!("key-{}", self.records.len()).into()),
+            idempotency_key: (has_key && can_write).then(|| self.create_key(clients)),
             ..Record::new(program, Duration::from_millis(timeout_ms))
         };
+        let rng = &mut clients.io.scheduler.rng;
         let is_duplicated = has_key && can_write && !is_interactive && rng.random_bool(0.5);
         let transaction_index = self.add_record(record, operations, clients);
         if has_known_id && can_write && !has_key && !is_interactive {
@@ -264,6 +264,17 @@ impl Workload {
             let recent_count = clients.io.scheduler.rng.random_range(0..3);
             self.query_status(transaction_index.saturating_sub(recent_count), clients);
         }
+    }
+
+    /// Returns undated keys and generated ones, with and without a scope, in turn.
+    fn create_key(&self, clients: &mut Clients) -> stampede_client::IdempotencyKey {
+        let index = self.records.len();
+        let (name, client_index) = (format!("key-{index}"), index / 3 % clients.clients.len());
+        let scope = [None, Some(""), Some(&name)][index % 3];
+        let generate_key = |scope: &str| {
+            clients.clients[client_index].access_machine(clients.io).generate_key(scope.as_bytes())
+        };
+        scope.and_then(generate_key).unwrap_or_else(|| name.into())
     }
 
     /// Assigns a request about the transaction to a random client.

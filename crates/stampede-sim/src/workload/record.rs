@@ -2,16 +2,13 @@
 
 use std::time::Duration;
 
-use stampede_client::{StatusQuery, TransactionOptions};
+use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::{OperationResult, Transaction};
 use stampede_workload::history::MicroOperation;
 
 use super::relocation;
-
-/// Exceeds the duration of any run.
-const MAX_TRANSACTION_AGE: Duration = Duration::from_secs(3600);
 
 /// How the operations of a transaction are sent.
 pub enum Program {
@@ -28,7 +25,7 @@ pub struct Record {
     /// Whether the application aborts the interactive transaction after its last step.
     pub is_rolled_back: bool,
     pub timeout: Duration,
-    pub idempotency_key: Option<Vec<u8>>,
+    pub idempotency_key: Option<IdempotencyKey>,
     /// The id under which the transaction commits if it does, once a client has revealed it.
     pub id: Option<TransactionId>,
     /// How often the transaction was started. Only one with an idempotency key is started again.
@@ -70,15 +67,13 @@ impl Record {
     }
 
     pub fn get_options(&self) -> TransactionOptions {
-        let idempotency_key = self.idempotency_key.clone().map(Into::into);
+        let idempotency_key = self.idempotency_key.clone();
         TransactionOptions { timeout: Some(self.timeout), idempotency_key }
     }
 
     /// Returns the query that settles the transaction, if it has a key or a known id.
     pub fn get_status_query(&self) -> Option<StatusQuery> {
-        let age = Some(MAX_TRANSACTION_AGE);
-        let by_key =
-            self.idempotency_key.clone().map(|key| StatusQuery::Key { key: key.into(), age });
+        let by_key = self.idempotency_key.clone().map(|key| StatusQuery::Key { key, age: None });
         by_key.or(self.id.map(StatusQuery::Id))
     }
 

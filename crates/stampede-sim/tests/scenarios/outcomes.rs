@@ -1,5 +1,6 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
+mod dated_keys;
 mod deadlines;
 mod delayed_requests;
 mod final_answers;
@@ -151,7 +152,9 @@ fn refused_resend_of_a_committed_transaction_is_not_safe_to_retry() {
 #[test]
 fn committed_keys_are_packed_survive_a_failover_and_are_freed_after_their_retention() {
     const KEY_COUNT: usize = 1000;
-    let mut simulation = create_cluster(Options::new(1, 5));
+    let mut options = Options::new(1, 5);
+    options.settings.key_retention = to_millis(60_000);
+    let mut simulation = create_cluster(options);
     let (deposit, scope) = (create_deposit(&simulation, &[HOME]), simulation.find_key(HOME));
     let count_replays = |simulation: &mut Simulation| {
         let is_replay = |index: &usize| {
@@ -175,8 +178,8 @@ fn committed_keys_are_packed_survive_a_failover_and_are_freed_after_their_retent
     simulation.wait_until_healthy();
     assert_eq!(count_replays(&mut simulation), KEY_COUNT);
     assert_eq!(count_keys(&simulation), [KEY_COUNT; 3]);
-    // An overdue key stays for another minute, for delayed status queries.
-    simulation.run_for(to_millis(70_000 + 60_000));
+    // An overdue key stays for two more minutes, for delayed requests and status queries.
+    simulation.run_for(to_millis(70_000 + 120_000));
     assert_eq!(count_keys(&simulation), [0; 3]);
     assert_eq!(read_balances(&mut simulation)[0], KEY_COUNT as i64);
 }

@@ -31,6 +31,7 @@ impl Contender {
         let source = Source {
             rows: state.get_store(Space::Rows),
             keys: state.get_keys(),
+            key_retention: Default::default(),
             write_version: 1,
             clock_ms: 0,
             overdue_ranges: &Default::default(),

@@ -8,6 +8,7 @@ mod range;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -26,7 +27,7 @@ use self::access::Staged;
 pub(crate) use self::access::{Access, to_row_name};
 use self::range::{RangeOperation, encode_locking_scan};
 use crate::claims::{KeyRange, Mode};
-use crate::expiry::key_lifetimes::{check_key_deadline, compute_key_ttl_ms, find_key_deadline_ms};
+use crate::keys::compute_key_ttl_ms;
 
 /// An execution whose work exceeds this counts against the budget of its turn.
 const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
@@ -50,6 +51,8 @@ const MAX_GROUP_RANGE_COUNT: usize = 8;
 pub(crate) struct Source<'a> {
     pub rows: &'a Store,
     pub keys: &'a KeyTable,
+    /// The retention of dated idempotency keys.
+    pub key_retention: Duration,
     /// The overdue rows that a scan treats as deleted.
     pub overdue_ranges: &'a RefCell<OverdueRanges>,
     /// The version that later operations see of a row that the transaction has written.
@@ -310,16 +313,10 @@ impl<'a> Execution<'a> {
         if operation.kind == OperationKind::Insert && current.is_some() && !source.is_intent {
             return operation.check_conditions(current);
         }
-        if operation.kind == OperationKind::Insert
-            && !source.is_intent
-            && let Some(deadline_ms) = find_key_deadline_ms(operation)
-        {
-            check_key_deadline(deadline_ms, source.clock_ms)?;
-        } else {
-            access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
-        }
-        let expiry_ms =
-            operation.ttl_ms.map(|ttl_ms| source.clock_ms + adjust_ttl_ms(operation, row, ttl_ms));
+        access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
+        let expiry_ms = operation
+            .ttl_ms
+            .map(|ttl_ms| source.clock_ms + adjust_ttl_ms(source, operation, row, ttl_ms));
         let change = match operation.kind {
             OperationKind::Update => {
                 examine_row()?;
@@ -459,12 +456,13 @@ fn create_limit_error(use_name: &str, byte_count: usize, max_bytes: usize) -> Er
 }
 
 /// Returns the lifetime that `operation`, which asks for `ttl_ms`, gives the row that is now `row`.
-fn adjust_ttl_ms(operation: &Operation, row: RowRef, ttl_ms: u64) -> u64 {
+fn adjust_ttl_ms(source: &Source, operation: &Operation, row: RowRef, ttl_ms: u64) -> u64 {
     if !is_key_group(operation.group) {
         // `clock_ms` is rounded down, so part of the current millisecond has already passed.
         return ttl_ms + 1;
     }
-    compute_key_ttl_ms(operation.get_row().unwrap_or(row), ttl_ms)
+    let key = Key { group: operation.group, sort_key: operation.sort_key };
+    compute_key_ttl_ms(key, operation.get_row().unwrap_or(row), ttl_ms, source.key_retention)
 }
 
 /// Returns the mode that the kind of `operation` needs at least.

@@ -27,9 +27,7 @@ use self::reply_expiry::delete_expired_replies;
 use crate::admission::{OUTCOME_BASELINE_GROUP, check_query_reserve};
 use crate::caller::Caller;
 use crate::context::Context;
-use crate::key_coverage::{
-    CREATION_GROUP, IMPORTS_GROUP, Import, SEEN_GENERATION_GROUP, record_generation_skip,
-};
+use crate::keys::{is_valid_key_metadata, record_generation_skip, record_new_lineage};
 use crate::marks::Mark;
 use crate::records::{decode_record, delete_record, write_metadata, write_record};
 use crate::service::Timer;
@@ -50,7 +48,7 @@ const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// How often a partition compares its floor with the client generation.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(10);
 /// Leaves generations for 30 years.
-const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
+pub(crate) const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
 
 /// At a limit, refuses a request without writes that would record an outcome for `id` beyond the reserve.
 pub(crate) fn check_outcome_growth(context: &mut Context, id: TransactionId) -> Result<(), Error> {
@@ -136,6 +134,9 @@ pub(crate) fn advance_floor(context: &mut Context) {
     let Some(ClientGeneration(generation)) = context.messenger.view.client_generation else {
         return context.service.advance_timer(Timer::Outcomes, context.now + FLOOR_INTERVAL / 10);
     };
+    if context.service.outcomes.has_unrecorded_loss() {
+        record_new_lineage(context, ClientGeneration(generation));
+    }
     let Context { primary, service, messenger, .. } = context;
     let Outcomes { horizon, min_generation, ages, sweep, .. } = &mut service.outcomes;
     let old_horizon = *horizon;
@@ -229,10 +230,8 @@ pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) 
         }
         Space::Metadata if group == OUTCOME_AGES_GROUP => decode(value)
             .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
-        Space::Metadata if group == SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
         Space::Metadata if group == OUTCOME_BASELINE_GROUP => decode::<Option<u32>>(value).is_ok(),
-        Space::Metadata if group == CREATION_GROUP => decode::<u64>(value).is_ok(),
-        Space::Metadata if group == IMPORTS_GROUP => decode::<Import>(value).is_ok(),
+        Space::Metadata => is_valid_key_metadata(group, value),
         _ => true,
     }
 }

@@ -277,6 +277,7 @@ fn repeat_operations<'a>(
     let source = Source {
         rows: context.primary.get_state().get_store(Space::Rows),
         keys: context.primary.get_state().get_keys(),
+        key_retention: context.messenger.turn.settings.key_retention,
         overdue_ranges: context.primary.get_state().get_overdue_ranges(),
         write_version: index,
         clock_ms: context.get_clock_ms(),

@@ -25,7 +25,7 @@ use crate::admission::OUTCOME_BASELINE_GROUP;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::FeedSlot;
-use crate::key_history::{KEY_HISTORY_GROUP, KeyHistory};
+use crate::keys::{KEY_FLOOR_GROUP, KeyFloor};
 use crate::records::read_metadata;
 
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
@@ -94,7 +94,7 @@ pub struct PartitionService {
     pub(crate) outcomes: Outcomes,
     /// Most messages read only the fields before this one.
     pub(crate) interactive: Option<Box<InteractiveState>>,
-    pub(crate) key_history: KeyHistory,
+    pub(crate) key_floor: Box<KeyFloor>,
     /// The worker's clock when the partition was attached. The row history starts there.
     pub(crate) attach_timestamp: CommitTimestamp,
     /// Indexed by timer.
@@ -127,7 +127,7 @@ impl PartitionService {
             expiry: Expiry::new(primary, now),
             outcomes: Outcomes::new(primary),
             interactive: None,
-            key_history: read_metadata(primary.get_state(), KEY_HISTORY_GROUP).unwrap_or_default(),
+            key_floor: read_metadata(primary.get_state(), KEY_FLOOR_GROUP).unwrap_or_default(),
             attach_timestamp: CommitTimestamp::MAX,
             deadlines: [now; _],
         }

@@ -76,69 +76,54 @@ async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query(
 }
 
 #[tokio::test]
-async fn import_of_new_rows_expires_no_key() {
+async fn import_of_an_own_piped_export_expires_no_generated_key() {
     let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("rows.jsonl").display().to_string();
-    let (client, sent_at) = (cluster.connect().await, Some(Instant::now()));
-    // A committed key shows that the application uses this cluster.
-    let key = IdempotencyKey::new("order").with_scope("charged");
-    client.execute_with(&create_increment("charged"), &create_options(key)).await.unwrap();
-    let rows = ["a", "b"].map(|key| format!(r#"{{"table":"t","key":"{key}","row":{{}}}}"#));
-    std::fs::write(&path, rows.join("\n")).unwrap();
-    run_on_cluster(&cluster, &["import", &path]).await;
-    let status = get_status(&client, "payment", sent_at).await;
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
-
-    run_on_cluster(&cluster, &["export", "--output", &path, "--overwrite"]).await;
-    run_on_cluster(&cluster, &["import", &path]).await;
-    for key in ["payment", "first queried after the export"] {
-        let status = get_status(&client, key, sent_at).await;
-        assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
-    }
-}
-
-#[tokio::test]
-async fn import_of_any_form_into_an_unused_cluster_expires_only_earlier_unsettled_keys() {
-    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
-    let path = directory.path().join("rows").display().to_string();
     let client = cluster.connect().await;
-    let mut settled_keys = Vec::new();
-    for (rows, format) in [
-        (r#"{"key": "a", "table": "t", "row": {}}"#, "--format=jsonl"),
-        ("key,n\nb,1", "--table=t"),
-    ] {
-        settled_keys.push(wait_for_aborted_key(&client).await);
-        let sent_at = Some(Instant::now());
-        std::fs::write(&path, rows).unwrap();
-        run_on_cluster(&cluster, &["import", &path, format]).await;
-        let status = get_status(&client, format, sent_at).await;
-        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
-    }
-    for key in settled_keys {
+    client.execute(&create_increment("charged")).await.unwrap();
+    let (key, uuid) = (client.generate_key("ada").await.unwrap(), IdempotencyKey::generate_name());
+    std::fs::write(&path, run_on_cluster(&cluster, &["export"]).await).unwrap();
+    client.execute(&create_increment("charged")).await.unwrap();
+    run_on_cluster(&cluster, &["import", &path, "--keep-keys"]).await;
+    assert!(matches!(get_status(&client, &*uuid, None).await, Status::Aborted { .. }));
+    run_on_cluster(&cluster, &["import", &path]).await;
+    for key in [key, uuid.into(), IdempotencyKey::generate_name().into()] {
         let status = get_status(&client, key, None).await;
         assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
     }
 }
 
-/// Returns a generated key that is `aborted`, and well within the covered period.
-async fn wait_for_aborted_key(client: &Client) -> String {
-    let key = std::cell::RefCell::new(String::new());
-    wait_until("a generated key is aborted", async || {
-        let name = IdempotencyKey::generate_name();
-        key.replace(name.clone());
-        let status = get_status(client, name, None).await;
-        matches!(status, Status::Aborted { covered_period: Some(period), .. } if period.as_secs() >= 2)
-    })
-    .await;
-    key.into_inner()
-}
-
 #[tokio::test]
-async fn stated_age_overrides_the_time_of_a_uuid() {
-    let (sent_at, cluster) = (Instant::now(), TestCluster::start().await);
-    let key = IdempotencyKey::generate_name();
-    let status = get_status(&cluster.connect().await, key, Some(sent_at)).await;
-    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+async fn key_of_a_rewritten_export_is_expired_and_does_not_commit_again() {
+    let (source, target) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let (source_client, client) = (source.connect().await, target.connect().await);
+    let (increment, directory) = (create_increment("charged"), tempfile::tempdir().unwrap());
+    let path = directory.path().join("rows").display().to_string();
+    client.execute_with(&increment, &create_options("earlier")).await.unwrap();
+    for (rows, format) in [
+        (r#"{"key": "a", "table": "t", "row": {}}"#, "--format=jsonl"),
+        ("key,n\nb,1", "--table=t"),
+    ] {
+        let sent_at = Some(Instant::now());
+        let dated_keys =
+            [source_client.generate_key("").await.unwrap(), IdempotencyKey::generate_name().into()];
+        for key in &dated_keys {
+            source_client.execute_with(&increment, &create_options(key.clone())).await.unwrap();
+        }
+        std::fs::write(&path, rows).unwrap();
+        run_on_cluster(&target, &["import", &path, format]).await;
+        for key in dated_keys {
+            let failure =
+                client.execute_with(&increment, &create_options(key.clone())).await.unwrap_err();
+            assert_eq!(failure.error.code, ErrorCode::KeyExpired);
+            assert_eq!(
+                get_status(&client, key, None).await,
+                Status::Expired { covered_period: None }
+            );
+        }
+        let status = get_status(&client, format, sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
 }
 
 #[tokio::test]
@@ -199,32 +184,13 @@ async fn commit_whose_key_has_expired_is_never_reported_as_aborted() {
     wait_until("the key has expired", has_expired).await;
     // The queries do not know the retention, and meet the row that the first of them wrote.
     for sent_at in [sent_at, None] {
-        let expected = Status::Expired { covered_period: Some(retention) };
-        assert_eq!(get_status(&client, "payment", sent_at).await, expected);
+        let status = get_status(&client, "payment", sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
     }
     let dated_key = IdempotencyKey::new(IdempotencyKey::generate_name());
     let status =
         get_status(&client, dated_key.with_retention(Duration::from_secs(3600)), None).await;
     assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
-}
-
-#[tokio::test]
-async fn import_expires_no_key_only_if_the_cluster_has_written_the_export_file() {
-    let (cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
-    let path = directory.path().join("rows.jsonl").display().to_string();
-    let client = cluster.connect().await;
-    wait_for_aborted_key(&client).await;
-    let sent_at = Some(Instant::now());
-    client.execute(&create_increment("charged")).await.unwrap();
-    run_on_cluster(&cluster, &["export", "--output", &path]).await;
-    for (key, is_own) in [("payment", true), ("refund", false)] {
-        client.execute(&create_increment("charged")).await.unwrap();
-        run_on_cluster(&cluster, &["import", &path]).await;
-        let status = get_status(&client, key, sent_at).await;
-        assert_eq!(matches!(status, Status::Aborted { .. }), is_own, "{status:?}");
-        // Another cluster can export the same bytes.
-        std::fs::write(&path, std::fs::read(&path).unwrap()).unwrap();
-    }
 }
 
 #[tokio::test]
@@ -234,28 +200,6 @@ async fn backup_counts_no_cancelled_key_as_a_row() {
     get_status(&cluster.connect().await, "payment", None).await;
     let summary = run_on_cluster(&cluster, &["backup", "--output", &path]).await;
     assert!(summary.contains("saved 0 rows"), "{summary}");
-}
-
-#[tokio::test]
-async fn import_of_unchanged_large_rows_expires_no_key() {
-    let cluster = TestCluster::start().await;
-    let client = cluster.connect().await;
-    wait_for_aborted_key(&client).await;
-    let sent_at = Some(Instant::now());
-    let row = stampede_protocol::Row::new().with("text", "x".repeat(900_000));
-    let mut puts = stampede_protocol::Transaction::new();
-    for index in 0..10 {
-        let mut put = stampede_protocol::Transaction::new();
-        put.put(("images", "lamp", &index.to_string()), &row);
-        client.execute_until_settled(&put, Default::default()).await.unwrap();
-        puts.append(&put);
-    }
-    stampede_backup::ImportRecorder::default()
-        .record_rows(&client, &puts, true, false)
-        .await
-        .unwrap();
-    let status = get_status(&client, "payment", sent_at).await;
-    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
 }
 
 #[tokio::test]

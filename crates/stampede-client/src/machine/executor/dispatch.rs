@@ -265,7 +265,6 @@ impl<C> Executor<C> {
             (kind, Some(id)) if kind == Kind::Status || request.history == History::Settling => {
                 TransactionRequest::QueryStatus(id)
             }
-            (Kind::KeyHorizon, _) => TransactionRequest::InspectKey(operations),
             (Kind::RestoreCheck, _) => {
                 let frame = (request_id, RequestBody::GetSourceClusters);
                 return self.router.links.send_request(link, partition, &frame, self.now);

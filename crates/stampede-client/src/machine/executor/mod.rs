@@ -206,7 +206,13 @@ impl<C> Executor<C> {
 
     pub fn handle_disconnected(&mut self, connection: ConnectionId, error: Error) {
         let Some(link) = self.router.links.find_link(connection) else { return };
-        self.router.links.record_failure(link, error, self.now);
+        let links = &mut self.router.links;
+        let was_responsive = links.is_responsive(link);
+        links.record_failure(link, error, self.now);
+        // The cluster may be restored before the next contact, and a new key must name its new lineage.
+        if was_responsive && !(0..links.get_link_count()).any(|link| links.is_responsive(link)) {
+            self.router.invalidate_generation();
+        }
         self.needs_resend_pass = true;
         self.handle_routing_event();
     }

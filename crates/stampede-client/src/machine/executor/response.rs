@@ -113,15 +113,6 @@ impl<C> Executor<C> {
         timestamp: CommitTimestamp,
     ) {
         match (self.requests[slot].kind, body) {
-            // Only a server without `InspectKey` cannot decode it.
-            (Kind::KeyHorizon, ResponseBody::Refused(error))
-                if error.code == ErrorCode::InvalidRequest
-                    && error.message.starts_with("malformed frame body") =>
-            {
-                let message = "a short key retention or a status query by key needs servers of this \
-                               client's release, but they run an earlier one; upgrade the servers first";
-                self.handle_refusal(slot, Error::new(error.code, message));
-            }
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
@@ -154,7 +145,17 @@ impl<C> Executor<C> {
             (Kind::Status, ResponseBody::Transaction(TransactionResponse::Aborted(error))) => {
                 self.complete_request(slot, Answer::Aborted(error));
             }
-            (_, ResponseBody::Transaction(TransactionResponse::Aborted(error))) => {
+            (_, ResponseBody::Transaction(TransactionResponse::Aborted(mut error))) => {
+                if error.code == ErrorCode::Cancelled && error.operation_index.take().is_some() {
+                    error.code = ErrorCode::KeyExpired;
+                    // The cause may be a recovery, after which new keys need its generation.
+                    self.router.links.send_control(
+                        link,
+                        PartitionId::NONE,
+                        RequestBody::Ping,
+                        self.now,
+                    );
+                }
                 self.handle_abort(slot, error);
             }
             (_, ResponseBody::Transaction(TransactionResponse::Expired)) => {

@@ -163,7 +163,6 @@ fn stored_answer_covers_no_earlier_request_of_a_client_whose_clock_is_behind() {
 }
 
 #[test]
-#[should_panic(expected = "a later answer")]
 fn answer_is_unchanged_after_an_outage_for_a_client_whose_clock_is_behind() {
     assert_answers_unchanged(|simulation| {
         let servers = simulation.list_servers();

@@ -79,6 +79,8 @@ fn delayed_resend_does_not_hide_an_expired_commit_from_a_delayed_query() {
 #[test]
 fn later_key_loss_leaves_an_answer_unchanged() {
     let mut simulation = create_cluster(Options::new(1, 3));
+    // The queries state an age of a second, which must not precede the cluster.
+    simulation.run_for(2 * SECOND);
     let query_after_loss = |simulation: &mut Simulation, name: &str| {
         let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
         simulation.call(Target::Primary(PARTICIPANT), &request).unwrap();
@@ -115,6 +117,8 @@ fn short_retention_of_one_key_expires_no_other_key() {
     let mut options = Options::new(1, 3);
     options.client_settings.key_retention = RETENTION;
     let mut simulation = create_cluster(options);
+    // The age in the queries must not precede the cluster.
+    simulation.run_for(2 * SECOND);
     let deposit = create_deposit(&simulation, &[HOME]);
     let ticket = start_keyed_transaction(&mut simulation, &deposit);
     simulation.wait_for_transaction(ticket).unwrap();

@@ -1,4 +1,4 @@
-//! Requests whose timeout outlasts the retention of their idempotency key.
+//! Requests whose timeout outlasts the retention that they state for their idempotency key.
 
 use std::time::Duration;
 
@@ -9,19 +9,24 @@ use stampede_protocol::id::PartitionId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
+use super::dated_keys::generate_scoped_key;
 use crate::support::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const RETENTION: Duration = Duration::from_secs(10);
 
-fn create_options() -> TransactionOptions {
-    let key = IdempotencyKey::new("payment").with_retention(RETENTION);
+fn create_options(key: &IdempotencyKey) -> TransactionOptions {
+    let key = key.clone().with_retention(RETENTION);
     TransactionOptions::default().with_idempotency_key(key).with_timeout(120 * SECOND)
 }
 
-fn start_deposit(simulation: &mut Simulation, is_interactive: bool) -> Ticket {
+fn start_deposit(
+    simulation: &mut Simulation,
+    key: &IdempotencyKey,
+    is_interactive: bool,
+) -> Ticket {
     let deposit = create_deposit(simulation, &[HOME]);
-    start_writes(simulation, 1, &deposit, create_options(), is_interactive)
+    start_writes(simulation, 1, &deposit, create_options(key), is_interactive)
 }
 
 fn start_writes(
@@ -50,29 +55,34 @@ fn wait_for_result(simulation: &mut Simulation, ticket: Ticket) -> Result<Commit
     }
 }
 
-fn execute_deposit(simulation: &mut Simulation, is_interactive: bool) -> Commit {
-    let ticket = start_deposit(simulation, is_interactive);
+fn execute_deposit(
+    simulation: &mut Simulation,
+    key: &IdempotencyKey,
+    is_interactive: bool,
+) -> Commit {
+    let ticket = start_deposit(simulation, key, is_interactive);
     wait_for_result(simulation, ticket).unwrap()
 }
 
 fn execute_deposit_during_outage(
     simulation: &mut Simulation,
+    key: &IdempotencyKey,
     is_interactive: bool,
     duration: Duration,
 ) -> Result<Commit, Failure> {
     let servers = simulation.list_servers();
     servers[1..].iter().for_each(|&server| simulation.pause_server(server));
     simulation.run_for(SECOND);
-    let ticket = start_deposit(simulation, is_interactive);
+    let ticket = start_deposit(simulation, key, is_interactive);
     simulation.run_for(duration);
     servers[1..].iter().for_each(|&server| simulation.resume_server(server));
     wait_for_result(simulation, ticket)
 }
 
 /// Returns a transaction that has read an unrelated row and buffered a deposit.
-fn begin_deposit(simulation: &mut Simulation) -> InteractiveTransaction {
+fn begin_deposit(simulation: &mut Simulation, key: &IdempotencyKey) -> InteractiveTransaction {
     let (mut transaction, mut get) =
-        (InteractiveTransaction::new(create_options()), Transaction::new());
+        (InteractiveTransaction::new(create_options(key)), Transaction::new());
     transaction.write(&create_deposit(simulation, &[HOME])).unwrap();
     get.get((TABLE, "unrelated"));
     let ticket =
@@ -85,28 +95,33 @@ fn begin_deposit(simulation: &mut Simulation) -> InteractiveTransaction {
 
 #[test]
 fn resend_that_waits_until_its_key_has_expired_does_not_commit_again() {
+    let key = &"payment".into();
     for (is_interactive, outage_s) in [(false, 7), (true, 7), (false, 67), (true, 90)] {
         let mut simulation = create_cluster(Options::new(1, 3));
-        execute_deposit(&mut simulation, is_interactive);
+        execute_deposit(&mut simulation, key, is_interactive);
         simulation.run_for(3 * SECOND);
         let result =
-            execute_deposit_during_outage(&mut simulation, is_interactive, outage_s * SECOND);
+            execute_deposit_during_outage(&mut simulation, key, is_interactive, outage_s * SECOND);
         assert_eq!(read_balances(&mut simulation)[0], 1, "{result:?}");
-        assert!(
-            result.map_or_else(|failure| failure.is_outcome_unknown(), |commit| commit.is_replay)
-        );
+        assert!(result.map_or_else(
+            |failure| failure.is_outcome_unknown() || failure.is_retryable(),
+            |commit| commit.is_replay
+        ));
     }
 }
 
 #[test]
-fn unused_key_commits_after_an_outage_and_can_be_reused_after_its_retention() {
+fn generated_key_commits_after_an_outage_and_an_undated_one_can_be_reused_after_its_retention() {
     for is_interactive in [false, true] {
         let mut simulation = create_cluster(Options::new(1, 3));
-        execute_deposit_during_outage(&mut simulation, is_interactive, 2 * RETENTION).unwrap();
-        assert!(execute_deposit(&mut simulation, is_interactive).is_replay);
+        let key = &generate_scoped_key(&mut simulation, &[]);
+        execute_deposit_during_outage(&mut simulation, key, is_interactive, 2 * RETENTION).unwrap();
+        let key = &"payment".into();
+        execute_deposit(&mut simulation, key, is_interactive);
+        assert!(execute_deposit(&mut simulation, key, is_interactive).is_replay);
         simulation.run_for(RETENTION + SECOND);
-        assert!(!execute_deposit(&mut simulation, is_interactive).is_replay);
-        assert_eq!(read_balances(&mut simulation)[0], 2);
+        assert!(!execute_deposit(&mut simulation, key, is_interactive).is_replay);
+        assert_eq!(read_balances(&mut simulation)[0], 3);
     }
 }
 
@@ -114,8 +129,9 @@ fn unused_key_commits_after_an_outage_and_can_be_reused_after_its_retention() {
 fn resend_whose_function_outlasts_its_key_is_a_replay() {
     for is_abort in [false, true] {
         let mut simulation = create_cluster(Options::new(1, 3));
-        execute_deposit(&mut simulation, true);
-        let transaction = begin_deposit(&mut simulation);
+        let key = &generate_scoped_key(&mut simulation, &[]);
+        execute_deposit(&mut simulation, key, true);
+        let transaction = begin_deposit(&mut simulation, key);
         simulation.run_for(2 * RETENTION);
         let ticket = simulation.start_request(2, |machine, token| match is_abort {
             true => machine.abort(transaction, token),
@@ -128,23 +144,19 @@ fn resend_whose_function_outlasts_its_key_is_a_replay() {
 
 #[test]
 fn function_that_outlasts_the_retention_commits_unless_a_concurrent_request_has() {
-    for (is_reuse, is_concurrent) in [(false, false), (false, true), (true, false), (true, true)] {
+    for is_concurrent in [false, true] {
         let mut simulation = create_cluster(Options::new(1, 3));
-        if is_reuse {
-            execute_deposit(&mut simulation, true);
-            simulation.run_for(RETENTION + SECOND);
-        }
-        let transaction = begin_deposit(&mut simulation);
+        let key = &generate_scoped_key(&mut simulation, &[]);
+        let transaction = begin_deposit(&mut simulation, key);
         if is_concurrent {
-            execute_deposit(&mut simulation, true);
+            execute_deposit(&mut simulation, key, true);
         }
-        // The commit before a reuse is indistinguishable from a concurrent one after the retention.
-        simulation.run_for(if is_reuse && !is_concurrent { 8 * SECOND } else { 2 * RETENTION });
+        simulation.run_for(2 * RETENTION);
         let ticket =
             simulation.start_request(2, |machine, token| machine.commit(transaction, token));
         let result = wait_for_result(&mut simulation, ticket);
-        assert_eq!(result.is_err_and(|failure| failure.is_outcome_unknown()), is_concurrent);
-        assert_eq!(read_balances(&mut simulation)[0], 1 + i64::from(is_reuse));
+        assert_eq!(result.unwrap().is_replay, is_concurrent);
+        assert_eq!(read_balances(&mut simulation)[0], 1);
     }
 }
 
@@ -161,19 +173,9 @@ fn write_waits_for_a_locked_row_beyond_its_retention() {
         puts.put((TABLE, &simulation.find_key(PARTICIPANT)), &large_row);
         puts.put((TABLE, &simulation.find_key(HOME)), &Row::new().with(FIELD, 0));
         simulation.execute(2, &puts).unwrap();
-        let mut ticket = start_deposit(&mut simulation, is_interactive);
+        let key = &generate_scoped_key(&mut simulation, &[]);
+        let ticket = start_deposit(&mut simulation, key, is_interactive);
         simulation.run_for(2 * RETENTION);
-        // An interactive transaction retries by running its function again.
-        if is_interactive {
-            let reply = simulation.wait_for_reply(ticket);
-            let Reply::Interactive(mut transaction, InteractiveEvent::Restart) = reply else {
-                panic!("unexpected reply {reply:?}")
-            };
-            transaction.write(&create_deposit(&simulation, &[HOME])).unwrap();
-            ticket =
-                simulation.start_request(1, |machine, token| machine.commit(transaction, token));
-            simulation.run_for(SECOND);
-        }
         assert!(!simulation.has_reply(ticket), "{:?}", wait_for_result(&mut simulation, ticket));
         simulation.clear_filter();
         assert!(!wait_for_result(&mut simulation, ticket).unwrap().is_replay);

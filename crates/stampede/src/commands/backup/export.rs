@@ -1,14 +1,11 @@
 //! `stampede export`.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
-use stampede_backup::{
-    Backup, BackupError, ExportFileId, ReportProgress, capture_backup, export_rows,
-};
+use stampede_backup::{Backup, BackupError, ReportProgress, capture_backup, export_rows};
 
 use super::output_file::{OutputFile, open_stream, run_until_interrupted};
 use super::{create_progress_reporter, open_backup};
@@ -47,32 +44,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let output = OutputFile::create(path, arguments.overwrite)?;
     let mut file = output.open_handle()?;
-    let (backup, row_count) = run_until_interrupted(async {
+    let row_count = run_until_interrupted(async {
         let backup = open_or_capture_backup(&arguments, &report).await?;
-        let row_count = export_rows(&backup, &arguments.tables, &mut file, &report).await?;
-        Ok((backup, row_count))
+        Ok(export_rows(&backup, &arguments.tables, &mut file, &report).await?)
     })
     .await?;
     output.commit()?;
     drop(report);
-    if arguments.input.is_none() {
-        // A read token cannot record it. An import then treats the file like one of another cluster.
-        _ = record_origin(&arguments.cluster, &backup, &file).await;
-    }
     print_line(format!("exported {row_count} rows to {}", path.display()))
-}
-
-async fn record_origin(
-    cluster: &ClusterArguments,
-    backup: &Backup,
-    file: &File,
-) -> anyhow::Result<()> {
-    let Some(file_id) = ExportFileId::from_metadata(&file.metadata()?) else { return Ok(()) };
-    let client = cluster.connect().await?;
-    if client.get_cluster_id().await? == backup.get_info().cluster.id {
-        file_id.record_origin(&client).await?;
-    }
-    Ok(())
 }
 
 async fn open_or_capture_backup(

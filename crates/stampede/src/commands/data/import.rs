@@ -11,12 +11,13 @@ use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_backup::{BackupError, ExportFileId, ImportRecorder};
+use stampede_backup::{BackupError, record_import};
 use stampede_client::{BATCH_TIMEOUT, Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
 };
+use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
@@ -30,7 +31,6 @@ use crate::output::{create_progress_bar, print_json, print_line};
 
 /// Rows pass from the parsing thread to the loader in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
-/// The queued chunks are compared with the stored rows together, so that they share round trips.
 const QUEUED_CHUNK_COUNT: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEY_FILE_ERROR: &str = "cannot keep the keys in a temporary file in TMPDIR";
@@ -58,6 +58,9 @@ pub struct Arguments {
     /// Replace existing rows, which removes their other fields [default for JSON Lines]
     #[arg(long)]
     replace: bool,
+    /// State that no row is the effect of a request to another cluster, so that no idempotency key expires
+    #[arg(long)]
+    keep_keys: bool,
     /// Run the checks and write nothing
     #[arg(long)]
     dry_run: bool,
@@ -118,7 +121,8 @@ async fn import_file(arguments: &Arguments) -> anyhow::Result<()> {
         let is_checked = source.length.is_some();
         let mut loader = Loader::new(client.clone()).await?;
         let key_counter = (!is_checked).then(KeyCounter::default);
-        let loaded = load_rows(source, mode, key_counter, &client, &mut loader).await;
+        let loaded =
+            load_rows(source, mode, key_counter, !arguments.keep_keys, &client, &mut loader).await;
         let loaded_counts = loaded.with_context(|| {
             format!("stopped after writing at least {} records", loader.get_committed_count())
         })?;
@@ -134,12 +138,12 @@ async fn check_rows(source: &RowSource, client: Option<Client>) -> anyhow::Resul
     let bar = create_progress_bar("checking", source.length);
     let key_counter = Some(KeyCounter::default());
     let Some(client) = client else {
-        return block_in_place(|| source.read_rows(&bar, key_counter, |_, _| true));
+        return block_in_place(|| source.read_rows(&bar, key_counter, |_| true));
     };
     let mut loader = Loader::new_dry_run(client, check_no_field_is_removed).await?;
     let (mut chunk, mut comparison) = (Transaction::new(), Ok(()));
     let counts = block_in_place(|| {
-        source.read_rows(&bar, key_counter, |put, _| {
+        source.read_rows(&bar, key_counter, |put| {
             chunk.append(put);
             if chunk.as_bytes().len() >= CHUNK_BYTES {
                 comparison = Handle::current().block_on(loader.add(&chunk));
@@ -181,66 +185,58 @@ async fn load_rows(
     source: RowSource,
     mode: WriteMode,
     key_counter: Option<KeyCounter>,
+    expires_keys: bool,
     client: &Client,
     loader: &mut Loader,
 ) -> anyhow::Result<KeyCounts> {
-    let (path, is_spooled) = (source.path.clone(), source.spool_file.is_some());
-    let read_file_id =
-        || ExportFileId::from_metadata(&path.metadata().ok().filter(|_| path != *"-")?);
-    let (file_id, mut is_recorded) = (read_file_id(), None);
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
     let parser = spawn_blocking(move || {
-        let (mut chunk, mut is_export) = (Transaction::new(), false);
-        let result = source.read_rows(&parser_bar, key_counter, |put, has_exported_rows| {
-            is_export = has_exported_rows;
+        let mut chunk = Transaction::new();
+        let result = source.read_rows(&parser_bar, key_counter, |put| {
             put.iterate().for_each(|operation| chunk.push(&operation));
             chunk.as_bytes().len() < CHUNK_BYTES
-                || sender.blocking_send((std::mem::take(&mut chunk), is_export)).is_ok()
+                || sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
         });
-        _ = sender.blocking_send((chunk, is_export));
+        _ = sender.blocking_send(chunk);
         result
     });
-    let mut recorder = ImportRecorder::default();
-    // Once rows are written, the import waits for a partition as long as the loader does.
-    let mut retry_period = Duration::ZERO;
-    let (mut queued_chunks, mut chunk) = (Vec::new(), Transaction::new());
-    while chunks.recv_many(&mut queued_chunks, QUEUED_CHUNK_COUNT).await > 0 {
-        let is_export = queued_chunks.iter().any(|&(_, is_export)| is_export);
-        chunk.clear();
-        queued_chunks.drain(..).for_each(|(puts, _)| chunk.append(&puts));
-        if let Some(file_id) = file_id.as_ref().filter(|_| is_export && is_recorded.is_none()) {
-            // Without an answer, the file counts as an export of another cluster.
-            is_recorded = Some(file_id.is_recorded(client).await.unwrap_or(false));
-        }
-        // The file may change during the import.
-        let is_unchanged = file_id.is_some() && file_id == read_file_id();
-        let is_own_export = is_recorded == Some(true) && is_unchanged;
-        let is_stream = !is_unchanged && !is_spooled;
-        let deadline = Instant::now() + std::mem::replace(&mut retry_period, BATCH_TIMEOUT);
-        while !is_own_export
-            && let Err(error) = recorder.record_rows(client, &chunk, is_export, is_stream).await
-        {
-            let is_retryable = matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
-            if is_retryable && Instant::now() < deadline {
-                tokio::time::sleep(RETRY_DELAY).await;
-                continue;
-            }
-            client.check_server_release("an import").await?;
-            if !is_retryable {
-                return Err(error.into());
-            }
-            return Err(anyhow::Error::new(error).context(
-                "an export, or any file for a cluster without a committed idempotency key, needs every \
-                 partition to record the import; repeat it when all are available",
-            ));
+    let mut has_raised_floor = false;
+    while let Some(chunk) = chunks.recv().await {
+        // An interrupted import leaves rows too.
+        if expires_keys && !has_raised_floor && chunk.get_operation_count() > 0 {
+            raise_key_floor(client, Duration::ZERO).await?;
+            has_raised_floor = true;
         }
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
+    // The key of a row can be ahead of the clock, and the floor stays behind it.
+    let input_is_old = tokio::time::sleep(2 * MAX_KEY_CLOCK_SKEW);
     loader.finish().await?;
+    if has_raised_floor {
+        input_is_old.await;
+        raise_key_floor(client, BATCH_TIMEOUT).await?;
+    }
     parser.await?
+}
+
+/// Waits for an unavailable partition for `retry_period`.
+async fn raise_key_floor(client: &Client, retry_period: Duration) -> anyhow::Result<()> {
+    let deadline = Instant::now() + retry_period;
+    while let Err(error) = record_import(client).await {
+        let is_retryable =
+            matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
+        if !is_retryable || Instant::now() >= deadline {
+            client.check_server_release("an import").await?;
+            let error = anyhow::Error::new(error);
+            let hint = "without --keep-keys, an import needs every partition; repeat it when all are available";
+            return Err(if is_retryable { error.context(hint) } else { error });
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+    Ok(())
 }
 
 impl Arguments {
@@ -348,13 +344,13 @@ impl RowSource {
         Ok(decode_text(bar.wrap_read(input), self.encoding))
     }
 
-    /// Passes each row to `consume` as a `put`, with [`RowReader::has_exported_rows`], while it returns
+    /// Passes each row to `consume` as a `put` while it returns
     /// `true`. Returns the counts of `key_counter`, which are zero without one.
     fn read_rows(
         &self,
         bar: &ProgressBar,
         mut key_counter: Option<KeyCounter>,
-        mut consume: impl FnMut(&Transaction, bool) -> bool,
+        mut consume: impl FnMut(&Transaction) -> bool,
     ) -> anyhow::Result<KeyCounts> {
         let convert_error = |error| self.convert_error(error);
         let input = self.open_text(bar)?;
@@ -364,7 +360,7 @@ impl RowSource {
         };
         let mut put = Transaction::new();
         while let Some(line) = reader.read_row(&mut put).map_err(convert_error)?
-            && consume(&put, reader.has_exported_rows())
+            && consume(&put)
         {
             if let Some((counter, operation)) = key_counter.as_mut().zip(put.iterate().next()) {
                 counter.add_row(&operation, line).context(KEY_FILE_ERROR)?;

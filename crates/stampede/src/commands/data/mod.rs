@@ -13,7 +13,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Args;
@@ -84,31 +84,32 @@ impl RequestArguments {
         transaction: &Transaction,
     ) -> anyhow::Result<Outcome> {
         let options = TransactionOptions { timeout: self.get_timeout(), idempotency_key: None };
-        execute_transaction(client, transaction, &options)
+        execute_transaction(client, transaction, &options, Instant::now())
             .await
             .map_err(|error| self.report_failure(error, None))
     }
 
-    /// Runs a transaction, and prints the response if `--json` is given. A read ignores `key`.
+    /// Runs a transaction, and prints the response if `--json` is given. A write without a key gets a
+    /// generated one with `scope`, and a read ignores its key.
     async fn run_transaction(
         &self,
         transaction: &Transaction,
-        key: IdempotencyKey,
-        default_timeout: Option<Duration>,
+        mut options: TransactionOptions,
+        scope: &str,
     ) -> anyhow::Result<Outcome> {
-        let key_name = String::from_utf8_lossy(key.get_name()).into_owned();
-        let options = TransactionOptions {
-            timeout: self.get_timeout().or(default_timeout),
-            idempotency_key: Some(key),
-        };
-        let outcome = execute_transaction(&self.create_client()?, transaction, &options).await;
-        let idempotency_key = transaction.can_write().then_some(key_name.as_str());
-        let outcome = outcome.map_err(|error| {
-            self.report_failure(
-                error,
-                options.idempotency_key.as_ref().filter(|_| transaction.can_write()),
-            )
-        })?;
+        let (started_at, client) = (Instant::now(), self.create_client()?);
+        if options.idempotency_key.is_none()
+            && transaction.can_write()
+            && transaction.validate().is_ok()
+        {
+            let key = client.generate_key_with(scope, options.timeout).await;
+            options.idempotency_key = Some(key.map_err(|error| self.report_failure(error, None))?);
+        }
+        let key = options.idempotency_key.as_ref().filter(|_| transaction.can_write());
+        let outcome = execute_transaction(&client, transaction, &options, started_at).await;
+        let outcome = outcome.map_err(|error| self.report_failure(error, key))?;
+        let key_name = key.map(IdempotencyKey::to_string);
+        let idempotency_key = key_name.as_deref();
         if self.json {
             let response = TransactionResponse::from_outcome(&outcome);
             print_json(&TransactionResponse { idempotency_key, ..response })?;
@@ -150,9 +151,10 @@ async fn execute_transaction(
     client: &Client,
     transaction: &Transaction,
     options: &TransactionOptions,
+    started_at: Instant,
 ) -> Result<Outcome, Failure> {
     transaction.validate()?;
-    let commit = client.execute_with(transaction, options).await?;
+    let commit = client.execute_since(transaction, options, started_at).await?;
     Ok(Outcome::decode(&commit, transaction)?)
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use clap::Args;
-use stampede_client::{Error, IdempotencyKey, Transaction};
+use stampede_client::{Error, Transaction, TransactionOptions};
 use stampede_json::{JsonCondition, JsonRow, parse_json};
 
 use super::transact::print_commit;
@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Delete the row after this time
     #[arg(long, value_name = "MS")]
     ttl_ms: Option<u64>,
-    /// Write at most once under this key [default: a random key]
+    /// Write at most once under this key [default: a generated key]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     #[command(flatten)]
@@ -39,8 +39,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     let transaction =
         build_put(&arguments, &row).map_err(|error| request.report_failure(error, None))?;
-    let key_name = arguments.idempotency_key.clone().unwrap_or_else(IdempotencyKey::generate_name);
-    let outcome = request.run_transaction(&transaction, key_name.into(), None).await?;
+    let options = TransactionOptions {
+        timeout: request.get_timeout(),
+        idempotency_key: arguments.idempotency_key.clone().map(Into::into),
+    };
+    let outcome = request.run_transaction(&transaction, options, "").await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

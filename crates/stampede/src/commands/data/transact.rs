@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use stampede_client::{Error, IdempotencyKey, OperationResult};
+use stampede_client::{Error, OperationResult};
 use stampede_json::{JsonResult, Outcome, TransactionRequest, parse_json};
 
 use super::{RequestArguments, read_text};
@@ -15,7 +15,7 @@ pub struct Arguments {
     /// The file with the JSON request, - for standard input, or the request itself
     #[arg(default_value = "-")]
     file: PathBuf,
-    /// Commit at most once under this key [default: that of the request, or a new UUID]
+    /// Commit at most once under this key [default: that of the request, or a generated key]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     #[command(flatten)]
@@ -29,15 +29,15 @@ pub async fn run(Arguments { file, idempotency_key, request }: Arguments) -> any
         _ => request.report_setup_error(read_text(&file))?,
     };
     let parse_request = || -> Result<_, Error> {
-        let body: TransactionRequest = parse_json(&text)?;
-        let key_name = idempotency_key.or_else(|| body.idempotency_key.clone());
-        let key = body.build_key(&key_name.unwrap_or_else(IdempotencyKey::generate_name));
-        let timeout = body.build_options()?.timeout;
-        Ok((body.into_transaction()?, timeout, key))
+        let mut body: TransactionRequest = parse_json(&text)?;
+        body.idempotency_key = idempotency_key.or(body.idempotency_key);
+        body.timeout_ms = request.timeout_ms.or(body.timeout_ms);
+        let (options, scope) = (body.build_options()?, body.key_scope.take().unwrap_or_default());
+        Ok((body.into_transaction()?, options, scope))
     };
-    let (transaction, timeout, key) =
+    let (transaction, options, scope) =
         parse_request().map_err(|error| request.report_failure(error, None))?;
-    let outcome = request.run_transaction(&transaction, key, timeout).await?;
+    let outcome = request.run_transaction(&transaction, options, &scope).await?;
     if request.json { Ok(()) } else { print_commit(&outcome) }
 }
 

@@ -1,11 +1,8 @@
 //! `stampede transaction-status`.
 
-use std::time::Duration;
-
 use clap::{ArgGroup, Args};
 use stampede_client::{IdempotencyKey, Status};
 use stampede_json::{StatusRequest, TransactionResponse};
-use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
 use super::RequestArguments;
 use crate::cluster_arguments::ClusterArguments;
@@ -22,10 +19,10 @@ pub struct Arguments {
     /// The id that a client gave the transaction
     #[arg(long, value_name = "ID", group = "subject")]
     transaction_id: Option<String>,
-    /// The time since the key was first sent; without it, only a generated key can be reported as aborted
+    /// The time since an undated key was first sent; without it, such a key is not reported as aborted
     #[arg(long, value_name = "MS")]
     age_ms: Option<u64>,
-    /// The `key_scope` of the transaction, if it had one
+    /// The `key_scope` of the transaction, or '' if it had none; a generated key holds its own
     #[arg(long, value_name = "KEY", requires = "idempotency_key", allow_hyphen_values = true)]
     key_scope: Option<String>,
     /// The retention with which the key was sent, if known
@@ -49,7 +46,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         key_retention_ms,
         timeout_ms: request.timeout_ms,
     };
-    let status = body.query_status(&client, Duration::ZERO).await.inspect_err(|error| {
+    let status = body.query_status(&client).await.inspect_err(|error| {
         if request.json {
             // The exit code reports the failure even if standard output is closed.
             _ = print_json(&TransactionResponse::from_query_error(error));
@@ -69,11 +66,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Returns the shell command that settles `key` in `cluster`, or `None` if an argument has a NUL byte.
 pub(super) fn format_command(key: &IdempotencyKey, cluster: &ClusterArguments) -> Option<String> {
-    let retention = key.get_retention().unwrap_or(DEFAULT_KEY_RETENTION);
+    let scope = key.get_scope().or((!key.is_generated()).then_some(&[]));
     let flags = [
         ("--idempotency-key", Some(String::from_utf8_lossy(key.get_name()))),
-        ("--key-scope", key.get_scope().map(String::from_utf8_lossy)),
-        ("--key-retention-ms", Some(retention.as_millis().to_string().into())),
+        ("--key-scope", scope.map(String::from_utf8_lossy)),
+        ("--key-retention-ms", key.get_retention().map(|time| time.as_millis().to_string().into())),
         ("--cluster", Some(cluster.cluster.join(",").into())),
         ("--ca-file", cluster.ca_file.as_ref().map(|path| path.to_string_lossy())),
         ("--token-file", cluster.token_file.as_ref().map(|path| path.to_string_lossy())),

@@ -93,6 +93,9 @@ pub struct Arguments {
     /// How long a server may be down before its copies are rebuilt on other servers.
     #[arg(long, env = "STAMPEDE_REPAIR_DELAY_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(2000..=86_400_000), default_value_t = Settings::default().repair_delay.as_millis() as u64)]
     repair_delay_ms: u64,
+    /// How long after its creation a dated idempotency key is accepted and kept.
+    #[arg(long, env = "STAMPEDE_KEY_RETENTION_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..=7 * 86_400_000), default_value_t = Settings::default().key_retention.as_millis() as u64)]
+    key_retention_ms: u64,
     /// The longest time that a graceful stop waits for other servers to take over.
     #[arg(long, env = "STAMPEDE_SHUTDOWN_TIMEOUT_MS", value_name = "MS", default_value_t = 10_000)]
     shutdown_timeout_ms: u64,
@@ -142,6 +145,7 @@ impl Arguments {
         let memory_limit_bytes = self.memory_limit.map_or_else(detect_memory_limit, |size| size.0);
         let settings = Settings {
             memory_limit_bytes,
+            key_retention: Duration::from_millis(self.key_retention_ms),
             repair_delay: Duration::from_millis(self.repair_delay_ms),
             durability: self.durability,
             supported_versions: self

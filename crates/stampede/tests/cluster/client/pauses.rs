@@ -46,6 +46,6 @@ async fn status_query_adds_its_queue_delay_to_the_stated_age() {
 
     // The call began before the cluster existed, so no period that a partition covers includes it.
     let query = StatusQuery::Key { key: IdempotencyKey::new("queued"), age: Some(Duration::ZERO) };
-    let status = client.get_status_since(query, Duration::ZERO, None, started_at).await.unwrap();
+    let status = client.get_status_since(query, None, started_at).await.unwrap();
     assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }

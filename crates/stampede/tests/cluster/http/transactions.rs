@@ -121,7 +121,7 @@ async fn request_can_have_labels_and_key_options() {
     );
     let create_query = |scope: &str| json!({"idempotency_key": "a", "key_scope": scope, "key_retention_ms": 600_000});
     assert_eq!(http.post(STATUS, create_query("ada")).await.1, json!({"status": "committed"}));
-    assert_key_status(&http.post(STATUS, create_query("bob")).await.1, "expired", started_at);
+    assert_key_status(&http.post(STATUS, create_query("eve")).await.1, "expired", started_at);
 }
 
 #[tokio::test]

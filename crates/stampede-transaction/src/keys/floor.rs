@@ -1,0 +1,88 @@
+//! The replicated limit of the idempotency keys that a partition knows (R33).
+
+use serde::{Deserialize, Serialize};
+
+/// The group of the metadata record that holds the [`KeyFloor`].
+pub(crate) const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
+
+/// One bound for each way in which a key states its age. Each change must join the entry that causes it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct KeyFloor {
+    /// For generated keys, in client generations.
+    pub generation: DateFloor,
+    /// For UUIDs, in Unix ms.
+    pub uuid: DateFloor,
+    /// A commit under an undated key from before this time on the partition's clock may be unknown.
+    pub undated_clock_ms: Option<u64>,
+    /// The time for which later ones are known.
+    pub retention_ms: u64,
+    /// No undated key with a shorter retention was written after this time. A query that does not name its
+    /// key cannot find that key's tombstone.
+    pub tombstone_clock_ms: Option<u64>,
+    /// Earlier requests may have gone to another cluster. They execute, but a query does not abort them.
+    pub history_start: ClockPair,
+    /// Whether this cluster has lost no key from before `history_start`, as release 0.1 may have.
+    pub is_history_complete: bool,
+    /// The Unix time in ms at which the floor was created. Keys of release 0.1 expire without raising it.
+    pub created_unix_ms: u64,
+}
+
+/// One instant on the wall clock and on the partition's clock.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClockPair {
+    pub unix_ms: u64,
+    pub clock_ms: u64,
+}
+
+/// A date that only rises, and passes the date of each key before that is deleted.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DateFloor {
+    /// An absent key with a lower date is expired.
+    date: u64,
+    steps: Vec<FloorStep>,
+}
+
+/// A future value of a [`DateFloor`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct FloorStep {
+    pub date: u64,
+    /// When the step is due, on the partition's clock.
+    pub clock_ms: u64,
+}
+
+impl DateFloor {
+    #[inline]
+    pub(super) fn get_date(&self) -> u64 {
+        self.date
+    }
+
+    /// Returns the date after the last step.
+    pub(super) fn get_final_date(&self) -> u64 {
+        self.steps.iter().map(|step| step.date).fold(self.date, u64::max)
+    }
+
+    /// Returns whether the floor changed.
+    pub(super) fn raise_date(&mut self, date: u64) -> bool {
+        let is_higher = date > self.date;
+        self.date = self.date.max(date);
+        self.steps.retain(|step| step.date > self.date);
+        is_higher
+    }
+
+    /// Returns whether the floor is above `date` once the steps that are due at `clock_ms` are applied.
+    #[inline]
+    pub(super) fn passes_date_by(&self, date: u64, clock_ms: u64) -> bool {
+        self.date > date
+            || self.steps.iter().rev().any(|step| step.date > date && step.clock_ms <= clock_ms)
+    }
+
+    pub(super) fn add_step(&mut self, step: FloorStep) {
+        self.steps.push(step);
+    }
+
+    /// Returns whether the floor changed.
+    pub(super) fn apply_due_steps(&mut self, clock_ms: u64) -> bool {
+        let due_steps = self.steps.iter().filter(|step| step.clock_ms <= clock_ms);
+        due_steps.map(|step| step.date).max().is_some_and(|date| self.raise_date(date))
+    }
+}

@@ -1,0 +1,376 @@
+//! Which idempotency keys may execute, and for how long they are kept (R33).
+//!
+//! Keys expire on the partition's clock, like other rows, and the [floor](floor) follows their deletion.
+//! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
+
+mod floor;
+mod status;
+
+use std::time::Duration;
+
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::decode;
+use stampede_protocol::id::ClientGeneration;
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
+    is_key_group,
+};
+use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::operation::{iterate_keys, split_group};
+use stampede_protocol::{RowRef, quote_bytes};
+use stampede_state::PackedKey;
+use stampede_store::{Key, Record};
+
+use self::floor::{ClockPair, DateFloor, FloorStep};
+pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
+pub(crate) use self::status::{get_partition_horizon, inspect_key, settle_key};
+use crate::context::Context;
+use crate::execution::Execution;
+use crate::expiry::{log_clock, watch_expiry};
+use crate::outcomes::MAX_RESTORED_GENERATION;
+use crate::records::{read_metadata, write_metadata};
+
+/// The group of the metadata record with a client generation, up to which every skip is recorded.
+const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
+/// That record is renewed after this many generations, so that their regular advance is no skip.
+const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
+/// The records of release 0.1: the Unix time of the first primary, the [`ClockPair`] of the last import,
+/// and a history that exists only after a loss or a short retention.
+const OLD_CREATION_GROUP: &[u8] = b"created";
+const OLD_IMPORT_GROUP: &[u8] = b"last_import";
+const OLD_HISTORY_GROUP: &[u8] = b"keys";
+
+const DEFAULT_RETENTION_MS: u64 = DEFAULT_KEY_RETENTION.as_millis() as u64;
+const MAX_CLOCK_SKEW_MS: u64 = MAX_KEY_CLOCK_SKEW.as_millis() as u64;
+/// A UUID that is at most this far in the future gets a retryable refusal, so it commits once its time comes.
+const MAX_RETRYABLE_SKEW_MS: u64 = 60_000;
+/// The shortest duration of a client generation.
+const GENERATION_MS: u64 = 60_000;
+/// Generations pause without a planner, so generated keys last at least as long as transaction ids.
+const MIN_GENERATED_RETENTION_MS: u64 = 64 * GENERATION_MS;
+/// The floor rises this often within the retention. A key is kept for up to one step longer.
+const STEPS_PER_RETENTION: u64 = 32;
+
+/// The date of a key in the unit of its [`DateFloor`].
+struct ScaledDate {
+    date: u64,
+    unit_ms: u64,
+    retention_ms: u64,
+}
+
+impl ScaledDate {
+    #[inline]
+    fn new(date: KeyDate, retention: Duration) -> Self {
+        let retention_ms = retention.as_millis() as u64;
+        match date {
+            KeyDate::Generated(key) => Self {
+                date: key.generation.0.into(),
+                unit_ms: GENERATION_MS,
+                retention_ms: retention_ms.max(MIN_GENERATED_RETENTION_MS),
+            },
+            KeyDate::Uuid(date) => Self { date, unit_ms: 1, retention_ms },
+        }
+    }
+
+    /// Returns the date of a step that covers this key and those of the near future.
+    fn get_step_date(&self) -> u64 {
+        self.date + 1 + self.retention_ms / STEPS_PER_RETENTION / self.unit_ms
+    }
+
+    /// Returns the time after which every date that such a step covers is older than the retention.
+    #[inline]
+    fn get_lifetime_ms(&self) -> u64 {
+        self.retention_ms
+            + self.retention_ms / STEPS_PER_RETENTION
+            + self.unit_ms
+            + MAX_CLOCK_SKEW_MS
+    }
+}
+
+/// Returns the name of the key whose row is `key`.
+#[inline]
+fn get_name(key: Key<'_>) -> &[u8] {
+    match key.sort_key {
+        [] => split_group(key.group).map_or(&[], |(_, name)| name),
+        name => name,
+    }
+}
+
+#[inline]
+fn parse_date(key: Key<'_>) -> Option<KeyDate<'_>> {
+    KeyDate::parse_name(get_name(key))
+}
+
+#[inline]
+fn select_floor<'a>(floor: &'a mut KeyFloor, date: KeyDate) -> &'a mut DateFloor {
+    match date {
+        KeyDate::Generated(_) => &mut floor.generation,
+        KeyDate::Uuid(_) => &mut floor.uuid,
+    }
+}
+
+fn get_unix_ms(context: &Context) -> u64 {
+    context.messenger.turn.unix_time.as_millis() as u64
+}
+
+/// Returns the lifetime of the key row `row`, for which a request asks for `ttl_ms`. The servers'
+/// `retention` applies to a dated key, unless the request asks for more than the default.
+pub(crate) fn compute_key_ttl_ms(key: Key, row: RowRef, ttl_ms: u64, retention: Duration) -> u64 {
+    match parse_date(key).map(|date| ScaledDate::new(date, retention).get_lifetime_ms()) {
+        Some(lifetime_ms) if ttl_ms > DEFAULT_RETENTION_MS => lifetime_ms.max(ttl_ms),
+        Some(lifetime_ms) => lifetime_ms,
+        None if ttl_ms < retention.as_millis() as u64 && !is_failure(row) => ttl_ms,
+        None => ttl_ms + KEY_GRACE_PERIOD.as_millis() as u64,
+    }
+}
+
+/// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute.
+#[inline]
+pub(crate) fn check_new_keys(
+    context: &mut Context,
+    execution: &Execution,
+    operations: &[u8],
+) -> Result<(), Error> {
+    for access in execution.get_accesses() {
+        if access.stored_length == 0 && is_key_group(access.key.group) && access.is_write() {
+            check_new_key(context, access.key).map_err(|error| {
+                let Key { group, sort_key } = access.key;
+                let index = iterate_keys(operations)
+                    .position(|key| (key.group, key.sort_key) == (group, sort_key));
+                error.with_operation_index(index.unwrap_or_default() as u32)
+            })?;
+        }
+    }
+    Ok(())
+}
+
+#[inline(never)]
+fn check_new_key(context: &mut Context, key: Key) -> Result<(), Error> {
+    if !is_expired(context, key)? {
+        return Ok(());
+    }
+    let message = format!(
+        "idempotency_key {} is older than the retained keys or than a restore, import or recovery, or \
+         belongs to another cluster; this request was not executed, but an earlier one may have committed",
+        quote_bytes(get_name(key))
+    );
+    Err(Error::new(ErrorCode::Cancelled, message))
+}
+
+/// Returns whether `key` is dated, and its absence does not prove that it is unused. Fails if its date is in
+/// the future.
+fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
+    let Some(date) = parse_date(key) else { return Ok(false) };
+    let generation = require_generation(context)?;
+    let settings = &context.messenger.turn.settings;
+    let (present, max_lead) = match date {
+        KeyDate::Generated(GeneratedKey { scope, .. }) => {
+            if scope != (!key.sort_key.is_empty()).then_some(&[]) {
+                let message = "a generated idempotency_key holds its own scope: it takes no other, and one \
+                               with a scope needs a client of release 0.2 or later";
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
+            }
+            if is_of_other_cluster(context, date) {
+                return Ok(true);
+            }
+            (generation.0.into(), settings.retained_generation_count.into())
+        }
+        KeyDate::Uuid(_) => (get_unix_ms(context), MAX_CLOCK_SKEW_MS),
+    };
+    let scaled = ScaledDate::new(date, settings.key_retention);
+    if scaled.date < select_floor(&mut context.service.key_floor, date).get_date() {
+        return Ok(true);
+    }
+    if scaled.date > present + max_lead {
+        return Err(create_future_error(key, date, (scaled.date - present) * scaled.unit_ms));
+    }
+    Ok((present.saturating_sub(scaled.date + 1)) * scaled.unit_ms >= scaled.retention_ms)
+}
+
+#[inline]
+fn is_of_other_cluster(context: &Context, date: KeyDate) -> bool {
+    let own_tag =
+        context.messenger.view.cluster.map(|cluster| GeneratedKey::get_cluster_tag(cluster.id));
+    matches!(date, KeyDate::Generated(key) if Some(key.cluster_tag) != own_tag)
+}
+
+#[cold]
+fn create_future_error(key: Key, date: KeyDate, lead_ms: u64) -> Error {
+    let name = quote_bytes(get_name(key));
+    if let KeyDate::Generated(_) = date {
+        let message = format!(
+            "idempotency_key {name} was made after a recovery that this server does not know"
+        );
+        return Error::new(ErrorCode::Timeout, message);
+    }
+    let code = if lead_ms <= MAX_RETRYABLE_SKEW_MS {
+        ErrorCode::Timeout
+    } else {
+        ErrorCode::InvalidRequest
+    };
+    let message = format!(
+        "the UUID of idempotency_key {name} is {lead_ms} ms ahead of the server's clock, and \
+         {MAX_CLOCK_SKEW_MS} are allowed; correct the clocks, or use a generated key, which needs none"
+    );
+    Error::new(code, message)
+}
+
+/// Returns the client generation, unless the floor has yet to record a restore or a lossy recovery.
+#[inline]
+fn require_generation(context: &Context) -> Result<ClientGeneration, Error> {
+    let generation = context.messenger.view.client_generation;
+    generation.filter(|_| !context.service.outcomes.has_unrecorded_loss()).ok_or_else(|| {
+        Error::new(ErrorCode::Unavailable, "the server has not learned the client generation yet")
+    })
+}
+
+/// Notes that the open entry writes the key `key` with `row` and `expiry_ms`, at once or as an intent.
+pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms: u64) {
+    let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
+    if let Some(date) = parse_date(key) {
+        let scaled = ScaledDate::new(date, context.messenger.turn.settings.key_retention);
+        let floor = select_floor(floor, date);
+        if !floor.passes_date_by(scaled.date, expiry_ms) {
+            let clock_ms = expiry_ms.min(clock_ms + scaled.get_lifetime_ms());
+            floor.add_step(FloorStep { date: scaled.get_step_date(), clock_ms });
+            write_floor(context);
+        }
+    } else if expiry_ms < clock_ms + floor.retention_ms
+        && !is_failure(row)
+        && let Some(tombstone) = PackedKey::create_tombstone(key, clock_ms + floor.retention_ms)
+    {
+        // The key can be used again after its own retention, but a query must still learn of the commit.
+        let Record { key: Key { group, sort_key }, value, .. } = tombstone.to_record();
+        let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
+        context.primary.open_entry().write_mutation(mutation);
+        if floor.tombstone_clock_ms <= Some(clock_ms) {
+            floor.tombstone_clock_ms = Some(clock_ms + 1000);
+            write_floor(context);
+        }
+    }
+}
+
+/// Raises the floor above the dated keys that are overdue. It must precede the deletion of any.
+pub(crate) fn apply_due_steps(context: &mut Context) {
+    let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
+    if floor.generation.apply_due_steps(clock_ms) | floor.uuid.apply_due_steps(clock_ms) {
+        // New keys must stay above the floor, even if the generations have paused for the whole retention.
+        let generation = &mut context.messenger.view.client_generation;
+        *generation = generation
+            .map(|current| current.max(ClientGeneration(floor.generation.get_date() as u32)));
+        write_floor(context);
+    }
+}
+
+/// Adds the floor of a new or upgraded partition, or a change of the retention, to the open entry.
+pub(crate) fn update_floor(context: &mut Context) {
+    if read_metadata::<()>(context.primary.get_state(), KEY_FLOOR_GROUP).is_none() {
+        *context.service.key_floor = create_floor(context);
+    }
+    let retention_ms = context.messenger.turn.settings.key_retention.as_millis() as u64;
+    let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
+    let old_retention_ms = std::mem::replace(&mut floor.retention_ms, retention_ms);
+    if old_retention_ms != retention_ms {
+        // The undated keys so far expire earlier than the new retention implies.
+        if (1..retention_ms).contains(&old_retention_ms) {
+            floor.undated_clock_ms = floor.undated_clock_ms.max(Some(clock_ms));
+        }
+        write_floor(context);
+    }
+}
+
+fn create_floor(context: &Context) -> KeyFloor {
+    let state = context.primary.get_state();
+    let present = ClockPair { unix_ms: get_unix_ms(context), clock_ms: context.get_clock_ms() };
+    let creation =
+        read_metadata(state, OLD_CREATION_GROUP).map(|unix_ms| ClockPair { unix_ms, clock_ms: 0 });
+    let is_history_complete = read_metadata::<()>(state, OLD_HISTORY_GROUP).is_none()
+        && !context.messenger.view.has_format_3_segments;
+    let history_start = (read_metadata(state, OLD_IMPORT_GROUP).or(creation))
+        .filter(|_| is_history_complete)
+        .unwrap_or(present);
+    KeyFloor {
+        history_start,
+        is_history_complete,
+        created_unix_ms: present.unix_ms,
+        ..KeyFloor::default()
+    }
+}
+
+/// Logs a loss if the cluster has skipped generations. A lossy recovery of any partition can abort the
+/// intent of a committed key, and its command cannot tell the partitions that have no primary.
+pub(crate) fn record_generation_skip(context: &mut Context) {
+    let view = &context.messenger.view;
+    let Some((cluster, current)) = view.cluster.zip(view.client_generation) else { return };
+    // Older versions started every cluster at generation 1.
+    let first = Some(ClientGeneration::from_cluster(cluster.id)).filter(|&first| first <= current);
+    let seen = read_metadata(context.primary.get_state(), SEEN_GENERATION_GROUP);
+    let seen = seen.or(first).unwrap_or_default();
+    if current.0.saturating_sub(seen.0) >= SEEN_GENERATION_INTERVAL {
+        write_metadata(&mut context.primary, SEEN_GENERATION_GROUP, &current);
+        if current.has_skipped_since(seen) {
+            // This generation was skipped, so the floor separates the two lineages.
+            let skipped_generation = current.0 - SEEN_GENERATION_INTERVAL;
+            context.service.key_floor.generation.raise_date(skipped_generation.into());
+            record_earlier_loss(context);
+        }
+        context.primary.finish_entry();
+    }
+}
+
+/// Adds to the open entry that the partition was restored or has lost commits before `generation`.
+pub(crate) fn record_new_lineage(context: &mut Context, generation: ClientGeneration) {
+    context.service.key_floor.generation.raise_date(generation.0.into());
+    record_loss(context);
+}
+
+/// Adds to the open entry that any UUID or undated key so far may have an outcome that is missing here.
+pub(crate) fn record_loss(context: &mut Context) {
+    raise_clock_floors(context, get_unix_ms(context) + MAX_CLOCK_SKEW_MS + 1);
+}
+
+/// Like [`record_loss`], for the keys of an import or of a past recovery. The UUIDs of requests that are under
+/// way stay above the floor.
+pub(crate) fn record_earlier_loss(context: &mut Context) {
+    raise_clock_floors(context, (get_unix_ms(context) + 1).saturating_sub(MAX_CLOCK_SKEW_MS));
+}
+
+fn raise_clock_floors(context: &mut Context, unix_ms: u64) {
+    let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
+    floor.uuid.raise_date(unix_ms);
+    floor.undated_clock_ms = floor.undated_clock_ms.max(Some(clock_ms));
+    write_floor(context);
+    // A successor's clock would otherwise start before the loss.
+    log_clock(context);
+    watch_undated_floor(context);
+}
+
+fn write_floor(context: &mut Context) {
+    write_metadata(&mut context.primary, KEY_FLOOR_GROUP, &context.service.key_floor);
+}
+
+/// Keeps the clock replicated while the floor of undated keys is recent. A failover would otherwise take the
+/// clock back to it in a partition without expiring rows.
+pub(crate) fn watch_undated_floor(context: &mut Context) {
+    let end_ms = context
+        .service
+        .key_floor
+        .undated_clock_ms
+        .map(|start_ms| start_ms.saturating_add(DEFAULT_RETENTION_MS));
+    if let Some(end_ms) = end_ms.filter(|&end_ms| end_ms > context.get_clock_ms()) {
+        watch_expiry(context, end_ms);
+    }
+}
+
+/// Returns whether a metadata record of a restored image has the form that this module reads, if it does.
+pub(crate) fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
+    match group {
+        KEY_FLOOR_GROUP => decode(value).is_ok_and(|floor: KeyFloor| {
+            floor.generation.get_final_date() <= MAX_RESTORED_GENERATION.into()
+        }),
+        SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
+        OLD_CREATION_GROUP => decode::<u64>(value).is_ok(),
+        OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
+        _ => true,
+    }
+}

@@ -1,0 +1,327 @@
+//! Status queries by idempotency key (R34).
+
+use std::time::Duration;
+
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, DIGEST_FIELD, ERROR_FIELD, KEY_TABLE, KeyDate, KeyHorizon, KeyReport,
+    KeyRow, KeyStatus, PERIOD_START_FIELD, SettleKey, create_cancellation, is_key_group,
+};
+use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
+use stampede_protocol::mutation::Space;
+use stampede_protocol::transaction::TransactionResponse;
+use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef};
+use stampede_state::PartitionState;
+use stampede_store::{Key, Record};
+
+use super::{
+    DEFAULT_RETENTION_MS, ScaledDate, get_unix_ms, is_expired, is_of_other_cluster, parse_date,
+    record_generation_skip, require_generation, select_floor, write_floor,
+};
+use crate::bulk_requests::hold_value;
+use crate::caller::Caller;
+use crate::changes::write_changes;
+use crate::concurrency::Requester;
+use crate::context::Context;
+use crate::evaluation::{Evaluation, evaluate_operations};
+use crate::execution::{Execution, decode_row};
+
+/// Exceeds the size of every valid `get`.
+const MAX_INSPECTION_BYTES: usize = 4 << 10;
+/// The rates of two machines' clocks differ by less than one part in this many.
+const CLOCK_RATE_DIVISOR: u64 = 1000;
+
+/// The row of a key that has failed or was cancelled.
+struct ClosedKey {
+    error: Error,
+    /// Whether a request wrote the row, which proves that it used this cluster and this scope.
+    is_from_request: bool,
+    /// The stored answer: nothing that was sent since this Unix time in ms has committed under the key.
+    period_start_ms: Option<u64>,
+    /// `None` for a permanent cancellation of release 0.1.
+    expiry_ms: Option<u64>,
+}
+
+/// Closes the key of `query` unless it has an outcome, and answers with its [`KeyStatus`].
+pub(crate) fn settle_key(
+    context: &mut Context,
+    caller: Caller,
+    query: &SettleKey,
+) -> Result<(), Error> {
+    let partition = context.service.partition;
+    if query.key.len().max(query.sort_key.len()) > MAX_KEY_BYTES
+        || query.retention_ms > MAX_TTL_MS
+        || PartitionId::from_key(query.key, context.get_partition_count()) != partition
+    {
+        let message =
+            format!("SettleKey takes a key of partition {partition} within the limits of a row");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    require_generation(context)?;
+    record_generation_skip(context);
+    let mut get = Transaction::new();
+    get.get((KEY_TABLE, query.key, query.sort_key));
+    // This waits for an intent on the key, and deletes an overdue row.
+    run_operation(context, &get)?;
+    let Operation { group, sort_key, .. } = get.iterate().next().expect("it has one operation");
+    let status = decide_status(context, query, Key { group, sort_key })?;
+    hold_value(context, caller, status);
+    Ok(())
+}
+
+fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<KeyStatus, Error> {
+    let closed =
+        match find_record(context.primary.get_state(), key, &mut Vec::new()).map(read_closed_key) {
+            Some(None) => return Ok(KeyStatus::Committed),
+            closed => closed.flatten(),
+        };
+    let date = parse_date(key);
+    if let (None, Some(date)) = (&closed, date)
+        && is_expired(context, key)?
+    {
+        record_expiry(context, date);
+        return Ok(KeyStatus::Expired { covered_period: None });
+    }
+    let (unix_ms, stored_start_ms) =
+        (get_unix_ms(context), closed.as_ref().and_then(|closed| closed.period_start_ms));
+    let is_from_request = closed.as_ref().is_some_and(|closed| closed.is_from_request);
+    // The time of the first request, and that since which a commit under the key would be known.
+    let (sent_ms, known_start_ms, stored_start_ms) = match date {
+        // Its row was inserted above the floor, and it can have no other scope.
+        Some(KeyDate::Generated(_)) => (Some(unix_ms), 0, Some(0)),
+        Some(KeyDate::Uuid(date_ms)) => {
+            let is_known = stored_start_ms.is_none() && !is_expired(context, key)?;
+            let start_ms =
+                if is_known { get_uuid_start_ms(context, is_from_request) } else { u64::MAX };
+            (Some(date_ms), start_ms, stored_start_ms)
+        }
+        None => (
+            query
+                .age_ms
+                .and_then(|age_ms| unix_ms.checked_sub(age_ms))
+                .filter(|_| !context.primary.get_state().get_keys().has_tombstone(key)),
+            unix_ms.saturating_sub(compute_undated_period_ms(context, is_from_request)) + 1,
+            stored_start_ms
+                .map(|start_ms| start_ms.max(unix_ms.saturating_sub(get_closed_period_ms(query)))),
+        ),
+    };
+    let is_answer_stored = stored_start_ms.is_some() && sent_ms >= stored_start_ms;
+    let is_known = sent_ms >= Some(known_start_ms);
+    let is_new_answer =
+        !is_answer_stored && is_known && (query.is_scope_certain || is_from_request);
+    close_key(
+        context,
+        query,
+        closed.as_ref(),
+        date.is_some(),
+        is_new_answer.then_some(known_start_ms),
+    )?;
+    let start_ms = known_start_ms.min(stored_start_ms.unwrap_or(u64::MAX));
+    let covered_period =
+        date.is_none().then(|| Duration::from_millis(unix_ms.saturating_sub(start_ms)));
+    Ok(if is_answer_stored || is_new_answer {
+        KeyStatus::Aborted {
+            error: closed.map_or_else(create_cancellation, |closed| closed.error),
+            covered_period,
+        }
+    } else if is_known {
+        KeyStatus::UncertainScope
+    } else {
+        KeyStatus::Expired { covered_period }
+    })
+}
+
+/// Raises the floor above `date`, so that no primary with another clock executes its key.
+fn record_expiry(context: &mut Context, date: KeyDate) {
+    let scaled = ScaledDate::new(date, context.messenger.turn.settings.key_retention);
+    if !is_of_other_cluster(context, date)
+        && select_floor(&mut context.service.key_floor, date).raise_date(scaled.date + 1)
+    {
+        write_floor(context);
+        context.finish_entry();
+    }
+}
+
+fn get_closed_period_ms(query: &SettleKey) -> u64 {
+    query.retention_ms.max(DEFAULT_RETENTION_MS)
+}
+
+/// Cancels a key that is not `closed`, renews an undated one, and stores `period_start_ms` as its answer.
+fn close_key(
+    context: &mut Context,
+    query: &SettleKey,
+    closed: Option<&ClosedKey>,
+    is_dated: bool,
+    period_start_ms: Option<u64>,
+) -> Result<(), Error> {
+    let period_ms = get_closed_period_ms(query);
+    let needs_write = closed.is_none_or(|closed| {
+        closed.expiry_ms.is_some_and(|expiry_ms| {
+            period_start_ms.is_some()
+                || !is_dated && expiry_ms <= context.get_clock_ms() + period_ms / 2
+        })
+    });
+    if !needs_write {
+        return Ok(());
+    }
+    let mut transaction = Transaction::new();
+    {
+        let mut update = transaction.update((KEY_TABLE, query.key, query.sort_key));
+        let expiry_ms = closed.and_then(|closed| closed.expiry_ms).unwrap_or_default();
+        update.set_ttl_ms(period_ms.max(expiry_ms.saturating_sub(context.get_clock_ms())));
+        if closed.is_none() {
+            update.set(ERROR_FIELD, encode_cancellation());
+        }
+        if let Some(start_ms) = period_start_ms {
+            update.set(PERIOD_START_FIELD, start_ms as i64);
+        }
+    }
+    run_operation(context, &transaction)
+}
+
+fn encode_cancellation() -> Vec<u8> {
+    let mut error = Vec::new();
+    encode(&mut error, &create_cancellation());
+    error
+}
+
+/// Runs the one operation of `transaction`, or refuses the query if that would have to wait.
+fn run_operation(context: &mut Context, transaction: &Transaction) -> Result<(), Error> {
+    let requester = Requester { partition: context.service.partition, ..Requester::default() };
+    let mut results = Vec::new();
+    let mut execution = Execution::new(&mut results);
+    match evaluate_operations(context, &mut execution, transaction.as_bytes(), &requester, false) {
+        Evaluation::Ready if transaction.can_write() => {
+            let stamp = context.issue_stamp();
+            write_changes(context, &execution, None, None, stamp);
+            context.finish_entry();
+            Ok(())
+        }
+        Evaluation::Ready => Ok(()),
+        Evaluation::Failed(error) => Err(Error { operation_index: None, ..error }),
+        Evaluation::Blocked { .. } | Evaluation::Deferred => Err(Error::new(
+            ErrorCode::Conflict,
+            "a transaction under the idempotency_key is undecided",
+        )),
+    }
+}
+
+fn find_record<'a>(
+    state: &'a PartitionState,
+    key: Key<'a>,
+    buffer: &'a mut Vec<u8>,
+) -> Option<Record<'a>> {
+    state.get_store(Space::Rows).get(key).or_else(|| state.get_keys().find_row(key, buffer))
+}
+
+/// Returns `None` for the record of a commit.
+fn read_closed_key(record: Record) -> Option<ClosedKey> {
+    let stored = decode_row(record.value);
+    let row = RowRef::from_trusted_bytes(stored.row);
+    let error = row.get_field(ERROR_FIELD)?.as_bytes().and_then(|bytes| decode(bytes).ok());
+    let period_start_ms = row.get_field(PERIOD_START_FIELD).and_then(ValueRef::as_integer);
+    Some(ClosedKey {
+        error: error.unwrap_or_else(create_cancellation),
+        is_from_request: row.get_field(DIGEST_FIELD).is_some(),
+        period_start_ms: period_start_ms.and_then(|start_ms| start_ms.try_into().ok()),
+        expiry_ms: stored.expiry_ms,
+    })
+}
+
+/// Returns the lowest time of a UUID above the floor whose commit would be known.
+fn get_uuid_start_ms(context: &Context, is_from_request: bool) -> u64 {
+    let floor = &context.service.key_floor;
+    let retained_ms =
+        floor.created_unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
+    if is_from_request && floor.is_history_complete {
+        retained_ms
+    } else {
+        retained_ms.max(floor.history_start.unix_ms)
+    }
+}
+
+/// Returns the period within which a commit under an undated key would be known, on a client's clock.
+fn compute_undated_period_ms(context: &Context, is_from_request: bool) -> u64 {
+    let history_age = Some(get_history_age(context))
+        .filter(|_| !(is_from_request && context.service.key_floor.is_history_complete));
+    let limits = get_time_since_loss(context).into_iter().chain(history_age);
+    let period_ms = limits.fold(get_undated_retention(context), Duration::min).as_millis() as u64;
+    // Both ends of the period are rounded.
+    (period_ms - period_ms / CLOCK_RATE_DIVISOR).saturating_sub(1)
+}
+
+/// Release 0.1 kept keys for the default retention.
+fn get_undated_retention(context: &Context) -> Duration {
+    context.messenger.turn.settings.key_retention.min(DEFAULT_KEY_RETENTION)
+}
+
+fn get_time_since_loss(context: &Context) -> Option<Duration> {
+    let start_ms = context.service.key_floor.undated_clock_ms?;
+    Some(Duration::from_millis(context.get_clock_ms().saturating_sub(start_ms)))
+}
+
+fn get_history_age(context: &Context) -> Duration {
+    let start = context.service.key_floor.history_start;
+    // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.
+    let clock_age_ms = context.get_clock_ms().saturating_sub(start.clock_ms);
+    Duration::from_millis(get_unix_ms(context).saturating_sub(start.unix_ms).max(clock_age_ms))
+}
+
+/// Returns the horizon of all keys of the partition, for a client of release 0.1.
+pub(crate) fn get_partition_horizon(context: &Context) -> KeyHorizon {
+    let tombstone_age = context
+        .service
+        .key_floor
+        .tombstone_clock_ms
+        .map(|clock_ms| Duration::from_millis(context.get_clock_ms().saturating_sub(clock_ms)));
+    let periods = [get_time_since_loss(context), Some(get_history_age(context)), tombstone_age];
+    create_horizon(context, periods.into_iter().flatten().min())
+}
+
+fn create_horizon(context: &Context, time_since_key_loss: Option<Duration>) -> KeyHorizon {
+    KeyHorizon {
+        unexpired_period: get_undated_retention(context),
+        time_since_recovery: None,
+        time_since_key_loss,
+    }
+}
+
+/// Answers a client of release 0.1 with the [`KeyReport`] of the row that the encoded `get` addresses.
+pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> Result<(), Error> {
+    let operation = Operation::read(&mut &*get)
+        .filter(|operation| get.len() <= MAX_INSPECTION_BYTES && is_key_group(operation.group))
+        .ok_or_else(|| {
+            Error::new(ErrorCode::InvalidRequest, "InspectKey takes one get on $keys")
+        })?;
+    require_generation(context)?;
+    record_generation_skip(context);
+    let key = Key { group: operation.group, sort_key: operation.sort_key };
+    let is_expired = is_expired(context, key)?;
+    if let Some(date) = parse_date(key).filter(|_| is_expired) {
+        record_expiry(context, date);
+    }
+    let horizon = create_horizon(context, get_time_since_loss(context));
+    let has_expired_commit =
+        is_expired || context.primary.get_state().get_keys().has_tombstone(key);
+    let (mut buffer, mut results, clock_ms) = (Vec::new(), Vec::new(), context.get_clock_ms());
+    let row = find_record(context.primary.get_state(), key, &mut buffer).map(|record| {
+        let stored = decode_row(record.value);
+        KeyRow {
+            version: stored.version.unwrap_or(record.version),
+            // A packed cancellation has no room for an answer until a renewal makes it a row again.
+            ttl_ms: stored.expiry_ms.map_or(1, |expiry_ms| expiry_ms.saturating_sub(clock_ms)),
+            fields: stored.row,
+        }
+    });
+    // The floor has closed the key, and would refuse the client's cancellation.
+    let cancellation = Row::new().with(ERROR_FIELD, encode_cancellation());
+    let fields = cancellation.to_ref().as_bytes();
+    let row = row.or(is_expired.then_some(KeyRow { version: 0, ttl_ms: MAX_TTL_MS, fields }));
+    let cluster_age = Some(get_history_age(context));
+    encode(&mut results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
+    caller
+        .hold_response(&mut context.primary, TransactionResponse::Committed { results: &results });
+    Ok(())
+}
