@@ -11,7 +11,12 @@ pub fn export_feed_page(py: Python<'_>, page: FeedPage) -> PyResult<Bound<'_, Py
     call_constructor(
         py,
         "FeedPage",
-        (changes.collect::<PyResult<Vec<_>>>()?, page.lost_count, page.cursor),
+        (
+            changes.collect::<PyResult<Vec<_>>>()?,
+            page.lost_count,
+            page.cursor,
+            page.resolved_time_us,
+        ),
     )
 }
 
@@ -28,6 +33,17 @@ fn export_change<'py>(py: Python<'py>, change: &Change) -> PyResult<Bound<'py, P
     call_constructor(
         py,
         "Change",
-        (kind, table, key, sort_key, row, version, id, partition.0, position),
+        (
+            kind,
+            table,
+            key,
+            sort_key,
+            row,
+            version,
+            id,
+            partition.0,
+            position,
+            change.get_commit_time_us(),
+        ),
     )
 }

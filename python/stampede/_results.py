@@ -54,6 +54,7 @@ class Change:
         version: The new version of the row, or 0 if it is gone.
         transaction_id: None for an expiry, or if the transaction began before the feed existed.
         position: Increases within `partition`, so a change without a higher one is a repeat.
+        commit_time_us: Microseconds since 1970. None for a commit of a release before 0.2.0.
     """
 
     kind: Literal["write", "delete", "expire"]
@@ -65,6 +66,7 @@ class Change:
     transaction_id: str | None
     partition: int
     position: int
+    commit_time_us: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,11 +77,14 @@ class FeedPage:
         changes: Empty if the consumer has caught up.
         lost_count: The number of earlier changes that were dropped as the consumer fell behind.
         cursor: Passing it to the next `read_feed` acknowledges this page.
+        resolved_time_us: Every change of the segment up to this `commit_time_us` has been returned,
+            or counted as lost. None until the consumer has heard from every partition.
     """
 
     changes: list[Change]
     lost_count: int
     cursor: bytes
+    resolved_time_us: int | None = None
 
 
 Results: TypeAlias = tuple[GetResult | ScanResult | None, ...]

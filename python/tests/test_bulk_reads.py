@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -39,7 +40,10 @@ def test_async_client_reads_a_table_and_its_feed(cluster, table):
             [change] = page.changes
             assert (change.kind, change.row, change.version) == ("write", {"n": 1}, row.version)
             assert change.transaction_id == commit.transaction_id
-            assert (await client.read_feed(table, page.cursor)).changes == []
+            assert abs(change.commit_time_us / 1e6 - time.time()) < 600
+            while (page.resolved_time_us or 0) < change.commit_time_us or page.changes:
+                page = await client.read_feed(table, page.cursor)
+                assert page.changes == []
 
     asyncio.run(run_reads())
 

@@ -1,10 +1,12 @@
-//! Change feeds: every committed change of chosen tables, at least once and in order for each row.
+//! Change feeds: every committed change of chosen tables, at least once and in timestamp order for each
+//! partition.
 //!
 //! A feed has one durable cursor, so it serves one consumer. That may be several processes, each of
 //! which reads its own [`Segment`].
 
 mod page_cursor;
 mod page_reader;
+mod poll_round;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +19,7 @@ use stampede_protocol::feed::{
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::operation::split_group;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, RowRef};
 
@@ -54,6 +57,13 @@ pub struct Change {
     pub position: ChangePosition,
 }
 
+impl Change {
+    /// Returns the microseconds since 1970 at the commit, unless a release before 0.2.0 has decided it.
+    pub fn get_commit_time_us(&self) -> Option<u64> {
+        self.position.get_timestamp().map(CommitTimestamp::to_unix_us)
+    }
+}
+
 /// The next changes of one segment of a feed.
 #[derive(Clone, Debug, Default)]
 pub struct FeedPage {
@@ -61,6 +71,9 @@ pub struct FeedPage {
     pub changes: Vec<Change>,
     /// The number of earlier changes that were dropped because the consumer fell behind.
     pub lost_count: u64,
+    /// Every change of the segment with a commit time up to this one is in this page or an earlier one, or
+    /// was reported as lost. It is `None` until the consumer has heard from every partition.
+    pub resolved_time_us: Option<u64>,
     /// Passing it to the next call acknowledges this page.
     pub cursor: Vec<u8>,
 }
@@ -177,7 +190,7 @@ impl Client {
     /// Acknowledges the page that returned `cursor`, if any, and reads the next one.
     ///
     /// The calls of a consumer that keeps up are paced, so it needs no pause of its own. They poll each
-    /// partition every 0.1 to 1 s, and return an empty page after at most twice that time. An empty
+    /// partition every 0.1 to 0.5 s, and return an empty page after at most twice that time. An empty
     /// page means that every commit from before the call has been delivered. So while a partition is
     /// unavailable, a call returns the changes of the others, and fails if there are none for 20 s.
     pub async fn read_feed_page(

@@ -69,14 +69,19 @@ pub struct FeedReadResponse<'a> {
     changes: Vec<JsonChange<'a>>,
     /// The number of earlier changes that were dropped because the consumer fell behind.
     lost_count: u64,
+    /// Every change of the segment with a `commit_time_us` up to this one has been returned, or counted as
+    /// lost. Null until the consumer has heard from every partition.
+    resolved_time_us: Option<u64>,
     /// Send it with the next request, once the changes are processed.
     cursor: String,
 }
 
 impl<'a> From<&'a FeedPage> for FeedReadResponse<'a> {
-    fn from(FeedPage { changes, lost_count, cursor }: &'a FeedPage) -> Self {
+    fn from(
+        &FeedPage { ref changes, lost_count, resolved_time_us, ref cursor }: &'a FeedPage,
+    ) -> Self {
         let changes = changes.iter().map(JsonChange::from).collect();
-        Self { changes, lost_count: *lost_count, cursor: encode_cursor(cursor) }
+        Self { changes, lost_count, resolved_time_us, cursor: encode_cursor(cursor) }
     }
 }
 
@@ -94,6 +99,8 @@ pub struct JsonChange<'a> {
     version: u64,
     /// Null for an expiry, and for a transaction that began before the feed existed.
     transaction_id: Option<String>,
+    /// Microseconds since 1970. Null if a release before 0.2.0 has decided the transaction.
+    commit_time_us: Option<u64>,
     partition: u16,
     /// 32 hexadecimal digits. They increase within the partition, which tells a repeat.
     position: String,
@@ -109,6 +116,7 @@ impl<'a> From<&'a Change> for JsonChange<'a> {
             row: change.row.as_ref().map(|row| RowView(row.to_ref())),
             version: change.version,
             transaction_id: change.transaction_id.map(|id| id.to_string()),
+            commit_time_us: change.get_commit_time_us(),
             partition: change.partition.0,
             position: format!("{:032x}", change.position.to_number()),
         }

@@ -1,8 +1,8 @@
 //! What a consumer carries from one page to the next, and the requests that follow from it.
 //!
-//! A poll asks a partition only for the size of its backlog. A fetch then asks for a bounded part of
-//! it. So the size of a page is known before it is read, and only partitions that have just answered
-//! get a long timeout.
+//! A poll asks a partition for the size of its backlog, and for a few changes if the feed is busy. A fetch
+//! then asks for a bounded part of the rest. So the size of a page is known before it is read, and only
+//! partitions that have just answered get a long timeout.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,10 +13,16 @@ use stampede_protocol::feed::{FeedId, MAX_CHANGE_PAGE_BYTES, Receipt};
 use stampede_protocol::frame::{decode, read_trailing_field};
 use stampede_protocol::id::PartitionId;
 
-/// The number of partitions that are polled together. As many backlogs are requeued after a fetch.
-pub(super) const POLLED_PARTITION_COUNT: usize = 64;
-/// One page fetches the backlogs of one batch of polls, and the requeued ones.
-const MAX_FETCH_COUNT: usize = 2 * POLLED_PARTITION_COUNT;
+use super::poll_round::PollRound;
+
+/// The number of partitions that are polled together.
+pub(super) const POLLED_PARTITION_COUNT: usize = 128;
+/// The number of backlogs that are requeued after a fetch, and of partitions that are polled with every
+/// batch because they have failed or wait.
+pub(super) const REVISITED_PARTITION_COUNT: usize = 64;
+const MAX_FETCH_COUNT: usize = 2 * REVISITED_PARTITION_COUNT;
+/// The polls of a batch share this fraction of a page, because their timeout is shorter than that of a fetch.
+const POLL_PAGE_DIVISOR: u32 = 4;
 /// The size of a page is this much, doubled once for each of its [`ReadState::page_scale`].
 const MIN_PAGE_BYTES: u32 = 32 << 10;
 const INITIAL_PAGE_SCALE: u8 = 3;
@@ -47,6 +53,8 @@ pub(super) struct PageCursor {
     pub round_count: u8,
     #[serde(deserialize_with = "read_trailing_field")]
     pub state: ReadState,
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub round: PollRound,
 }
 
 /// What a consumer has learned about its feed and its connections.
@@ -94,12 +102,12 @@ impl Backlog {
 }
 
 impl ReadState {
-    /// Queues `backlog`. Beyond [`POLLED_PARTITION_COUNT`] requeued backlogs, the smallest waits for its
+    /// Queues `backlog`. Beyond [`REVISITED_PARTITION_COUNT`] requeued backlogs, the smallest waits for its
     /// next poll, so that the polls of the other partitions go on.
     pub fn queue_backlog(&mut self, backlog: Backlog) {
         self.backlogs.push_back(backlog);
         let requeued = self.backlogs.iter().enumerate().filter(|(_, other)| other.is_requeued);
-        if requeued.clone().count() > POLLED_PARTITION_COUNT
+        if requeued.clone().count() > REVISITED_PARTITION_COUNT
             && let Some((index, _)) = requeued.min_by_key(|(_, other)| other.total_bytes)
         {
             self.backlogs.remove(index);
@@ -140,19 +148,22 @@ fn compute_share_bytes(backlogs: &VecDeque<Backlog>, mut page_bytes: u32) -> u32
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PartitionRequest {
     Acknowledge,
-    Poll { timeout: Duration },
+    Poll { max_bytes: u32, timeout: Duration },
     Fetch { max_bytes: u32, timeout: Duration },
 }
 
 impl PartitionRequest {
     pub fn get_max_bytes(self) -> u32 {
-        if let Self::Fetch { max_bytes, .. } = self { max_bytes } else { 0 }
+        match self {
+            Self::Acknowledge => 0,
+            Self::Poll { max_bytes, .. } | Self::Fetch { max_bytes, .. } => max_bytes,
+        }
     }
 
     pub fn get_timeout(self) -> Duration {
         match self {
             Self::Acknowledge => RESPONSE_TIMEOUT,
-            Self::Poll { timeout } | Self::Fetch { timeout, .. } => timeout,
+            Self::Poll { timeout, .. } | Self::Fetch { timeout, .. } => timeout,
         }
     }
 }
@@ -160,9 +171,13 @@ impl PartitionRequest {
 impl PageCursor {
     /// Decodes a cursor of the feed `name`, or creates the first one.
     pub fn decode(name: &str, bytes: Option<&[u8]>) -> Result<Self, Error> {
-        let is_valid = |Self { receipts, failed_partitions, state, .. }: &Self| {
-            receipts.len().max(failed_partitions.len()).max(state.backlogs.len())
-                <= 5 * POLLED_PARTITION_COUNT
+        let is_valid = |Self { receipts, failed_partitions, state, round, .. }: &Self| {
+            receipts
+                .len()
+                .max(failed_partitions.len())
+                .max(state.backlogs.len())
+                .max(round.backlog_timestamps.len())
+                <= 4 * POLLED_PARTITION_COUNT
                 && (state.feed_id.is_none() || state.name == name)
         };
         let cursor = bytes.map_or(Some(Self::default()), |bytes| decode(bytes).ok());
@@ -204,6 +219,14 @@ impl PageCursor {
             backlogs.pop_front();
         }
         requests
+    }
+
+    /// Returns the size of the changes that a batch of polls asks for, beside fetches of `fetch_bytes`.
+    pub fn compute_poll_bytes(&self, fetch_bytes: u32) -> u32 {
+        let page_bytes = MIN_PAGE_BYTES << BUDGETED_PAGE_SCALE.min(self.state.page_scale);
+        let is_busy = self.round.has_found_changes && self.failed_partitions.is_empty();
+        u32::from(is_busy)
+            * page_bytes.saturating_sub(fetch_bytes).min(page_bytes / POLL_PAGE_DIVISOR)
     }
 
     /// Adapts the size of a page to the `duration` of the last one's fetches of `fetched_bytes`.

@@ -8,12 +8,14 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{ChangePage, FeedRequest, ReadOptions, validate_feed_name};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::page_cursor::{
     Backlog, POLLED_PARTITION_COUNT, PageCursor, PartitionRequest, RESPONSE_TIMEOUT,
+    REVISITED_PARTITION_COUNT,
 };
 use super::{FeedPage, convert_read_error, decode_changes, decode_results};
 use crate::table_scan::PARTITION_TIMEOUT;
@@ -21,9 +23,9 @@ use crate::{Client, Segment};
 
 /// A consumer that keeps up spreads each round over this time per partition of the cluster, within the
 /// two bounds. Changes accumulate meanwhile, so that one request and one log entry serve many.
-const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(250);
+const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(125);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// One round empties a feed, and a second finds it empty.
 const UNPACED_ROUND_COUNT: u8 = 2;
 
@@ -39,7 +41,7 @@ pub(super) struct PageReader<'a> {
     client: &'a Client,
     name: &'a str,
     partitions: Vec<PartitionId>,
-    /// The time before each batch of polls, while the consumer keeps up.
+    /// The time from one batch of polls to the next, while the consumer keeps up.
     pause: Duration,
     cursor: PageCursor,
     page: FeedPage,
@@ -69,6 +71,10 @@ impl<'a> PageReader<'a> {
             .state
             .backlogs
             .retain(|backlog| partitions.binary_search(&backlog.partition).is_ok());
+        cursor.round.select_segment(&partitions);
+        for backlog in &cursor.state.backlogs {
+            cursor.round.backlog_timestamps.entry(backlog.partition).or_default();
+        }
         let interval = (POLL_TIME_PER_PARTITION * partition_count.into())
             .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         Ok(Self {
@@ -104,17 +110,29 @@ impl<'a> PageReader<'a> {
             let (start_time, unconfirmed_count) =
                 (Instant::now(), self.unconfirmed_partitions.len());
             let mut requests = self.cursor.plan_fetches();
-            reserve_bytes(requests.values().map(|request| request.get_max_bytes() as usize).sum())?;
+            let fetch_bytes = sum_max_bytes(&requests);
+            reserve_bytes(fetch_bytes as usize)?;
             let is_paced = self.cursor.round_count >= UNPACED_ROUND_COUNT;
-            if requests.is_empty() || !is_paced && self.may_poll_beside_fetches() {
-                if is_paced {
-                    sleep(self.pause).await;
+            let delay = self.cursor.round.compute_delay(self.pause * is_paced.into());
+            let has_polls =
+                requests.is_empty() || delay.is_zero() && self.may_poll_beside_fetches();
+            if has_polls {
+                if !delay.is_zero() {
+                    sleep(delay).await;
                 }
                 self.plan_polls(&mut requests, stall_duration);
-                round_count += usize::from(self.cursor.next_index == 0);
+                reserve_bytes(sum_max_bytes(&requests) as usize)?;
             }
+            let ends_round = has_polls && self.cursor.next_index == 0;
+            round_count += usize::from(ends_round);
             let responses = self.send_batch(requests).await;
             self.handle_responses(responses)?;
+            let PageCursor { round, state, .. } = &mut self.cursor;
+            let has_backlog =
+                |partition| state.backlogs.iter().any(|backlog| backlog.partition == partition);
+            round.finish_batch(has_backlog, ends_round);
+            // Further changes may follow within the last microsecond.
+            self.page.resolved_time_us = round.resolved_timestamp.to_unix_us().checked_sub(1);
             if !self.page.is_empty()
                 || self.unconfirmed_partitions.is_empty() && self.cursor.state.backlogs.is_empty()
             {
@@ -136,7 +154,7 @@ impl<'a> PageReader<'a> {
 
     fn may_poll_beside_fetches(&self) -> bool {
         let state = &self.cursor.state;
-        state.backlogs.len() <= POLLED_PARTITION_COUNT && state.fetch_credit.is_zero()
+        state.backlogs.len() <= REVISITED_PARTITION_COUNT && state.fetch_credit.is_zero()
     }
 
     /// Adds the polls of the next partitions, and of those that have failed or wait, to `requests`.
@@ -148,6 +166,10 @@ impl<'a> PageReader<'a> {
         let cursor = &mut self.cursor;
         let next_partitions =
             self.partitions.iter().skip(cursor.next_index).take(POLLED_PARTITION_COUNT);
+        let poll_count = next_partitions.len() + self.waiting_partitions.len();
+        let max_bytes =
+            cursor.compute_poll_bytes(sum_max_bytes(requests)) / poll_count.max(1) as u32;
+        cursor.round.start_batch(cursor.next_index == 0);
         cursor.next_index = cursor.next_index.saturating_add(POLLED_PARTITION_COUNT);
         let mut min_timeout = Duration::ZERO;
         if cursor.next_index >= self.partitions.len() {
@@ -156,7 +178,8 @@ impl<'a> PageReader<'a> {
             min_timeout = stall_duration / 4;
         }
         let poll_timeout = cursor.draw_poll_timeout(min_timeout);
-        let revisited_partitions = self.waiting_partitions.drain(..).take(POLLED_PARTITION_COUNT);
+        let revisited_partitions =
+            self.waiting_partitions.drain(..).take(REVISITED_PARTITION_COUNT);
         for partition in
             next_partitions.chain(&cursor.failed_partitions).copied().chain(revisited_partitions)
         {
@@ -165,7 +188,7 @@ impl<'a> PageReader<'a> {
                 && !cursor.failed_partitions.contains(&partition);
             let timeout = if has_new_receipt { RESPONSE_TIMEOUT } else { poll_timeout };
             if cursor.state.backlogs.iter().all(|backlog| backlog.partition != partition) {
-                requests.entry(partition).or_insert(PartitionRequest::Poll { timeout });
+                requests.entry(partition).or_insert(PartitionRequest::Poll { max_bytes, timeout });
             }
         }
     }
@@ -215,10 +238,12 @@ impl<'a> PageReader<'a> {
         });
         self.cursor.state.record_batch(success_duration, failure_duration);
         let (mut poll_latencies, mut fetch_duration, mut fetched_bytes) = (Vec::new(), None, 0);
+        let mut has_fetches = false;
         for PartitionResponse { partition, request, results, latency } in responses {
             self.cursor.failed_partitions.retain(|&other| other != partition);
             let is_fetch = matches!(request, PartitionRequest::Fetch { .. });
-            fetch_duration = fetch_duration.max(is_fetch.then_some(latency));
+            has_fetches |= is_fetch;
+            fetch_duration = fetch_duration.max((request.get_max_bytes() > 0).then_some(latency));
             match results {
                 Ok(_) if request == PartitionRequest::Acknowledge => {
                     self.cursor.receipts.remove(&partition);
@@ -235,6 +260,7 @@ impl<'a> PageReader<'a> {
                         self.cursor.state.backlogs.clear();
                     }
                     self.cursor.failed_partitions.push(partition);
+                    self.cursor.round.record_response(partition, CommitTimestamp::ZERO);
                     self.last_error = Some(error);
                 }
                 Err(error) => return Err(convert_read_error(error)),
@@ -242,7 +268,8 @@ impl<'a> PageReader<'a> {
         }
         if let Some(duration) = fetch_duration {
             self.cursor.record_fetch_duration(duration, fetched_bytes);
-        } else if let Some(&latency) = poll_latencies.get(poll_latencies.len() / 2) {
+        }
+        if !has_fetches && let Some(&latency) = poll_latencies.get(poll_latencies.len() / 2) {
             self.cursor.state.poll_latency = latency;
         }
         // Discarding a receipt would repeat its page, so partitions without one are forgotten first.
@@ -251,7 +278,7 @@ impl<'a> PageReader<'a> {
             (!receipts.contains_key(partition), rand::random::<u32>())
         });
         for partition in
-            failed_partitions.split_off(failed_partitions.len().min(POLLED_PARTITION_COUNT))
+            failed_partitions.split_off(failed_partitions.len().min(REVISITED_PARTITION_COUNT))
         {
             receipts.remove(&partition);
         }
@@ -264,16 +291,25 @@ impl<'a> PageReader<'a> {
         page: ChangePage,
         is_fetch: bool,
     ) -> Result<(), Error> {
-        let PageCursor { receipts, round_count, state, .. } = &mut self.cursor;
+        let PageCursor { receipts, round_count, state, round, .. } = &mut self.cursor;
+        let is_delivered = is_fetch && page.lost_count > 0 || !page.changes.is_empty();
+        let has_unreported_loss = page.lost_count > 0 && !is_delivered;
+        round.record_response(
+            partition,
+            if has_unreported_loss { CommitTimestamp::ZERO } else { page.resolved_timestamp },
+        );
+        round.has_found_changes |= !is_fetch && (page.has_more || !page.changes.is_empty());
         state.feed_id.get_or_insert(page.feed_id);
-        if is_fetch && (page.lost_count > 0 || !page.changes.is_empty()) {
+        if is_delivered {
             self.page.lost_count += page.lost_count;
             decode_changes(partition, page.changes, &mut self.page.changes)?;
             receipts.insert(partition, page.receipt);
             if !page.has_more {
                 return Ok(());
             }
-            *round_count = 0;
+            if is_fetch {
+                *round_count = 0;
+            }
         }
         if page.has_more || page.lost_count > 0 {
             self.unconfirmed_partitions.entry(partition).or_insert(page.next_index);
@@ -297,6 +333,10 @@ impl<'a> PageReader<'a> {
         }
         Ok(())
     }
+}
+
+fn sum_max_bytes(requests: &BTreeMap<PartitionId, PartitionRequest>) -> u32 {
+    requests.values().map(|request| request.get_max_bytes()).sum()
 }
 
 #[cfg(test)]
@@ -388,7 +428,7 @@ mod tests {
         reader.handle_page(hot_partition, create_page(50 << 20, 0), false).unwrap();
         let plan_page = |page_index: u16| {
             let requests = reader.cursor.plan_fetches();
-            assert!(reader.cursor.state.backlogs.len() <= POLLED_PARTITION_COUNT, "polls stop");
+            assert!(reader.cursor.state.backlogs.len() <= REVISITED_PARTITION_COUNT, "polls stop");
             for partition in (1..=64).map(|number| PartitionId(page_index * 64 + number)) {
                 reader.handle_page(partition, create_page(polled_bytes, 0), false).unwrap();
             }

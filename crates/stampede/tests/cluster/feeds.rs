@@ -1,6 +1,7 @@
 //! Change feeds.
 
 mod consumers;
+mod timestamp_order;
 
 use serde_json::Value;
 use stampede_client::{

@@ -13,6 +13,9 @@ use crate::{Simulation, Ticket};
 pub const ORDER_TABLE: &str = "orders";
 /// Holds one row for each partition, which every order on only that partition overwrites.
 const LATEST_TABLE: &str = "latest_orders";
+/// Holds one row for each partition, to which each order adds its number plus 1.
+pub const TOTAL_TABLE: &str = "order_totals";
+pub const TOTAL_FIELD: &str = "total";
 const CLIENT_INDEX: usize = 1;
 const MAX_PENDING_COUNT: usize = 16;
 
@@ -30,6 +33,8 @@ struct Order {
 
 #[derive(Default)]
 pub struct Orders {
+    /// Whether the orders write [`TOTAL_TABLE`].
+    pub has_totals: bool,
     /// Indexed by number.
     orders: Vec<Order>,
     pending: Vec<(usize, Transaction, Ticket)>,
@@ -54,6 +59,9 @@ impl Orders {
         for &partition in &partitions {
             let key = simulation.find_key(partition);
             transaction.put((ORDER_TABLE, &key, &number.to_string()), &Row::new());
+            if self.has_totals {
+                transaction.update((TOTAL_TABLE, &key)).add(TOTAL_FIELD, number as i64 + 1);
+            }
         }
         let ticket = simulation.start_transaction(CLIENT_INDEX, &transaction);
         self.pending.push((number, transaction, ticket));
@@ -72,7 +80,7 @@ impl Orders {
             };
             order.id = result.as_ref().ok().and_then(|commit| commit.transaction_id);
             let results = result.ok().and_then(|commit| commit.decode_results(&transaction).ok());
-            if let Some([_, OperationResult::Get { version, .. }, _]) = results.as_deref() {
+            if let Some([_, OperationResult::Get { version, .. }, ..]) = results.as_deref() {
                 let is_new = self.versions.entry(order.partitions[0]).or_default().insert(*version);
                 assert!(is_new, "order {number} got version {version}, like an earlier one");
             }

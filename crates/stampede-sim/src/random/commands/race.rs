@@ -44,7 +44,9 @@ impl<'a> Race<'a> {
 
     /// Starts an order, runs for 0.1 to 200 ms, and then perhaps injects or repairs a fault.
     pub fn run_step(&mut self) {
-        if self.has_clients {
+        // Only concurrent additions pass each other.
+        let order_count = if self.orders.has_totals { 4 } else { 1 };
+        for _ in 0..order_count * usize::from(self.has_clients) {
             self.orders.start_order(self.simulation, &mut self.rng);
         }
         self.simulation.run_for(Duration::from_micros(100 << self.rng.random_range(0..12)));
