@@ -30,7 +30,6 @@ Such inserts also outpaced a table scan. It has no interleaved entries and must 
 
 A scan promises no order. So when the next row of its group is newer than the scan, half of the page now comes from the group's end, in descending order. That direction passes each
 ascending writer, whose later inserts are then above the cursor's end. The cursor keeps this end for each copy that it has used, so no row repeats after a failover, and stored cursors stay valid.
-Only an ascending and a descending writer under one key, the second above the first and both faster than the client, can still prolong a scan.
-That is the expected failure `scan_ends_although_ascending_inserts_below_descending_ones_outpace_it`. A fix needs the time of insertion in each record, or several ranges in a stored cursor, and was not tried.
+An ascending and a descending writer under one key could still prolong a scan, until it [skipped the ranges of recent inserts](feeds-in-timestamp-order.md#table-scans).
 
 Tests: `scan_ends_although_inserts_below_a_higher_sort_key_outpace_it` and `outpaced_scan_returns_each_overwritten_row_once_across_changes_of_primary`, which failed before. Cost: one lookup for each page.

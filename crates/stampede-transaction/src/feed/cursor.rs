@@ -28,6 +28,10 @@ pub(super) const CURSOR_GROUP: &[u8] = b"feeds";
 /// large transaction costs a prompt consumer nothing.
 const EXCESS_DURATION: Duration = Duration::from_secs(60);
 const MAX_EXCESS_BYTES: u64 = 64 << 20;
+/// A new primary leaves the rest of that time to a consumer that has yet to reach it.
+const MAX_INHERITED_DURATION: Duration = Duration::from_secs(40);
+/// How often the duration of an excess is logged, for the next primary.
+const EXCESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a partition with an excess checks whether its server is at the memory or disk limit.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -60,11 +64,17 @@ pub(super) struct FeedCursor {
     /// The highest position that the retention has dropped.
     #[serde(deserialize_with = "read_trailing_field")]
     pub dropped_position: ChangePosition,
+    /// How long the excess had lasted, under all primaries, when the cursor was logged.
+    #[serde(deserialize_with = "read_trailing_field")]
+    logged_excess_duration: Duration,
+    /// How long it had lasted at `excess_start`.
+    #[serde(skip)]
+    inherited_excess_duration: Duration,
     #[serde(skip)]
     pub index: Option<Box<ChangeIndex>>,
-    /// Whether `points` have changed since the cursor was logged.
+    /// Whether the cursor has changed since it was logged.
     #[serde(skip)]
-    has_advanced: bool,
+    has_changed: bool,
     /// The size of the changes after `points`.
     #[serde(skip)]
     pub backlog_bytes: u64,
@@ -102,8 +112,10 @@ impl FeedCursor {
             is_suspended: false,
             acknowledged_position: ChangePosition::default(),
             dropped_position: ChangePosition::default(),
+            logged_excess_duration: Duration::ZERO,
+            inherited_excess_duration: Duration::ZERO,
             index: None,
-            has_advanced: false,
+            has_changed: false,
             backlog_bytes: 0,
             excess_start: None,
             old_backlog_bytes: 0,
@@ -127,13 +139,13 @@ impl FeedCursor {
 
     /// Adds the cursor to the open entry.
     pub fn log_state(&mut self, primary: &mut PrimaryHandle) {
-        self.has_advanced = false;
+        self.has_changed = false;
         write_record(primary, Space::Metadata, self.get_key(), self);
     }
 
     /// It must precede the deletion of the records that the cursor has passed.
-    pub fn log_if_advanced(&mut self, primary: &mut PrimaryHandle) {
-        if self.has_advanced {
+    pub fn log_if_changed(&mut self, primary: &mut PrimaryHandle) {
+        if self.has_changed {
             self.log_state(primary);
         }
     }
@@ -158,7 +170,9 @@ impl FeedCursor {
     pub fn get_metrics(&self, now: Timestamp) -> FeedMetrics {
         FeedMetrics {
             backlog_bytes: self.backlog_bytes,
-            excess_duration: self.excess_start.map_or(Duration::ZERO, |start| now - start),
+            excess_duration: self
+                .excess_start
+                .map_or(Duration::ZERO, |start| now - start + self.inherited_excess_duration),
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
             suspended_count: self.is_suspended.into(),
         }
@@ -177,7 +191,7 @@ impl FeedCursor {
         for own in self.points.iter_mut().filter(is_behind) {
             let passed_bytes = point.offset.saturating_sub(own.offset);
             self.backlog_bytes = self.backlog_bytes.saturating_sub(passed_bytes);
-            (*own, self.has_advanced) = (point, true);
+            (*own, self.has_changed) = (point, true);
         }
     }
 
@@ -229,6 +243,7 @@ impl FeedCursor {
         self.last_receipt_time = Some(now);
         if self.get_excess_bytes(partition_count) == 0 || self.old_backlog_bytes == 0 {
             (self.excess_start, self.has_reached_limit) = (None, false);
+            self.logged_excess_duration = Duration::ZERO;
         }
     }
 
@@ -261,11 +276,18 @@ impl FeedCursor {
         }
         let start = *self.excess_start.get_or_insert_with(|| {
             self.old_backlog_bytes = self.backlog_bytes;
+            self.inherited_excess_duration =
+                self.logged_excess_duration.min(MAX_INHERITED_DURATION);
             now
         });
-        let end = self.last_receipt_time.map_or(start, |time| time.max(start)) + EXCESS_DURATION;
+        let duration = (now - start + self.inherited_excess_duration).min(EXCESS_DURATION);
+        if duration.saturating_sub(self.logged_excess_duration) >= EXCESS_LOG_INTERVAL {
+            (self.logged_excess_duration, self.has_changed) = (duration, true);
+        }
+        let is_overdue = duration == EXCESS_DURATION
+            && self.last_receipt_time.is_none_or(|time| now >= time + EXCESS_DURATION);
         self.has_reached_limit |= is_server_full || self.backlog_bytes > self.definition.max_bytes;
-        let is_due = now >= end && (self.has_excess_grown || self.has_reached_limit);
+        let is_due = is_overdue && (self.has_excess_grown || self.has_reached_limit);
         self.has_excess_grown &= is_due;
         let (max_excess_bytes, mut deadline) = if is_due {
             (0, Timestamp::NEVER)

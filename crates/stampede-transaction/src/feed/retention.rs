@@ -76,7 +76,7 @@ impl Feeds {
                 } else {
                     now
                 });
-                cursor.log_if_advanced(primary);
+                cursor.log_if_changed(primary);
                 self.trim_queues(primary, index, limit)
             };
             if !is_trimmed {

@@ -140,3 +140,28 @@ fn call_feed(race: &mut Race, partition: PartitionId, request: &FeedRequest) -> 
     }
     wait_for_feed_results(race.simulation, ticket)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+    use crate::{Options, Simulation};
+
+    #[test]
+    fn feed_is_in_timestamp_order_under_faults_and_clock_skew() {
+        for seed in 0..60 {
+            let mut options = Options::new(seed, 5);
+            options.network.jitter = Duration::from_millis(2);
+            options.max_wall_clock_skew =
+                Duration::from_millis([0, 20, 3_600_000][seed as usize % 3]);
+            consume_feed(&mut Race::new(
+                &mut Simulation::new(options),
+                SmallRng::seed_from_u64(seed),
+            ));
+        }
+    }
+}

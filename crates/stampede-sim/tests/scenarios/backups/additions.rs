@@ -271,3 +271,44 @@ fn scan_reads_past_a_later_intent_without_the_additions_that_have_passed_it() {
         read_balances(&mut simulation);
     }
 }
+
+/// Starts a transfer whose `Commit` is lost, and then adds 1000 to the account of `PARTICIPANT` `count` times.
+fn add_behind_stalled_transfer(simulation: &mut Simulation, count: usize) {
+    intercept_commits(simulation, Verdict::Drop);
+    simulation.execute(1, &create_transfer(simulation)).unwrap();
+    let credit = add_credit(simulation, Transaction::new(), 1000);
+    for _ in 0..count / 50 {
+        for ticket in [(); 50].map(|()| simulation.start_transaction(1, &credit)) {
+            simulation.wait_for_transaction(ticket).unwrap();
+        }
+    }
+}
+
+/// Returns the balances in the feed, and the number of lost changes.
+fn drain_balances(simulation: &mut Simulation) -> (Vec<i64>, u64) {
+    simulation.clear_filter();
+    read_balances(simulation);
+    let content = drain_feed(simulation, PARTICIPANT, "deposits");
+    let balances = content.rows.iter().flatten().filter_map(|row| row.get_integer(FIELD));
+    (balances.collect(), content.lost_count)
+}
+
+#[test]
+fn feed_sorts_a_backlog_that_one_request_cannot_index() {
+    let mut simulation = create_accounts();
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    add_behind_stalled_transfer(&mut simulation, 20_000);
+    let (balances, _) = drain_balances(&mut simulation);
+    assert!(balances.into_iter().eq((0..=20_000).map(|count| 2 + 1000 * count)));
+}
+
+#[test]
+fn addition_below_a_dropped_one_is_lost_with_it() {
+    let mut simulation = create_accounts();
+    create_feed(&mut simulation, "deposits", &[TABLE], 4000);
+    add_behind_stalled_transfer(&mut simulation, 100);
+    simulation.run_for(to_millis(62_000));
+    let (balances, lost_count) = drain_balances(&mut simulation);
+    assert!((1..100).contains(&lost_count), "lost_count is {lost_count}");
+    assert_eq!(balances, Vec::from_iter((lost_count as i64..=100).map(|count| 2 + 1000 * count)));
+}

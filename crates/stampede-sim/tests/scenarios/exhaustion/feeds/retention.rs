@@ -48,9 +48,7 @@ fn backlog_returns_to_its_share_without_a_further_write() {
     }
 }
 
-/// An open bug: see `journal/feed-retention-restarts-with-each-primary.md`.
 #[test]
-#[should_panic(expected = "the excess was not dropped")]
 fn backlog_returns_to_its_share_under_repeated_failovers() {
     let mut simulation = create_cluster_with_feed();
     put_rows(&mut simulation, 0..3000, 0);
