@@ -10,6 +10,14 @@ A model swept the scenarios with `STAMPEDE_SEED_OFFSET`. That found a [split vot
 | `move_finishes_at_a_high_write_rate_when_syncs_are_slow` | 3 at 45a6646 | A write takes 481 ms instead of at most 400 | Not traced |
 | `busy_worker_allows_for_the_network_delay_in_its_limit` | 7, 19, 32, 52 and 55 of 60 at 66087e0; 4 of 60 at 45a6646 | At offset 7, a gain of 8.4% instead of over 10% | Probably variance. At those five offsets the gain is 7 to 9%, the primaries end where they do at passing ones, and no 250 ms of requests has under 430 commits. [Half of the run precedes the steady state](clients-misjudged-delays.md#a-path-counted-as-a-queue) |
 
+## A candidate refused requests during its own election
+
+With the longer messages of commit timestamps, the first scenario failed at 16 of 40 offsets. The client's request window was the first guess, but 10 failed without any window.
+A candidate counted its election as failing after four campaigns, about 60 ms, unless pings had already shown a slow voter. It then refused a resent write. The client had to settle
+that id, which took a round with the slow voter. Its new id met the stalled intents of the old one, so the home prepared the participants one after another.
+
+The candidate now counts refused votes, which silence does not produce. With that change alone, 4 of 60 offsets fail, and none of 60 without request windows.
+
 ## Failovers on a degraded cluster
 
 The longest gap of a probe around one power loss, in ten seeds. It can start before the failure. The second and the third are expected failures in `slow_member.rs`.

@@ -311,6 +311,9 @@ impl Consensus {
         if vote.candidate != context.turn.member {
             return;
         }
+        if !vote.is_granted {
+            self.timer.record_refusal();
+        }
         // A forced election is won only while the operator still asks for it.
         if let Some(overdue) = candidate.record_overdue_vote(voter, vote)
             && overdue.purpose == Purpose::Succession

@@ -111,7 +111,7 @@ impl<'a> ReplicaInspector<'a> {
     /// Returns whether the replica has campaigned for longer than an election takes. The other
     /// members may then follow a primary that it cannot reach.
     pub fn is_campaign_failing(self) -> bool {
-        self.replica.consensus.timer.is_campaign_failing(&self.replica.copy.log, self.view)
+        self.replica.consensus.timer.is_campaign_failing(&self.replica.copy.log)
     }
 
     /// Returns whether the partition still counts on this server but this process has not joined.

@@ -30,6 +30,8 @@ pub struct ElectionTimer {
     pub last_primary_contact: Timestamp,
     /// The number of campaigns since the replica last had a primary.
     campaign_count: u32,
+    /// The number of votes that were refused in those campaigns.
+    refusal_count: u8,
     /// Whether the replica's vote in the current epoch waits for the disk. The replica then joins no
     /// other election, whose vote would wait as long and would void this one.
     pub is_vote_unsynced: bool,
@@ -45,7 +47,13 @@ impl ElectionTimer {
         } else {
             Timestamp::NEVER
         };
-        Self { deadline, last_primary_contact: now, campaign_count: 0, is_vote_unsynced: false }
+        Self {
+            deadline,
+            last_primary_contact: now,
+            campaign_count: 0,
+            refusal_count: 0,
+            is_vote_unsynced: false,
+        }
     }
 
     pub fn has_campaigned(&self) -> bool {
@@ -54,7 +62,11 @@ impl ElectionTimer {
 
     /// Records that the partition has a primary.
     pub fn end_campaigns(&mut self) {
-        self.campaign_count = 0;
+        (self.campaign_count, self.refusal_count) = (0, 0);
+    }
+
+    pub fn record_refusal(&mut self) {
+        self.refusal_count = self.refusal_count.saturating_add(1);
     }
 
     /// Expires when the primary counts as lost if it sends nothing more.
@@ -92,11 +104,11 @@ impl ElectionTimer {
         self.deadline = self.deadline + self.draw_campaign_interval(context.turn);
     }
 
-    /// Returns whether the replica has campaigned for longer than an election takes.
-    pub fn is_campaign_failing(&self, log: &ReplicatedLog, view: View<'_>) -> bool {
-        let has_slow_voter = log.iterate_servers().any(|server| view.peers.is_slow(server));
-        let max_count = if has_slow_voter { SLOW_CAMPAIGN_COUNT } else { CAMPAIGNS_PER_DOUBLING };
-        log.has_copy() && self.campaign_count >= max_count
+    /// Returns whether the voters keep refusing, or even a slow one would have answered.
+    pub fn is_campaign_failing(&self, log: &ReplicatedLog) -> bool {
+        log.has_copy()
+            && (u32::from(self.refusal_count) >= CAMPAIGNS_PER_DOUBLING
+                || self.campaign_count >= SLOW_CAMPAIGN_COUNT)
     }
 
     /// Asks the primary whether this server is still a member, once several campaigns have failed.

@@ -67,6 +67,23 @@ fn failover_keeps_the_commits_that_one_backup_lacks() {
     assert_eq!(read_balances(&mut simulation)[0], DEPOSIT_COUNT as i64);
 }
 
+/// A refusal would make the client settle its id, which takes another round with the slow voter.
+#[test]
+fn candidate_keeps_requests_while_a_newly_slow_voter_answers() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    run_deposits(&mut simulation);
+    let [primary, first, second] = simulation.get_members(HOME);
+    simulation.cut_power(primary);
+    let deposit = create_deposit(&simulation, &[HOME]);
+    simulation.run_for(to_millis(60));
+    let ticket = simulation.start_transaction(0, &deposit);
+    simulation.run_for(to_millis(120));
+    simulation.delay_link(first, second, to_millis(75));
+    simulation.delay_link(second, first, to_millis(75));
+    let commit = simulation.wait_for_transaction(ticket).unwrap();
+    assert_eq!(commit.transaction_id.unwrap().sequence, DEPOSIT_COUNT as u64);
+}
+
 /// Returns the commit gap if `crashed` loses power `delay` after `slow` got up to 150 ms of jitter.
 ///
 /// A connection keeps its order, so under this load nearly every packet gets the full jitter.
