@@ -2,20 +2,19 @@
 
 pub(super) mod isolation;
 mod readiness;
+mod shutdown;
 
 use rustc_hash::FxHashMap;
 use stampede_base::{DiskBatch, Record};
 use stampede_protocol::cluster_version::UnsupportedVersion;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::time::Timestamp;
 use stampede_store::prefetch::prefetch_all;
 
 pub use self::readiness::NotReady;
+pub(super) use self::shutdown::ShutdownProgress;
 use super::Worker;
 use super::test_version::is_test_frame;
-use crate::Destination;
 use crate::replication::{CheckpointStep, ReplicaReplay};
 
 /// The size of the batches of a final checkpoint. Each segment can leave about that much unused.
@@ -116,19 +115,6 @@ impl Worker {
         Ok(own_records)
     }
 
-    /// Starts a graceful stop: the worker hands its primaries over and campaigns last.
-    pub fn begin_shutdown(&mut self) {
-        self.environment.turn.is_stopping = true;
-    }
-
-    /// Returns whether every partition can do without this worker, or is stopping anyway.
-    pub fn is_drained(&self) -> bool {
-        self.next_shutdown_step != Timestamp::default()
-            && self
-                .iterate_replicas()
-                .all(|replica| self.environment.inspect(replica).can_stop_safely())
-    }
-
     /// Passes an image of every replica to `consume`. The worker must run no turn afterward.
     pub fn write_final_checkpoint(&mut self, mut consume: impl FnMut(DiskBatch)) {
         let environment = &mut self.environment;
@@ -159,30 +145,6 @@ impl Worker {
         let environment = &mut self.environment;
         self.partitions.update_all(|partition| {
             ReplicaReplay::finish_replay(&mut partition.replica, &mut environment.borrow_context())
-        });
-    }
-
-    /// Repeats the notice of the stop and the handovers, which can fail or be lost.
-    pub(super) fn advance_shutdown(&mut self) {
-        let environment = &mut self.environment;
-        if !environment.turn.is_stopping || environment.turn.now < self.next_shutdown_step {
-            return;
-        }
-        self.next_shutdown_step = environment.turn.now + environment.turn.settings.ping_interval;
-        // The notice is addressed to each partition, so that it reaches every worker that needs it.
-        self.partitions.update_all(|partition| {
-            let replica = &mut partition.replica;
-            let servers = replica.iterate_servers();
-            for server in servers.filter(|&server| server != environment.turn.member.server) {
-                let destination = Destination::Server(server);
-                environment.outbox.send(
-                    destination,
-                    replica.get_partition(),
-                    &PeerMessage::Stopping,
-                );
-            }
-            replica.hand_over_to_any_member(&mut environment.borrow_context());
-            replica.send_stop_query(&mut environment.borrow_context());
         });
     }
 }

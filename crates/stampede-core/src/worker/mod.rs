@@ -48,8 +48,8 @@ pub use self::environment::Environment;
 pub use self::events::LocalBatch;
 pub(crate) use self::events::{EventOutbox, LocalEvent};
 use self::ingress::Ingress;
-use self::lifecycle::Replay;
 pub use self::lifecycle::{NotReady, ReplayError};
+use self::lifecycle::{Replay, ShutdownProgress};
 pub use self::metrics::WorkerMetrics;
 pub(crate) use self::partition::Partition;
 pub(crate) use self::partition_table::PartitionTable;
@@ -90,7 +90,7 @@ pub struct Worker {
     cluster_record: ClusterRecordWriter,
     /// Present until the first turn.
     replay: Option<Replay>,
-    next_shutdown_step: Timestamp,
+    shutdown: ShutdownProgress,
 }
 
 impl Worker {
@@ -113,7 +113,7 @@ impl Worker {
             ingress: Ingress::default(),
             cluster_record: ClusterRecordWriter::default(),
             replay: Some(Replay::default()),
-            next_shutdown_step: Timestamp::default(),
+            shutdown: ShutdownProgress::default(),
         })
     }
 

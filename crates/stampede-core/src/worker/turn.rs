@@ -184,12 +184,12 @@ impl Worker {
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
         let (turn, peers) = (&self.environment.turn, &self.environment.peers);
         self.engine.check_timeouts(turn.start_time, turn.pressure.busy_fraction, peers);
-        self.advance_shutdown();
+        let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);
         let notice_deadline = self.limit_notifier.send_due_notices(&self.partitions, turn, outbox);
         self.partitions.inject_move(&mut self.environment, &mut self.engine);
-        peer_deadline.min(notice_deadline)
+        peer_deadline.min(notice_deadline).min(shutdown_deadline)
     }
 
     /// Flushes the partitions. That releases messages between this worker's own partitions and

@@ -13,7 +13,9 @@ use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{DiskCondition, DiskDamage, Options, Simulation};
 
-use crate::support::{assert_commits_continue, create_cluster, create_loaded_cluster, to_millis};
+use crate::support::{
+    assert_commits_continue, create_cluster, create_loaded_cluster, list_primaries, to_millis,
+};
 
 const OLD_RELEASE: VersionRange = VersionRange::SUPPORTED;
 const NEW_RELEASE: VersionRange = VersionRange::TEST;
@@ -92,6 +94,23 @@ fn cluster_is_upgraded_rolled_back_and_finalized_without_a_pause() {
         assert!(!list_active_versions(&simulation).contains(&OLD_RELEASE.max));
         replace_all_releases(&mut simulation, NEW_RELEASE);
         audit_at_version(&mut simulation, NEW_RELEASE.max);
+    }
+}
+
+#[test]
+fn graceful_stop_paces_the_handovers_of_thousands_of_partitions() {
+    let options =
+        Options { worker_counts: vec![1; 3], partition_count: 4096, ..Options::new(1, 3) };
+    let mut simulation = create_cluster(options);
+    let server = ServerId(1);
+    let deadline = simulation.get_time() + to_millis(1500);
+    simulation.stop_server(server);
+    while simulation.is_running(server) {
+        let primary_count = list_primaries(&simulation, server).len();
+        simulation.run_for(to_millis(10));
+        let handover_count = primary_count - list_primaries(&simulation, server).len();
+        assert!(handover_count < 100, "{handover_count} handovers within 10 ms");
+        assert!(simulation.get_time() < deadline);
     }
 }
 
