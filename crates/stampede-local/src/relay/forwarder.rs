@@ -3,11 +3,16 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Token, Waker};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
+};
 use slab::Slab;
 
 /// A stream is not read while this much of its input is undelivered. It is Linux's largest send buffer.
@@ -17,9 +22,10 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const EVENT_CAPACITY: usize = 8;
 /// The longest time until an idle thread notices that its relay is dropped.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(100);
-/// A thread spins until it has been idle for this long, because a wakeup would add to the delay.
-const SPIN_DURATION: Duration = Duration::from_millis(5);
+/// A thread wakes this long before bytes are due and then spins, because a wakeup takes time.
+const SPIN_DURATION: Duration = Duration::from_micros(60);
 const WAKER_TOKEN: Token = Token(usize::MAX);
+const TIMER_TOKEN: Token = Token(usize::MAX - 1);
 
 /// One socket of a relayed connection, and its input on the way to the other socket.
 struct Endpoint {
@@ -114,6 +120,9 @@ pub struct Forwarder {
     connections: Slab<[Endpoint; 2]>,
     /// When to advance which connection. The delay is constant, so the times ascend.
     timers: VecDeque<(Instant, usize)>,
+    /// Ends a poll, whose own timeout has a resolution of one millisecond.
+    timer_descriptor: OwnedFd,
+    armed_due_time: Option<Instant>,
     buffer: Vec<u8>,
 }
 
@@ -124,18 +133,35 @@ impl Forwarder {
     ) -> io::Result<(Self, Waker)> {
         let (poll, buffer) = (Poll::new()?, vec![0; READ_BUFFER_BYTES]);
         let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
-        let (connections, timers) = Default::default();
-        Ok((Self { delay, poll, new_connections, connections, timers, buffer }, waker))
+        let timer_descriptor = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
+        poll.registry().register(
+            &mut SourceFd(&timer_descriptor.as_raw_fd()),
+            TIMER_TOKEN,
+            Interest::READABLE,
+        )?;
+        let (connections, timers, armed_due_time) = Default::default();
+        Ok((
+            Self {
+                delay,
+                poll,
+                new_connections,
+                connections,
+                timers,
+                timer_descriptor,
+                armed_due_time,
+                buffer,
+            },
+            waker,
+        ))
     }
 
-    /// Runs until the relay is dropped. It occupies a CPU while there is traffic.
+    /// Runs until the relay is dropped.
     pub fn forward_bytes(mut self) -> io::Result<()> {
-        let (mut events, mut spin_end) = (Events::with_capacity(EVENT_CAPACITY), Instant::now());
+        let mut events = Events::with_capacity(EVENT_CAPACITY);
         loop {
             let now = Instant::now();
             while let Some((_, key)) = self.timers.pop_front_if(|(time, _)| *time <= now) {
                 self.advance_connection(key);
-                spin_end = now + SPIN_DURATION;
             }
             match self.new_connections.try_recv() {
                 Ok(streams) => {
@@ -145,16 +171,10 @@ impl Forwarder {
                 Err(TryRecvError::Empty) => {}
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
-            let is_idle = self.timers.is_empty() && now >= spin_end;
-            match self
-                .poll
-                .poll(&mut events, Some(if is_idle { IDLE_TIMEOUT } else { Duration::ZERO }))
-            {
+            let timeout = self.arm_timer()?;
+            match self.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
-            }
-            if events.is_empty() {
-                std::thread::yield_now();
             }
             for event in &events {
                 let (key, index) = (event.token().0 / 2, event.token().0 % 2);
@@ -165,6 +185,21 @@ impl Forwarder {
                 }
             }
         }
+    }
+
+    /// Schedules the wakeup for the next due bytes, and returns the timeout of the next poll.
+    fn arm_timer(&mut self) -> io::Result<Duration> {
+        let Some(&(due_time, _)) = self.timers.front() else { return Ok(IDLE_TIMEOUT) };
+        let sleep_duration = due_time.saturating_duration_since(Instant::now() + SPIN_DURATION);
+        if sleep_duration.is_zero() {
+            return Ok(Duration::ZERO);
+        }
+        if self.armed_due_time.replace(due_time) != Some(due_time) {
+            let it_value = sleep_duration.try_into().map_err(io::Error::other)?;
+            let time = Itimerspec { it_interval: Default::default(), it_value };
+            timerfd_settime(&self.timer_descriptor, TimerfdTimerFlags::empty(), &time)?;
+        }
+        Ok(IDLE_TIMEOUT)
     }
 
     fn add_connection(&mut self, [first, second]: [std::net::TcpStream; 2]) -> io::Result<()> {
