@@ -126,11 +126,11 @@ impl ValkeyCluster {
             options.local.tls.then(create_credentials).transpose().map_err(io::Error::other)?;
         let mut cluster = Self { nodes: Vec::new(), directory, credentials };
         let node_count = tuning.shard_count * REPLICA_COUNT;
-        let ports = find_free_ports(2 * node_count)?;
-        for (index, ports) in ports.chunks(2).enumerate() {
+        let ports = find_free_ports(3 * node_count)?;
+        for (index, &ports) in ports.as_chunks().0.iter().enumerate() {
             let io_thread_count =
                 if index % REPLICA_COUNT == 0 { tuning.io_thread_count } else { 1 };
-            cluster.spawn_node(executable, options, ports[0], ports[1], io_thread_count)?;
+            cluster.spawn_node(executable, options, ports, io_thread_count)?;
         }
         let connect = |node: &Node| retry_until_success(|| Pipeline::connect(&node.endpoint));
         let mut connections = cluster.nodes.iter().map(connect).collect::<io::Result<Vec<_>>>()?;
@@ -173,17 +173,17 @@ impl ValkeyCluster {
         &mut self,
         executable: &Path,
         options: &BenchOptions,
-        port: u16,
-        bus_port: u16,
+        [port, bus_port, replication_port]: [u16; 3],
         io_thread_count: usize,
     ) -> io::Result<()> {
         let mut arguments = format!(
             "{SERVER_ARGUMENTS} --cluster-port {bus_port} --io-threads {io_thread_count} \
              --cluster-config-file {port}.conf --dbfilename {port}.rdb"
         );
+        // Replication stays unencrypted. With TLS, a replica syncs after each record that it reads.
         arguments += &match self.credentials {
             Some(_) => format!(
-                " --port 0 --tls-port {port} --tls-cluster yes --tls-replication yes --tls-auth-clients no \
+                " --port {replication_port} --tls-port {port} --tls-cluster yes --tls-auth-clients no \
                  --tls-cert-file {CERTIFICATE_FILE} --tls-key-file {KEY_FILE} --tls-ca-cert-file {CA_FILE}"
             ),
             None => format!(" --port {port}"),
