@@ -107,6 +107,10 @@ impl<'a> Prefetcher<'a> {
                 let hash = hash_entry(partition, prepare.home, prepare.attempt);
                 return Some(self.add_prepare(state, hash, prepare.operations));
             }
+            TransactionRequest::Feed(_) => {
+                state.prefetch_stores();
+                return Some(ENTRY_BYTES);
+            }
             _ => return None,
         };
         let operations = execute.operations;

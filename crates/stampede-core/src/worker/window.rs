@@ -2,7 +2,7 @@
 
 use arrayvec::ArrayVec;
 use stampede_protocol::client::{Request, RequestBody};
-use stampede_protocol::commit::{CommitMessage, read_commit_message};
+use stampede_protocol::commit::{CommitBody, CommitMessage, read_commit_message};
 use stampede_protocol::direct::{read_execute, read_prepare};
 use stampede_protocol::frame::Frame;
 use stampede_protocol::membership::Member;
@@ -12,6 +12,7 @@ use stampede_transaction::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 
 use super::Worker;
 use super::admission::access::decode_request;
+use super::partition::Partition;
 use crate::{ClientHandle, Origin};
 
 /// A decoded frame for the engine, and its sender.
@@ -126,6 +127,7 @@ impl Worker {
             self.environment.view.cluster.map_or(1, |cluster| cluster.partition_count);
         let mut prefetcher = Prefetcher::new(&self.engine, partition_count);
         let mut pending = ArrayVec::<_, WINDOW_LENGTH>::new();
+        let mut feed_users = ArrayVec::<_, WINDOW_LENGTH>::new();
         for (frame, message) in window {
             let Some(partition) = self.partitions.get(frame.partition) else { continue };
             partition.prefetch_header();
@@ -141,15 +143,35 @@ impl Worker {
             if let Some(logged_bytes) = logged_bytes {
                 pending.push((replica, logged_bytes));
             }
+            if matches!(
+                message,
+                Message::Commit(
+                    _,
+                    _,
+                    CommitMessage {
+                        body: CommitBody::Commit(..) | CommitBody::Prepared { .. },
+                        ..
+                    }
+                ) | Message::Transaction(_, _, TransactionRequest::Feed(_))
+            ) {
+                feed_users.push(partition);
+            }
         }
         pending
             .iter()
             .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(1, logged_bytes));
         prefetcher.run_first_pass();
+        let prefetch_feeds = |partition: &Partition, depth| {
+            (partition.service.get_transactions())
+                .is_some_and(|service| service.prefetch_feeds(partition.replica.get_state(), depth))
+        };
+        feed_users.retain(|partition| prefetch_feeds(partition, 0));
         prefetcher.run_second_pass();
         pending
             .iter()
             .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(2, logged_bytes));
+        feed_users.retain(|partition| prefetch_feeds(partition, 1));
         prefetcher.run_last_pass();
+        feed_users.retain(|partition| prefetch_feeds(partition, 2));
     }
 }

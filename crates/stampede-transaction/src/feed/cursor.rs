@@ -205,8 +205,6 @@ impl FeedCursor {
     ) {
         if (self.acknowledged_position..=end).contains(&receipt.position) {
             self.acknowledged_position = receipt.position;
-            // Indexing the remaining changes again takes less than removing the others.
-            self.index.take_if(|index| index.is_mostly_below(receipt.position));
         }
         let lost_count = (receipt.total_lost_count.checked_sub(recovery_index))
             .filter(|&count| count <= self.lost_count)
@@ -247,7 +245,7 @@ impl FeedCursor {
         }
     }
 
-    /// Adds a change of `byte_count` bytes to the backlog. Returns whether that exceeds its share.
+    /// Adds a change of `byte_count` bytes to the backlog. Returns whether the retention must run at once.
     #[inline]
     pub fn record_change(&mut self, byte_count: u64, partition_count: u16) -> bool {
         self.backlog_bytes = self.backlog_bytes.saturating_add(byte_count);
@@ -255,6 +253,9 @@ impl FeedCursor {
         self.last_receipt_time.take_if(|_| has_excess);
         self.has_excess_grown = has_excess;
         has_excess
+            && (self.excess_start.is_none()
+                || self.logged_excess_duration >= EXCESS_DURATION - EXCESS_LOG_INTERVAL
+                || self.get_excess_bytes(partition_count) > MAX_EXCESS_BYTES)
     }
 
     /// Skips the oldest changes if the backlog has exceeded its share for too long or by too much.

@@ -12,6 +12,7 @@ mod index;
 mod lifecycle;
 mod metrics;
 mod page;
+mod prefetch;
 mod queue;
 mod record;
 mod retention;
@@ -39,7 +40,7 @@ pub(crate) use self::builder::RecordBuilder;
 use self::cursor::{CURSOR_GROUP, FeedCursor};
 use self::lifecycle::{DELETION_TOKEN_GROUP, issue_token};
 pub use self::metrics::FeedMetrics;
-use self::queue::{Queue, StepLimit};
+use self::queue::{Queue, StepLimit, prefetch_records};
 use self::record::QueuePoint;
 pub(crate) use self::retention::enforce_retention;
 pub(crate) use self::slot::FeedSlot;
@@ -47,13 +48,14 @@ use crate::changes::CommitStamp;
 use crate::context::Context;
 use crate::history::RowChange;
 use crate::records::decode_record;
+use crate::service::Timer;
 
 /// The feeds of one primary, which are at least one.
 #[derive(Default)]
 pub(crate) struct Feeds {
-    cursors: SmallVec<[FeedCursor; 1]>,
+    cursors: SmallVec<[FeedCursor; 2]>,
     /// One for each table of some feed.
-    queues: SmallVec<[Queue; 1]>,
+    queues: SmallVec<[Queue; 2]>,
     /// The limit of the next step of [`enforce_retention`].
     retention_limit: StepLimit,
     /// The work that the budget of the turn has yet to be charged.
@@ -166,12 +168,20 @@ impl Feeds {
                     let end =
                         ChangePosition::find_last(context.service.feeds.data_loss_index, clock);
                     cursor.apply_receipt(receipt, end, primary.get_recovery_index());
-                    cursor.skip_acknowledged_records(primary.get_state(), &queue_ends);
+                    for (&point, &end) in cursor.points.iter().zip(&queue_ends) {
+                        prefetch_records(primary.get_state(), point, end);
+                    }
+                    let is_current =
+                        cursor.skip_acknowledged_records(primary.get_state(), &queue_ends);
                     cursor.record_receipt(partition_count, context.now);
                     cursor.log_state(primary);
+                    if !self.trim_queues(primary, index, StepLimit::default()) || !is_current {
+                        context.service.advance_timer(Timer::FeedRetention, context.now);
+                    }
                 }
                 if needs_page {
-                    results = cursor.read_page(context, &queue_ends, options.max_bytes);
+                    results =
+                        self.cursors[index].read_page(context, &queue_ends, options.max_bytes);
                 }
             }
         }

@@ -71,6 +71,7 @@ impl FeedCursor {
         let end =
             ChangePosition::find_last(context.service.feeds.data_loss_index, resolved_timestamp);
         let (mut changes, mut is_indexed) = (PageChanges::default(), true);
+        let mut has_unresolved_change = false;
         if self.points[..] != *queue_ends {
             let mut index =
                 self.index.take().unwrap_or_else(|| ChangeIndex::new(self.points.clone()).into());
@@ -85,7 +86,10 @@ impl FeedCursor {
                 });
             }
             context.policies.budget.charge_work(std::mem::take(&mut index.work_bytes));
-            self.index = Some(index);
+            has_unresolved_change = index.iterate_positions(end).next().is_some();
+            // Indexing the remaining changes again takes less than removing those of the page.
+            self.index =
+                (!is_indexed || !index.is_mostly_below(changes.last_position)).then_some(index);
         }
         if !is_indexed {
             changes.next_change = Some(Default::default());
@@ -96,8 +100,6 @@ impl FeedCursor {
                 resolved_timestamp.min(CommitTimestamp(timestamp.0.saturating_sub(1)));
         }
         context.close_through(resolved_timestamp);
-        let has_unresolved_change =
-            self.index.as_ref().is_some_and(|index| index.iterate_positions(end).next().is_some());
         let total_lost_count = context.primary.get_recovery_index().saturating_add(self.lost_count);
         let page = ChangePage {
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),

@@ -7,7 +7,6 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_store::prefetch::prefetch_value;
 
 use super::Feeds;
 use super::builder::{MAX_RECORD_CHANGE_COUNT, RecordBuilder};
@@ -76,7 +75,6 @@ impl FeedSlot {
             && let Some((table, _)) = split_group(change.key.group)
             && self.table_filter & hash_table(table) != 0
         {
-            prefetch_value(&**feeds);
             feeds.queue_change(builder, change, index, None);
         }
     }
@@ -155,7 +153,7 @@ impl FeedSlot {
 
     /// Carries out `request`, and returns its results.
     pub fn handle_request(context: &mut Context, request: FeedRequest) -> Result<Vec<u8>, Error> {
-        if !matches!(request, FeedRequest::List | FeedRequest::Advance { receipt: None, .. }) {
+        if matches!(request, FeedRequest::Create(..) | FeedRequest::Delete(..)) {
             // The timer deletes the changes that the request releases.
             context.service.advance_timer(Timer::FeedRetention, context.now);
         }
