@@ -31,6 +31,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [copy-comparison](copy-comparison.md) | Copies compare a digest of their records at one log index, without a pause |
 | [migration](migration.md) | One stream from a backup instead of dirty rounds, so a copy ends at any write rate |
 | [planner](planner.md) | Full reports, logged routes, and a move as one logged record |
+| [cluster-version](cluster-version.md) | One commit activates a version, which then travels ahead of the data. A graceful stop paces its handovers |
 | [copysets](copysets.md) | Twelve peers per server: of 64 servers, 20% of the pairs can stop a partition |
 | [partial-partitions](partial-partitions.md) | Relays and proxies. A client's gap behind a failed link fell from 7.4 to 0.3 s |
 | [slow-peers](slow-peers.md) | Pings measure slowness, and a slow server gives up its roles |

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
     DiskBatch, FileSystem, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem,
@@ -338,4 +339,17 @@ fn start_that_is_killed_before_its_rollback_keeps_the_final_checkpoint() {
             assert_eq!(read_numbers(&disk, false).unwrap().len(), 5, "the checkpoint is lost");
         }
     }
+}
+
+#[test]
+fn cluster_record_replaces_none_of_a_higher_version() {
+    let disk = MemoryFileSystem::new(0);
+    let mut log = write_batches(disk.clone(), true, 1);
+    for (number, version) in [(2, 2), (3, 1)] {
+        let (cluster_record, cluster_version) =
+            (Some(vec![version]), ClusterVersion(version.into()));
+        sync_batch(&mut log, DiskBatch { cluster_record, cluster_version, ..create_batch(number) });
+    }
+    let recovery = Recovery::open(disk, create_options(true, 2)).unwrap();
+    assert_eq!(recovery.get_cluster_record(), Some(&[2][..]));
 }

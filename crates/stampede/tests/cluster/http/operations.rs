@@ -37,6 +37,18 @@ async fn status_shows_a_migration() {
 }
 
 #[tokio::test]
+async fn finalize_without_an_upgrade_returns_the_active_version() {
+    let cluster = TestCluster::start().await;
+    let http = HttpClient::connect(&cluster, 0).await;
+    for (code, status) in
+        [http.get("/v1/upgrade").await, http.post("/v1/upgrade/finalize", json!({})).await]
+    {
+        assert_eq!((code, &status["active_version"]), (200, &json!(1)), "{status}");
+        assert_eq!(status["servers"].as_array().unwrap().len(), 3);
+    }
+}
+
+#[tokio::test]
 async fn probes_and_locate_answer() {
     let cluster = TestCluster::start().await;
     let http = HttpClient::connect(&cluster, 1).await;
