@@ -4,6 +4,7 @@
 //! reads a clock or draws ambient randomness.
 
 mod byte_queue;
+mod cuts;
 mod disk_batch;
 mod marks;
 pub mod prefetch;
@@ -13,6 +14,7 @@ mod transaction_metrics;
 mod turn;
 
 pub use byte_queue::ByteQueue;
+pub use cuts::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD, SharedCuts};
 pub use disk_batch::{DiskBatch, ImageKind, ImageRecordKind, Record, SyncReport};
 pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};

@@ -1,5 +1,6 @@
 //! What every state machine of a worker reads during one turn of its loop.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -9,7 +10,9 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
-use crate::{CoverageMarks, Pressure, Resources, Settings, TransactionMetrics};
+use crate::{
+    CoverageMarks, CutStatus, Pressure, Resources, Settings, SharedCuts, TransactionMetrics,
+};
 
 /// The time, identity, settings and randomness of one worker. It gives access to no output.
 pub struct Turn {
@@ -25,6 +28,10 @@ pub struct Turn {
     pub commit_clock: CommitClock,
     /// A restart election in which this server votes raises the winner's clock at least to this (R28).
     pub durable_ceiling: CommitTimestamp,
+    /// The cuts of the server, which all of its workers share.
+    pub cuts: Arc<SharedCuts>,
+    /// A recent copy of their status.
+    pub cut_status: CutStatus,
     /// This server process.
     pub member: Member,
     /// The index of this worker.
@@ -60,6 +67,8 @@ impl Turn {
             unix_time: Duration::ZERO,
             commit_clock: CommitClock::default(),
             durable_ceiling: CommitTimestamp::ZERO,
+            cuts: Arc::default(),
+            cut_status: CutStatus::default(),
             member,
             worker_index,
             settings,
@@ -70,6 +79,25 @@ impl Turn {
             metrics: TransactionMetrics::default(),
             is_stopping: false,
         }
+    }
+
+    /// Returns a timestamp above all that this worker has issued or seen, and above every closed cut (R30).
+    #[inline]
+    pub fn issue_timestamp(&mut self) -> CommitTimestamp {
+        self.commit_clock.raise_to(self.cuts.get_last_closed());
+        self.commit_clock.issue_timestamp()
+    }
+
+    /// Returns whether outputs that depend on the worker's commits so far may leave now (R30).
+    #[inline]
+    pub fn try_expose_clock(&self) -> bool {
+        self.cuts.try_expose(self.commit_clock.get_latest(), self.now)
+    }
+
+    /// Records that another primary may expose the commits that this worker knows of (R30).
+    #[cold]
+    pub fn record_succession(&self) {
+        self.cuts.update(|barrier| barrier.record_exposure(self.commit_clock.get_latest()));
     }
 
     /// Returns the size of the data at which this server, which holds `data_bytes`, would refuse

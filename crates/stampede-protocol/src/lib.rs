@@ -12,6 +12,7 @@ pub mod comparison;
 pub mod connection_string;
 pub mod consistency;
 pub mod control;
+pub mod cut;
 pub mod direct;
 pub mod encoding;
 pub mod error;

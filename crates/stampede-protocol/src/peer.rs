@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::{COMMIT_MESSAGE_TAG, CommitMessage};
 use crate::control::{AgentMessage, PlannerMessage};
+use crate::cut::CutNotice;
 use crate::frame::{Frame, FrameBody, FrameError, encode};
 use crate::id::{PartitionId, ServerId};
 use crate::image::{ImageMessage, ImageRequest};
@@ -44,6 +45,8 @@ pub enum PeerMessage<'a> {
     RequestCallback(u64),
     /// A [`Self::Agent`] from the planner for this server, which the planner does not reach.
     RelayedAgent(Relay, ServerId, AgentMessage),
+    /// For any worker of the server.
+    Cut(CutNotice),
     /// For the primary of the addressed data partition. It has its own encoding.
     #[serde(skip)]
     Commit(Relay, CommitMessage<'a>),

@@ -121,6 +121,28 @@ pub struct Execute<'a> {
     pub consistency: Consistency,
 }
 
+impl Execute<'_> {
+    /// Returns the same request with other `operations`.
+    pub fn replace_operations(self, operations: &[u8]) -> Execute<'_> {
+        let Self { id, priority, timeout_ms, confirmed_sequence, is_resend, reservation, .. } =
+            self;
+        let Self { attempt, deadline, consistency, min_timestamp, .. } = self;
+        Execute {
+            id,
+            priority,
+            timeout_ms,
+            confirmed_sequence,
+            is_resend,
+            reservation,
+            operations,
+            attempt,
+            deadline,
+            consistency,
+            min_timestamp,
+        }
+    }
+}
+
 /// One participant's share of the [`Execute`] that has the same `attempt`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct DirectPrepare<'a> {

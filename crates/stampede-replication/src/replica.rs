@@ -289,6 +289,10 @@ impl Replica {
             && let Some(follower) = consensus.follow_primary(sender, append.epoch, copy, context)
             && follower.accept_append(sender.server, append, copy, context)
         {
+            // The barrier of a new primary commits, and exposes, the entries of its predecessor.
+            if append.previous.epoch != append.epoch {
+                context.turn.record_succession();
+            }
             let is_apply_due = follower.is_apply_due(copy, context.turn);
             if is_apply_due {
                 copy.log.prefetch_entries();

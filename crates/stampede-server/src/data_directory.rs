@@ -95,12 +95,14 @@ pub(crate) fn load_workers(
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     let has_format_3_segments = recovery.has_format_3_segments();
     let read_unix_time = || std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let cuts = std::sync::Arc::default();
     let create_worker = |worker_index| {
         let options = WorkerOptions {
             settings: options.settings.clone(),
             info: info.clone(),
             incarnation,
             worker_index,
+            cuts: std::sync::Arc::clone(&cuts),
             seed: rand::random(),
             cluster_record: cluster_record.clone(),
         };

@@ -183,6 +183,7 @@ impl Cluster {
             let settings = Settings { durability, ..Settings::default() };
             let (incarnation, seed) = (Incarnation(1), index as u64);
             let options = WorkerOptions {
+                cuts: Default::default(),
                 settings,
                 info,
                 incarnation,

@@ -12,7 +12,7 @@ use stampede_replication::PrimaryHandle;
 use crate::caller::Caller;
 use crate::changes::CommitStamp;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
-use crate::execution::Execution;
+use crate::execution::{Access, Execution};
 use crate::feed::RecordBuilder;
 use crate::history::RowHistory;
 use crate::marks::Mark;
@@ -68,7 +68,7 @@ impl Context<'_> {
     /// Returns a timestamp above all that this worker has issued or seen.
     #[inline]
     pub fn issue_timestamp(&mut self) -> CommitTimestamp {
-        self.messenger.turn.commit_clock.issue_timestamp()
+        self.messenger.turn.issue_timestamp()
     }
 
     /// Returns the stamp of a change that this partition decides now (R24).
@@ -154,11 +154,12 @@ impl Context<'_> {
     /// Counts the final `execution` of a request toward the hottest rows.
     #[inline]
     pub fn sample_execution(&mut self, execution: &Execution) {
+        self.sample_accesses(execution.get_accesses());
+    }
+
+    #[inline]
+    pub fn sample_accesses(&mut self, accesses: &[Access]) {
         let rng = &mut self.messenger.turn.rng;
-        self.statistics.hot_rows.sample_accesses(
-            self.service.partition,
-            execution.get_accesses(),
-            rng,
-        );
+        self.statistics.hot_rows.sample_accesses(self.service.partition, accesses, rng);
     }
 }

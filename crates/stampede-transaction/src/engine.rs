@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use stampede_base::Turn;
 use stampede_protocol::admin::status::InDoubtRow;
-use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken};
+use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
@@ -72,6 +73,12 @@ impl Engine {
         self.policies.budget.begin_turn(now);
         self.check_count = 0;
         self.turn_start_time = now;
+    }
+
+    /// Makes jobs of the reads that the newest certified cut of `turn` lets go on.
+    #[inline]
+    pub fn follow_cuts(&mut self, turn: &Turn) {
+        self.coordinator.follow_cuts(turn);
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
@@ -147,7 +154,7 @@ impl Engine {
             .turn
             .commit_clock
             .raise_to(context.primary.get_state().get_max_timestamp());
-        context.service.attach_timestamp = context.messenger.turn.commit_clock.get_latest();
+        context.service.attach_timestamp = context.issue_timestamp();
         participant.recover_intents(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
@@ -325,13 +332,25 @@ impl Engine {
             CommitBody::Prepare(ref prepare) => {
                 participant.handle_prepare(context, sender, prepare)
             }
-            CommitBody::Commit(intent_index) => {
-                participant.handle_commit(context, sender, intent_index, message.timestamp)
+            CommitBody::Commit(intent) => {
+                participant.handle_commit(context, sender, intent, message.timestamp)
             }
             CommitBody::Abort => participant.handle_abort(context, sender),
             CommitBody::Running => participant.handle_running(context, sender),
             CommitBody::Release(reservation) => {
                 context.service.release_reservation(context.locks, Some(reservation))
+            }
+            CommitBody::Read(ReadMessage::Request { step, max_result_bytes, operations }) => {
+                participant.reads.handle_request(
+                    context,
+                    sender,
+                    step,
+                    max_result_bytes,
+                    operations,
+                )
+            }
+            CommitBody::Read(ref answer) => {
+                coordinator.handle_read_answer(context, sender, message.timestamp, answer)
             }
             ref body => coordinator.handle_message(context, sender, body),
         }
@@ -341,9 +360,10 @@ impl Engine {
     pub fn run_job(&mut self, partition: ServingPartition, job: Job) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         match job.kind {
-            JobKind::StartAttempt | JobKind::ResumeAttempt | JobKind::CheckAttempt => {
-                coordinator.run_job(&mut context, job)
-            }
+            JobKind::StartAttempt
+            | JobKind::ResumeAttempt
+            | JobKind::CheckAttempt
+            | JobKind::ResumeRead => coordinator.run_job(&mut context, job),
             _ => participant.run_job(&mut context, job),
         }
     }

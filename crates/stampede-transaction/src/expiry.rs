@@ -5,6 +5,7 @@ use std::time::Duration;
 use stampede_protocol::RowRef;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::transaction::StoredRow;
 use stampede_state::{PackedKey, encode_expiry_key};
 use stampede_store::Key;
 
@@ -92,6 +93,18 @@ fn is_unlocked(context: &Context, key: Key) -> bool {
     let requester = Requester { partition: context.service.partition, ..Requester::default() };
     let hash = context.primary.get_state().get_store(Space::Rows).hash_group(key.group);
     context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
+}
+
+/// Deletes the row `key` in an entry of its own, if it is overdue and unlocked.
+pub(crate) fn delete_row_if_overdue(context: &mut Context, key: Key) {
+    let record = context.primary.get_state().get_store(Space::Rows).get(key);
+    let expiry_ms = record.and_then(|record| StoredRow::decode_expiry(record.value));
+    if expiry_ms.is_some_and(|expiry_ms| expiry_ms <= context.get_clock_ms())
+        && is_unlocked(context, key)
+    {
+        delete_overdue_row(context, key);
+        context.finish_entry();
+    }
 }
 
 /// Returns whether scans already treat the row `key` as deleted, so that no lock protects it.

@@ -21,6 +21,10 @@ pub(crate) enum JobKind {
     ResumeAttempt,
     /// Enforces the timeouts of a task, or repeats a decision.
     CheckAttempt,
+    /// Continues a read that takes no locks, or enforces its timeout.
+    ResumeRead,
+    /// Continues a waiting share of such a read, or enforces its timeout.
+    ResumeShare,
     /// Evaluates a queued `Prepare` again, or applies a deferred `Commit`.
     ResumeIntent,
     /// Asks about an intent, or tells a home that its `Prepare` still waits.

@@ -28,6 +28,8 @@ stampede_base::define_marks! {
     OutcomesMayBeLost = "outcomes may be lost",
     ParticipantSilent = "participant silent",
     RecordedOutcomeAnswered = "recorded outcome answered",
+    ReadRepeated = "read repeated",
+    ReadResortedToLocks = "read resorted to locks",
     RequestMetOverdueRow = "request met an overdue row",
     RequestShed = "request shed",
     ResendJoinedAttempt = "resend joined an attempt",

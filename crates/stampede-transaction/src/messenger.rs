@@ -2,7 +2,10 @@
 
 use stampede_base::Turn;
 use stampede_protocol::client::ResponseBody;
-use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage, Prepare};
+use stampede_protocol::commit::{
+    AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage,
+};
+use stampede_protocol::direct::CommitResponse;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
@@ -30,14 +33,16 @@ pub(crate) enum GatedMessage<'a> {
     Oversized {
         result_bytes: u32,
     },
-    Commit(LogIndex, CommitTimestamp),
-    RepeatedCommit(LogIndex, CommitTimestamp),
+    Commit(DecidedIntent, CommitTimestamp),
+    RepeatedCommit(DecidedIntent, CommitTimestamp),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.
     Inquire(LogIndex),
     /// Nobody waits for it, so it starts no round.
     Acknowledge,
+    /// The results or the failure of a share of a read.
+    Read(ReadMessage<'a>),
 }
 
 /// A commit message that promises nothing about the partition's state.
@@ -56,6 +61,8 @@ pub(crate) enum ImmediateMessage<'a> {
     Dropped,
     Wound(LogIndex),
     Replicating,
+    /// Any other step of a read.
+    Read(ReadMessage<'a>),
 }
 
 /// A response that says nothing about the partition's current state.
@@ -68,6 +75,8 @@ pub(crate) enum ImmediateResponse<'a> {
     Scheduled(Result<(), Error>),
     /// Committed rows, which the client will validate (R21).
     Reserved(&'a [u8]),
+    /// The answer to a read at this timestamp, each of whose parts has left its partition under R2.
+    Read(TransactionResponse<'a>, CommitTimestamp),
 }
 
 /// The receiver of a commit message, and the attempt that the message concerns.
@@ -159,6 +168,11 @@ impl<'a> Messenger<'a> {
                 ResponseBody::Refused(error)
             }
             ImmediateResponse::Redirect(route) => ResponseBody::Redirect(route),
+            ImmediateResponse::Read(TransactionResponse::Committed { results }, timestamp) => {
+                let response = CommitResponse { request_id: caller.request_id, results, timestamp };
+                return self.outbox.send(Destination::Client(caller.client), partition, &response);
+            }
+            ImmediateResponse::Read(response, _) => ResponseBody::Transaction(response),
             ImmediateResponse::Declined(reason) => ResponseBody::Declined(reason),
             ImmediateResponse::Reserved(results) => {
                 ResponseBody::Transaction(TransactionResponse::Committed { results })
@@ -188,6 +202,7 @@ impl<'a> Messenger<'a> {
             ImmediateMessage::Refused(error) => CommitBody::Rejected { error, digest: None },
             ImmediateMessage::Queued { is_stalled } => CommitBody::Queued { is_stalled },
             ImmediateMessage::Replicating => CommitBody::Replicating,
+            ImmediateMessage::Read(message) => CommitBody::Read(message),
             ImmediateMessage::Dropped => CommitBody::Dropped,
             ImmediateMessage::Wound(intent_index) => CommitBody::Wound(intent_index),
         };
@@ -209,7 +224,7 @@ impl<'a> Messenger<'a> {
         let delivery = match message {
             // The home repeats a transaction under an attempt of its own.
             GatedMessage::Prepared { .. } if address.attempt.is_direct() => Delivery::Forwardable,
-            GatedMessage::Commit(..) => Delivery::Forwardable,
+            GatedMessage::Commit(..) | GatedMessage::Read(_) => Delivery::Forwardable,
             GatedMessage::Acknowledge => Delivery::Deferred,
             // Resent transactions wait for the intents that their first attempts have left.
             GatedMessage::Aborted if primary.is_awaiting_barrier() => Delivery::Forwardable,
@@ -223,13 +238,14 @@ impl<'a> Messenger<'a> {
             GatedMessage::Rejected { error, digest } => {
                 CommitBody::Rejected { error, digest: Some(digest) }
             }
-            GatedMessage::Commit(intent_index, commit_timestamp)
-            | GatedMessage::RepeatedCommit(intent_index, commit_timestamp) => {
+            GatedMessage::Commit(intent, commit_timestamp)
+            | GatedMessage::RepeatedCommit(intent, commit_timestamp) => {
                 timestamp = commit_timestamp;
-                CommitBody::Commit(intent_index)
+                CommitBody::Commit(intent)
             }
             GatedMessage::Oversized { result_bytes } => CommitBody::Oversized { result_bytes },
             GatedMessage::Aborted => CommitBody::Abort,
+            GatedMessage::Read(message) => CommitBody::Read(message),
             GatedMessage::Inquire(intent_index) => CommitBody::Inquire(intent_index),
             GatedMessage::Acknowledge => CommitBody::Acknowledge,
         };

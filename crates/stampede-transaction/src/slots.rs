@@ -85,6 +85,13 @@ impl<T> Slots<T> {
         self.items.free_item(slot.0);
     }
 
+    /// Like [`Self::remove_item`], but returns the item.
+    pub fn take_item(&mut self, slot: Slot) -> T {
+        let item = self.items[slot.0].take().expect("the slot is in use");
+        self.remove_item(slot);
+        item
+    }
+
     /// Returns the item in `slot`, if there is one and it belongs to `partition`.
     #[inline]
     pub fn get_item(&self, partition: PartitionId, slot: Slot) -> Option<&T> {

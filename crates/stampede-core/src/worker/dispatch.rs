@@ -104,6 +104,7 @@ impl Worker {
                     environment.peers.bypass_peer(server, environment.turn.now);
                 }
             }
+            LocalEvent::CutProgress => {}
             LocalEvent::Agent(event) => {
                 let (agent, mut context) = self.split_agent();
                 agent.handle_event(&mut context, event);
@@ -190,6 +191,9 @@ impl Worker {
                 }
             }
             PeerMessage::RouteHint(id, route) => environment.view.publish_route(id, &route),
+            PeerMessage::Cut(notice) => {
+                self.cuts.advance_barrier(Some((sender, notice)), environment)
+            }
             PeerMessage::Stopping => {
                 environment.peers.record_stopping(sender, environment.turn.now)
             }

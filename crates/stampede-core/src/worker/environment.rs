@@ -37,7 +37,10 @@ impl Environment {
         let mut view = ClusterView::new(info.clone());
         view.cluster_version = settings.supported_versions.min;
         Self {
-            turn: Turn::new(member, *worker_index, settings.clone(), options.seed, now),
+            turn: Turn {
+                cuts: options.cuts.clone(),
+                ..Turn::new(member, *worker_index, settings.clone(), options.seed, now)
+            },
             view,
             outbox: Outbox::new(member, *worker_index, info.worker_count),
             peers: FailureDetector::new(member, *worker_index, now),

@@ -2,6 +2,7 @@
 
 stampede_base::define_marks! {
     BadFrame = "bad frame",
+    OutputAwaitedCut = "output awaited a cut",
     PartitionMovedBetweenWorkers = "partition moved between workers",
     RandomMoveBetweenWorkers = "random move between workers",
     RecoveryDeferred = "recovery deferred",

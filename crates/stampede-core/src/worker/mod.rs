@@ -8,6 +8,7 @@ mod checkpoint_pace;
 mod cluster_record;
 mod cluster_version;
 mod compaction;
+mod cuts;
 mod dispatch;
 mod environment;
 mod events;
@@ -30,7 +31,9 @@ mod throttle;
 mod turn;
 mod window;
 
-use stampede_base::{DiskBatch, SyncReport};
+use std::sync::Arc;
+
+use stampede_base::{DiskBatch, SharedCuts, SyncReport};
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
 use stampede_protocol::membership::Member;
@@ -44,6 +47,7 @@ use self::agent::{Agent, AgentContext};
 use self::background::BackgroundWork;
 use self::capacity_limits::LimitNotifier;
 use self::cluster_record::ClusterRecordWriter;
+use self::cuts::CutDriver;
 pub use self::environment::Environment;
 pub use self::events::LocalBatch;
 pub(crate) use self::events::{EventOutbox, LocalEvent};
@@ -66,6 +70,8 @@ pub struct WorkerOptions {
     pub info: ServerInfo,
     /// A random number, the same for all workers of one process.
     pub incarnation: Incarnation,
+    /// The same for all workers of one process.
+    pub cuts: Arc<SharedCuts>,
     /// The index of the worker within its server.
     pub worker_index: u16,
     /// Seeds all of the worker's randomness.
@@ -86,6 +92,7 @@ pub struct Worker {
     agent: Agent,
     limit_notifier: LimitNotifier,
     rounds: RoundDispatcher,
+    cuts: CutDriver,
     background: BackgroundWork,
     cluster_record: ClusterRecordWriter,
     /// Present until the first turn.
@@ -106,6 +113,7 @@ impl Worker {
             agent: Agent::new(&mut environment),
             limit_notifier: LimitNotifier::default(),
             rounds: RoundDispatcher::default(),
+            cuts: CutDriver::default(),
             background: BackgroundWork::new(now),
             environment,
             partitions,

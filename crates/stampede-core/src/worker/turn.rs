@@ -67,6 +67,7 @@ impl Worker {
         self.begin_turn(now, io.measure_pressure());
         io.receive_local_input(self);
         io.receive_from_peers(self);
+        self.follow_cuts();
         // The sync of what the backups have accepted overlaps the rest of the turn.
         self.persist_records(io);
         self.transmit_local_frames(io);
@@ -79,12 +80,14 @@ impl Worker {
         self.admit_forwarded_requests();
         self.handle_inbox();
         let timer_deadline = self.expire_timers();
+        self.follow_cuts();
         self.replicate_writes();
         let maintenance_deadline = self.run_maintenance();
         let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
         let receipt_deadline = replication.finish_turn(turn, peers, outbox);
+        let cut_deadline = self.cuts.finish_turn(&mut self.environment);
         self.persist_records(io);
-        let output_deadline = self.transmit_output(io).min(receipt_deadline);
+        let output_deadline = self.transmit_output(io).min(receipt_deadline).min(cut_deadline);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
 
@@ -144,6 +147,14 @@ impl Worker {
         } else {
             self.partitions.handle_pause(pause, &mut self.environment);
         }
+    }
+
+    /// Advances the server's cuts, and lets the outputs and the reads that have waited for them go on.
+    #[inline]
+    fn follow_cuts(&mut self) {
+        self.cuts.advance_if_due(&mut self.environment);
+        self.rounds.resume_acknowledgements(&mut self.partitions, &mut self.environment);
+        self.engine.follow_cuts(&self.environment.turn);
     }
 
     /// Returns how long requests currently wait to be read, or else to be admitted.

@@ -3,10 +3,10 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{AttemptId, CommitBody, CommitMessage, Prepare};
+use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare};
 use crate::encoding::{append_bytes, read_varint, write_varint};
 use crate::frame::{FrameBody, decode, decode_next, encode};
-use crate::id::{PartitionId, ServerId};
+use crate::id::{Incarnation, PartitionId, ServerId};
 use crate::peer::Relay;
 use crate::time::CommitTimestamp;
 
@@ -27,6 +27,7 @@ const WOUND: u8 = 10;
 const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
+const READ: u8 = 14;
 
 /// The start of every message. The marker follows as a varint, and then results or an error, up to the
 /// end of the frame.
@@ -64,7 +65,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
         let (relay, message) = self;
         let (kind, argument) = match message.body {
             CommitBody::Prepare(Prepare { order, .. }) => (PREPARE, order),
-            CommitBody::Commit(intent_index) => (COMMIT, intent_index),
+            CommitBody::Commit(intent) => (COMMIT, intent.index),
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
@@ -77,6 +78,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Inquire(intent_index) => (INQUIRE, intent_index),
             CommitBody::Acknowledge => (ACKNOWLEDGE, 0),
             CommitBody::Replicating => (REPLICATING, 0),
+            CommitBody::Read(_) => (READ, 0),
         };
         let header = Header {
             tag: COMMIT_MESSAGE_TAG,
@@ -110,6 +112,10 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                 append_bytes(output, results);
             }
             CommitBody::Rejected { error, .. } => encode(output, error),
+            CommitBody::Commit(DecidedIntent { decider: Some(decider), .. }) => {
+                output.extend_from_slice(&decider.0.to_le_bytes())
+            }
+            CommitBody::Read(message) => encode(output, message),
             _ => {}
         }
     }
@@ -137,7 +143,10 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
                 operations,
             })
         }
-        COMMIT => CommitBody::Commit(argument),
+        COMMIT => {
+            let decider = U64::read_from_bytes(remainder).ok().map(|bits| Incarnation(bits.get()));
+            CommitBody::Commit(DecidedIntent { index: argument, decider })
+        }
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
@@ -156,6 +165,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         INQUIRE => CommitBody::Inquire(argument),
         ACKNOWLEDGE => CommitBody::Acknowledge,
         REPLICATING => CommitBody::Replicating,
+        READ => CommitBody::Read(decode(remainder).ok()?),
         _ => return None,
     };
     let relay = Relay {
@@ -192,7 +202,12 @@ mod tests {
                 ..prepare
             }),
             CommitBody::Prepare(Prepare { transaction_id: "1-2-3-4".parse().ok(), ..prepare }),
-            CommitBody::Commit(u64::MAX),
+            CommitBody::Commit(DecidedIntent { index: u64::MAX, decider: None }),
+            CommitBody::Commit(DecidedIntent { index: 19, decider: Some(Incarnation(20)) }),
+            CommitBody::Read(crate::commit::ReadMessage::Results {
+                was_busy: true,
+                results: b"row",
+            }),
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,

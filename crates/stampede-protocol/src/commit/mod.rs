@@ -6,13 +6,15 @@
 mod attempt;
 mod clock;
 mod codec;
+mod read;
 
 pub use self::attempt::{AttemptId, HomeToken};
 pub use self::clock::CommitClock;
 pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
+pub use self::read::{ReadMessage, ReadStep};
 use crate::error::Error;
-use crate::id::{LogIndex, TransactionId};
+use crate::id::{Incarnation, LogIndex, TransactionId};
 use crate::time::CommitTimestamp;
 
 /// A message from the primary of one data partition to the primary of another.
@@ -41,8 +43,8 @@ impl<'a> CommitMessage<'a> {
 pub enum CommitBody<'a> {
     /// To a participant: validate the operations, install an intent and vote.
     Prepare(Prepare<'a>),
-    /// To a participant: apply the intent at this log index, then acknowledge.
-    Commit(LogIndex),
+    /// To a participant: apply this intent, then acknowledge.
+    Commit(DecidedIntent),
     /// To a participant: discard the attempt's intent or queued `Prepare`. It also releases an
     /// intent without writes, which no decision lists.
     Abort,
@@ -86,6 +88,17 @@ pub enum CommitBody<'a> {
     Acknowledge,
     /// To the home: the vote is late because it waits for a slow backup. It promises nothing.
     Replicating,
+    /// A step of a read that takes no locks.
+    Read(ReadMessage<'a>),
+}
+
+/// An intent that a decision lists.
+#[derive(Clone, Copy, Debug)]
+pub struct DecidedIntent {
+    /// The log index of the intent.
+    pub index: LogIndex,
+    /// The process that took the decision, unless the home has changed its primary or its worker since (R30).
+    pub decider: Option<Incarnation>,
 }
 
 /// A participant's share of a transaction.

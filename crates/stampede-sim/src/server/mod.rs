@@ -5,6 +5,7 @@ mod disk;
 mod worker;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -133,6 +134,7 @@ impl Server {
         let is_durable = options.settings.durability == Durability::Disk;
         let log_options = LogOptions { is_durable, seed: rng.random(), ..options.log };
         let create_workers = |cluster_record: Option<Vec<u8>>| {
+            let cuts = Arc::default();
             let create_worker = |worker_index| {
                 let worker_options = WorkerOptions {
                     settings: Settings {
@@ -142,6 +144,7 @@ impl Server {
                     info: self.info.clone(),
                     incarnation,
                     worker_index,
+                    cuts: Arc::clone(&cuts),
                     seed: rng.random(),
                     cluster_record: cluster_record.clone(),
                 };

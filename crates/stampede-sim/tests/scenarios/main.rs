@@ -25,6 +25,7 @@ mod packet_cost;
 mod partial_partitions;
 mod placement;
 mod random;
+mod reads;
 mod restarts;
 mod sale;
 mod shared_rounds;

@@ -13,6 +13,15 @@ use crate::execution::Access;
 
 pub(super) type SortKey = SmallVec<[u8; 16]>;
 
+/// The additions that intents hold on some rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PendingAdditions {
+    None,
+    /// A passive read may pass them (R20).
+    Equal,
+    Different,
+}
+
 /// A lock without users has no holders, waiters or pending additions, and so is ready for reuse.
 #[derive(Default)]
 #[repr(C, align(64))]
@@ -117,6 +126,17 @@ impl Lock {
         let fields = access.get_escrow_fields();
         let get_delta = |claim: &FieldClaim| if is_failure { 0 } else { claim.term.delta };
         fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
+    }
+
+    #[inline]
+    pub fn classify_additions(&self) -> PendingAdditions {
+        match self.has_pending_additions() {
+            false => PendingAdditions::None,
+            true if self.addition.is_unchanged_since(self.oldest_claim_number) => {
+                PendingAdditions::Equal
+            }
+            true => PendingAdditions::Different,
+        }
     }
 
     /// Returns whether a passive read that arrived after the claim `number` may read the row (R20).

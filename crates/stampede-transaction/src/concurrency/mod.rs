@@ -27,6 +27,7 @@ use stampede_store::GroupHash;
 pub(crate) use self::client_clock::ClientClock;
 use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
+pub(crate) use self::lock::PendingAdditions;
 use self::lock_table::LockTable;
 pub(crate) use self::rank::{PeriodEstimator, Rank};
 pub(crate) use self::requester::{Requester, Verdict};
@@ -149,6 +150,73 @@ impl LockManager {
         vote
     }
 
+    /// Returns the lowest vote of the intents that may write a row of `accesses`.
+    pub fn find_lowest_vote_among(
+        &self,
+        partition: PartitionId,
+        accesses: &[Access],
+    ) -> Option<CommitTimestamp> {
+        let mut lowest = None;
+        self.visit_locks(partition, accesses, |lock| {
+            lowest = lowest.into_iter().chain(lock.get_lowest_vote()).min();
+        });
+        lowest
+    }
+
+    /// Returns which additions are pending on the rows of `accesses`. They are equal only on a single row.
+    pub fn classify_additions(
+        &self,
+        partition: PartitionId,
+        accesses: &[Access],
+    ) -> PendingAdditions {
+        let mut additions = PendingAdditions::None;
+        self.visit_locks(partition, accesses, |lock| {
+            additions = additions.max(lock.classify_additions())
+        });
+        match (additions, accesses) {
+            (PendingAdditions::None, _) | (_, [Access { range: None, .. }]) => additions,
+            _ => PendingAdditions::Different,
+        }
+    }
+
+    /// Has `job` run once no intent with a vote below `timestamp` may write a row of `accesses`. The waiter
+    /// holds nobody back.
+    pub fn await_resolutions(
+        &mut self,
+        accesses: &[Access],
+        timestamp: CommitTimestamp,
+        job: Job,
+    ) -> WaiterId {
+        let requester = Requester {
+            partition: job.partition,
+            rank: Rank::from_order(timestamp.0),
+            ..Requester::default()
+        };
+        let create_demand = |access: &Access| {
+            let (group, extent) = requester.locate_access(access);
+            let lock = self.table.add_user(group, extent);
+            Demand { read_timestamp: Some(timestamp), ..Demand::new(lock, Mode::Read) }
+        };
+        let demands = accesses.iter().map(create_demand).collect();
+        let waiter = self.waiters.insert_waiter(&mut self.table, job, requester, demands);
+        self.block_waiter(waiter);
+        waiter
+    }
+
+    #[inline]
+    fn visit_locks(
+        &self,
+        partition: PartitionId,
+        accesses: &[Access],
+        mut visit: impl FnMut(&lock::Lock),
+    ) {
+        for access in accesses {
+            let (group, extent) =
+                Requester { partition, ..Requester::default() }.locate_access(access);
+            self.table.visit_extent(group, extent, |id| visit(&self.table[id]));
+        }
+    }
+
     /// Adds the locks of `execution` to `held`.
     #[inline]
     pub fn acquire_locks(
@@ -174,6 +242,7 @@ impl LockManager {
             if self.table.may_have_waiters(id)
                 && (lock.holder_counts[mode as usize] == 0
                     || lock.has_blocked_waiter(WaiterClass::PASSIVE)
+                    || lock.has_blocked_waiter(WaiterClass::TIMESTAMPED)
                     || lock.has_blocked_waiter(WaiterClass::INDIVIDUAL))
             {
                 self.waiters.record_change(&mut self.table, id);
@@ -226,7 +295,7 @@ impl LockManager {
                 && access.mode == Mode::Write
                 && self.table[lock].test_mode(Mode::Add, &requester) != Verdict::Free;
             let mode = if will_add { Mode::Add } else { access.mode };
-            Demand { lock, mode, awaits_escrow, passive_after: None }
+            Demand { awaits_escrow, ..Demand::new(lock, mode) }
         };
         let demands = execution.get_accesses().iter().map(create_demand).collect();
         let id = self.waiters.insert_waiter(&mut self.table, job, requester, demands);
@@ -249,19 +318,12 @@ impl LockManager {
         let (group, extent) = requester.locate_access(get_single_read(execution)?);
         let id = self.table.add_user(group, extent);
         let lock = &self.table[id];
-        if !lock.has_pending_additions()
-            || !lock.addition.is_unchanged_since(lock.oldest_claim_number)
-        {
+        if lock.classify_additions() != PendingAdditions::Equal {
             self.table.remove_user(id);
             return None;
         }
         let number = self.holders.next_number - 1;
-        let demand = Demand {
-            lock: id,
-            mode: Mode::Read,
-            awaits_escrow: false,
-            passive_after: Some(number),
-        };
+        let demand = Demand { passive_after: Some(number), ..Demand::new(id, Mode::Read) };
         let requester = Requester { rank: Rank::from_order(number), ..requester };
         let waiter = self.waiters.insert_waiter(&mut self.table, job, requester, smallvec![demand]);
         self.block_waiter(waiter);

@@ -13,7 +13,9 @@ pub(crate) struct WaiterId(pub(super) u32);
 pub(super) struct WaiterClass(usize);
 
 impl WaiterClass {
-    const COUNT: usize = 2 * Mode::ALL.len() + 2;
+    const COUNT: usize = 2 * Mode::ALL.len() + 3;
+    /// Reads at a timestamp, in the order of those.
+    pub const TIMESTAMPED: Self = Self(Self::COUNT - 3);
     /// Passive reads, in the order of their arrival.
     pub const PASSIVE: Self = Self(Self::COUNT - 2);
     /// The exception: waiters whose verdict depends on escrow bounds or on a reservation.

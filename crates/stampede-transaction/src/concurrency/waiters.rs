@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use slab::Slab;
 use smallvec::SmallVec;
+use stampede_protocol::time::CommitTimestamp;
 
 use super::addition::ClaimNumber;
 use super::lock_table::{LockId, LockTable};
@@ -27,15 +28,24 @@ pub(super) struct Demand {
     pub awaits_escrow: bool,
     /// For a passive read, the last claim before its arrival.
     pub passive_after: Option<ClaimNumber>,
+    /// For a read at a timestamp, which waits only for the intents with lower votes (R27).
+    pub read_timestamp: Option<CommitTimestamp>,
 }
 
 impl Demand {
+    pub fn new(lock: LockId, mode: Mode) -> Self {
+        Self { lock, mode, awaits_escrow: false, passive_after: None, read_timestamp: None }
+    }
+
     /// Returns the mode in which the waiter holds back younger requesters.
     pub fn get_queue_mode(&self) -> Mode {
         if self.awaits_escrow { Mode::Write } else { self.mode }
     }
 
     fn get_class(&self, requester: &Requester) -> WaiterClass {
+        if self.read_timestamp.is_some() {
+            return WaiterClass::TIMESTAMPED;
+        }
         if self.passive_after.is_some() {
             return WaiterClass::PASSIVE;
         }
@@ -56,7 +66,11 @@ impl Demand {
         }
         let mut verdict = Verdict::Free;
         table.visit_overlapping(self.lock, |id| {
-            verdict = verdict.max(table[id].test_mode(self.mode, requester));
+            verdict = verdict.max(match (self.read_timestamp, table[id].get_lowest_vote()) {
+                (None, _) => table[id].test_mode(self.mode, requester),
+                (Some(timestamp), Some(vote)) if vote < timestamp => Verdict::Blocked,
+                (Some(_), _) => Verdict::Free,
+            });
         });
         verdict
     }

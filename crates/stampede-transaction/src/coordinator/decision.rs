@@ -1,6 +1,7 @@
 //! A decision to commit, kept until every participant has applied its intent (R9, R10).
 
-use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::commit::DecidedIntent;
+use stampede_protocol::id::{Incarnation, LogIndex, PartitionId};
 use stampede_protocol::time::Timestamp;
 use stampede_state::Decision;
 
@@ -15,19 +16,29 @@ pub(super) struct PendingDecision {
     /// It lists only the intents whose `Commit` is unacknowledged.
     pub decision: Decision,
     pub timer: RetryTimer,
+    /// `None` if the decision was read from the log.
+    decider: Option<Incarnation>,
 }
 
 impl PendingDecision {
     #[inline]
-    pub fn new(index: LogIndex, decision: Decision, now: Timestamp) -> Self {
-        Self { index, decision, timer: RetryTimer::new(now) }
+    pub fn new(
+        index: LogIndex,
+        decision: Decision,
+        decider: Option<Incarnation>,
+        now: Timestamp,
+    ) -> Self {
+        Self { index, decision, timer: RetryTimer::new(now), decider }
     }
 
     /// Returns the `Commit` for `participant`, unless it has acknowledged that.
     pub fn find_commit(&self, participant: PartitionId) -> Option<GatedMessage<'static>> {
         let mut intents = self.decision.intents.iter();
         let &(_, index) = intents.find(|(partition, _)| *partition == participant)?;
-        Some(GatedMessage::Commit(index, self.decision.timestamp))
+        Some(GatedMessage::Commit(
+            DecidedIntent { index, decider: self.decider },
+            self.decision.timestamp,
+        ))
     }
 
     /// Returns whether every participant has now acknowledged.
@@ -44,7 +55,7 @@ impl PendingDecision {
     /// Sends the unacknowledged `Commit`s. With `is_late`, it first reports their last receivers.
     pub fn resend_commits(&self, context: &mut Context, is_late: bool) {
         let attempt = self.decision.attempt;
-        for &(partition, intent_index) in &self.decision.intents {
+        for &(partition, index) in &self.decision.intents {
             if is_late {
                 context.record_mark(Mark::CommitResent);
                 context
@@ -54,7 +65,10 @@ impl PendingDecision {
             let address = context.messenger.locate_primary(partition, attempt);
             context.hold_message(
                 address,
-                GatedMessage::RepeatedCommit(intent_index, self.decision.timestamp),
+                GatedMessage::RepeatedCommit(
+                    DecidedIntent { index, decider: self.decider },
+                    self.decision.timestamp,
+                ),
             );
         }
     }

@@ -1,13 +1,14 @@
 //! The home's role in two-phase commit: it takes the requests of clients, and decides them.
 //!
 //! A request that needs no other partition and meets no lock is answered at once. Any other becomes
-//! a [task](task::Task).
+//! a [read without locks](reads) or a [task](task::Task).
 
 mod conclusion;
 mod decision;
 mod deferred;
 mod early;
 mod plan;
+mod reads;
 mod result_budget;
 mod table;
 mod task;
@@ -19,13 +20,14 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_base::Turn;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
-use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken};
+use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken, ReadMessage};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::operation::is_key_settlement;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{
     DeclineReason, DirectPrepare, Execute, Priority, Reserve, TransactionResponse,
 };
@@ -38,6 +40,7 @@ use self::conclusion::{
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
+use self::reads::{LockingRead, Reads, can_read_without_locks};
 pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
@@ -46,7 +49,7 @@ use self::votes::Votes;
 use self::window::VOTE_ROUND_TRIP_COUNT;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
-use crate::concurrency::{LockManager, Requester};
+use crate::concurrency::{LockManager, PendingAdditions, Requester};
 use crate::context::{Context, Policies};
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
@@ -69,29 +72,38 @@ const MAX_CALLER_COUNT: usize = 4;
 pub(crate) struct Coordinator {
     pub attempts: AttemptTable,
     pub tokens: TokenTable,
+    reads: Reads,
     results: Vec<u8>,
 }
 
 impl Coordinator {
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.attempts.slots.get_item_count() == 0
+        self.attempts.slots.get_item_count() == 0 && self.reads.get_read_count() == 0
     }
 
     #[inline]
     pub fn get_active_task_count(&self) -> usize {
-        self.attempts.get_active_task_count()
+        self.attempts.get_active_task_count() + self.reads.get_read_count()
     }
 
     #[inline]
     pub fn has_jobs(&self) -> bool {
-        self.attempts.window.has_jobs() || self.attempts.result_budget.has_jobs()
+        self.attempts.window.has_jobs()
+            || self.attempts.result_budget.has_jobs()
+            || self.reads.has_jobs()
     }
 
     /// Returns the job of the next deferred task that may start.
     pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
-        (self.attempts.result_budget.poll_job())
+        (self.reads.poll_job())
+            .or_else(|| self.attempts.result_budget.poll_job())
             .or_else(|| self.attempts.window.poll_job(policies, now))
+    }
+
+    #[inline]
+    pub fn follow_cuts(&mut self, turn: &Turn) {
+        self.reads.follow_cuts(turn);
     }
 
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
@@ -177,11 +189,85 @@ impl Coordinator {
         }
         check_reserves(context, operations)?;
         if !runs.is_local(context.service.partition) {
-            self.start_task(context, caller, execute, &mut runs, Phase::Testing, direct_attempt)
-        } else if self.execute_at_once(context, caller, execute)? {
-            Ok(())
-        } else {
-            self.start_task(context, caller, execute, &mut runs, Phase::Deciding, None)
+            if self.try_start_read(context, caller, execute, &mut runs, true)? {
+                return Ok(());
+            }
+            return self.start_task(
+                context,
+                caller,
+                execute,
+                &mut runs,
+                Phase::Testing,
+                direct_attempt,
+            );
+        }
+        let is_started = match self.execute_at_once(context, caller, execute)? {
+            None => true,
+            // A read that waits for other writes holds nothing back, because those take turns anyway.
+            Some(PendingAdditions::None) => false,
+            // A passive read needs no cuts (R20).
+            Some(PendingAdditions::Equal)
+                if execute.consistency == Consistency::Strict
+                    && context.now >= context.messenger.turn.cut_status.demand_end =>
+            {
+                false
+            }
+            Some(additions) => {
+                let needs_cuts = additions == PendingAdditions::Different;
+                self.try_start_read(context, caller, execute, &mut runs, needs_cuts)?
+            }
+        };
+        if is_started {
+            return Ok(());
+        }
+        self.start_task(context, caller, execute, &mut runs, Phase::Deciding, None)
+    }
+
+    /// Starts `execute` as a read without locks, if it can be one. Returns whether it did.
+    #[inline]
+    fn try_start_read(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        execute: &Execute,
+        runs: &mut Runs,
+        needs_cuts: bool,
+    ) -> Result<bool, Error> {
+        if !can_read_without_locks(execute) {
+            return Ok(false);
+        }
+        check_queue(context, false)?;
+        Ok(self.reads.start_read(context, caller, execute, runs, needs_cuts))
+    }
+
+    /// Handles the `answer` of `sender`, whose clock was `clock`, to a read without locks.
+    pub fn handle_read_answer(
+        &mut self,
+        context: &mut Context,
+        sender: Address,
+        clock: CommitTimestamp,
+        answer: &ReadMessage,
+    ) {
+        if let Some(read) = self.reads.handle_answer(context, sender, clock, answer) {
+            self.start_locking_read(context, &read);
+        }
+    }
+
+    #[cold]
+    fn start_locking_read(&mut self, context: &mut Context, read: &LockingRead) {
+        let (execute, mut runs) = (read.get_request(), Runs::new(None));
+        let result = runs
+            .read_operations(execute.operations, context.get_partition_count())
+            .and_then(|_| {
+                let phase = if runs.is_local(context.service.partition) {
+                    Phase::Deciding
+                } else {
+                    Phase::Testing
+                };
+                self.start_task(context, read.caller, &execute, &mut runs, phase, None)
+            });
+        if let Err(error) = result {
+            context.send_response(read.caller, ImmediateResponse::Refused(error));
         }
     }
 
@@ -309,6 +395,12 @@ impl Coordinator {
     }
 
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
+        if matches!(job.kind, JobKind::ResumeRead) {
+            if let Some(read) = self.reads.run_job(context, job) {
+                self.start_locking_read(context, &read);
+            }
+            return;
+        }
         match self.attempts.slots.get_item(job.partition, job.slot) {
             None => return,
             Some(Attempt::Early(early)) if early.deadline <= context.now => {
@@ -362,6 +454,7 @@ impl Coordinator {
                 schedule(Job { partition, slot, kind: JobKind::CheckAttempt });
             }
         });
+        self.reads.schedule_checks(now, schedule);
         self.attempts.release_memory();
         crate::shrink_buffer(&mut self.results);
     }
@@ -383,7 +476,7 @@ impl Coordinator {
         self.tokens.draw_token(context.service.partition, context.messenger.turn);
         let decode_decision = |(index, payload)| {
             let decision = Decision::decode(payload).expect("a primary logs valid decisions");
-            PendingDecision::new(index, decision, context.now)
+            PendingDecision::new(index, decision, None, context.now)
         };
         let decisions = context.primary.get_state().get_decisions().iterate();
         for pending in decisions.map(decode_decision).collect::<Vec<_>>() {
@@ -405,6 +498,7 @@ impl Coordinator {
         if !departure.is_provisional {
             self.tokens.remove_token(home);
         }
+        self.reads.abandon_work(messenger, service, departure);
         for slot in self.attempts.slots.list_slots(home) {
             match &self.attempts.slots[slot] {
                 &Attempt::Early(EarlyMessages { attempt, .. }) => {
@@ -477,14 +571,15 @@ impl Coordinator {
         true
     }
 
-    /// Runs and concludes a transaction without participants. Returns false if it has to wait.
+    /// Runs and concludes a transaction without participants. If it has to wait, returns the additions
+    /// that are pending on its rows.
     #[inline]
     fn execute_at_once(
         &mut self,
         context: &mut Context,
         caller: Caller,
         execute: &Execute,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<PendingAdditions>, Error> {
         let Execute { id, confirmed_sequence, reservation, operations, deadline, .. } = *execute;
         let requester = Requester {
             partition: context.service.partition,
@@ -507,9 +602,14 @@ impl Coordinator {
                     Err(error)
                 }
                 Evaluation::Blocked { is_stalled } => {
-                    return check_queue(context, is_stalled).map(|()| false);
+                    check_queue(context, is_stalled)?;
+                    let accesses =
+                        if is_stalled || id.is_some() { &[] } else { execution.get_accesses() };
+                    return Ok(Some(
+                        context.locks.classify_additions(requester.partition, accesses),
+                    ));
                 }
-                Evaluation::Deferred => return Ok(false),
+                Evaluation::Deferred => return Ok(Some(PendingAdditions::None)),
             };
         context.sample_execution(&execution);
         conclude_transaction(
@@ -523,7 +623,7 @@ impl Coordinator {
         }
         let trace = start_trace(context, operations);
         finish_trace(context, trace, id.map_or(TransactionKind::Read, |_| TransactionKind::Write));
-        Ok(true)
+        Ok(None)
     }
 
     /// Gives a task that is not deferred the age of the oldest one that is. It would otherwise fill the
@@ -636,6 +736,7 @@ impl Coordinator {
             is_contended,
             stalled_participant,
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
+            is_snapshot: execute.consistency == Consistency::Snapshot,
             timeout_count: 0,
             waiter: None,
             trace: start_trace(context, plan.get_home_operations()),

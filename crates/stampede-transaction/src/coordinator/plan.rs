@@ -173,6 +173,11 @@ impl Plan {
         self.request_length as usize
     }
 
+    /// Returns the operations in the client's order.
+    pub fn get_request(&self) -> &[u8] {
+        &self.operations[..self.get_request_length()]
+    }
+
     #[inline]
     pub fn get_operations(&self, share: &Share) -> &[u8] {
         &self.operations[share.get_range()]
@@ -185,8 +190,7 @@ impl Plan {
 
     /// Returns the error of the first invalid operation, if the home has not validated them all.
     pub fn find_invalid_operation(&self) -> Option<Error> {
-        let request = &self.operations[..self.get_request_length()];
-        self.needs_validation.then(|| validate_operations(request))?.err()
+        self.needs_validation.then(|| validate_operations(self.get_request()))?.err()
     }
 
     /// Converts the operation index in an error of `partition` to the client's numbering.
@@ -211,7 +215,7 @@ impl Plan {
 
     /// Iterates over the partition of each operation, and whether the operation has a result.
     fn iterate_partitions(&self) -> impl Iterator<Item = (PartitionId, bool)> {
-        iterate_operations(&self.operations[..self.get_request_length()]).map(|operation| {
+        iterate_operations(self.get_request()).map(|operation| {
             (
                 PartitionId::from_key(operation.key, self.partition_count),
                 operation.kind.has_result(),

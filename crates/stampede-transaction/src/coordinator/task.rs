@@ -94,6 +94,8 @@ pub(super) struct Task {
     /// An attempt of the client or of another primary came first. Its intents may have stalled, but are
     /// about to abort.
     pub follows_foreign_attempt: bool,
+    /// Whether it is a snapshot read, whose timestamp no entry holds.
+    pub is_snapshot: bool,
     /// The number of attempts that ended because a participant did not answer.
     pub timeout_count: u32,
     /// The task's positions in the queues of the home's rows. A contended task keeps them while it
@@ -499,10 +501,15 @@ impl Task {
         if !decision.intents.is_empty() {
             let index = context.primary.get_next_index();
             context.primary.open_entry().write_decision(&decision);
-            progress = Progress::Decided(PendingDecision::new(index, decision, context.now));
+            let decider = Some(context.messenger.turn.member.incarnation);
+            progress =
+                Progress::Decided(PendingDecision::new(index, decision, decider, context.now));
         }
         if self.identity.id.is_some() {
             context.finish_entry();
+        }
+        if self.is_snapshot {
+            context.close_through(timestamp);
         }
         self.votes.send_commits(context, timestamp);
         Ok(progress)

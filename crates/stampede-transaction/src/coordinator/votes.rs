@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_protocol::commit::{AttemptId, Prepare};
+use stampede_protocol::commit::{AttemptId, DecidedIntent, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -20,6 +20,12 @@ use crate::{Messenger, PartitionService};
 /// that the home can test the limit and its [budget](super::result_budget) before they are sent.
 const SHARED_RESULT_BYTES: u32 = 64 << 10;
 const MIN_RESULT_SHARE_BYTES: u32 = 2 << 10;
+
+/// Returns the room for the results of each of `participant_count` participants.
+#[inline]
+pub(super) fn compute_result_share(participant_count: usize) -> u32 {
+    MIN_RESULT_SHARE_BYTES.max(SHARED_RESULT_BYTES / participant_count as u32)
+}
 
 pub(super) struct Votes {
     /// The current attempt.
@@ -165,8 +171,7 @@ impl Votes {
 
     pub fn send_prepare(&mut self, context: &mut Context, plan: &Plan, index: usize) {
         self.set_vote(index, Vote::Awaited);
-        let share_bytes =
-            MIN_RESULT_SHARE_BYTES.max(SHARED_RESULT_BYTES / self.voters.len() as u32);
+        let share_bytes = compute_result_share(self.voters.len());
         let voter = &mut self.voters[index];
         let address = context.messenger.locate_primary(voter.share.partition, self.attempt);
         voter.server = address.server;
@@ -276,7 +281,12 @@ impl Votes {
         for voter in &self.voters {
             let address = voter.get_address(self.attempt);
             if voter.share.has_writes {
-                context.hold_message(address, GatedMessage::Commit(voter.intent_index, timestamp));
+                let decider = Some(context.messenger.turn.member.incarnation);
+                let intent = DecidedIntent { index: voter.intent_index, decider };
+                context.hold_message(address, GatedMessage::Commit(intent, timestamp));
+            } else if !context.messenger.turn.try_expose_clock() {
+                // The next writer of the rows would reveal this commit before the open cut is sealed (R30).
+                context.hold_message(address, GatedMessage::Aborted);
             } else {
                 // Locks that only read have done their work at the serialization point. The message carries
                 // the clock, so the next writer of their rows sorts after `timestamp` (R25).

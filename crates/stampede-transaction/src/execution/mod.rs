@@ -30,7 +30,7 @@ use crate::claims::{KeyRange, Mode};
 use crate::keys::compute_key_ttl_ms;
 
 /// An execution whose work exceeds this counts against the budget of its turn.
-const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
+pub(crate) const MAX_SMALL_WORK_BYTES: usize = 16 << 10;
 /// What each operation adds to the work, beside the rows that it examines.
 const WORK_BYTES_PER_OPERATION: usize = 64;
 /// Bounds the after-images of one transaction in one partition, which must fit one log entry.
@@ -482,7 +482,7 @@ pub(crate) fn decode_row(value: &[u8]) -> StoredRow<'_> {
 }
 
 #[inline]
-fn to_versioned_row(stored: StoredRow, record_version: LogIndex) -> VersionedRow {
+pub(crate) fn to_versioned_row(stored: StoredRow, record_version: LogIndex) -> VersionedRow {
     let version = stored.version.unwrap_or(record_version);
     VersionedRow { row: RowRef::from_trusted_bytes(stored.row), version }
 }

@@ -2,14 +2,15 @@
 
 mod direct;
 mod intent;
+mod reads;
 mod table;
 
 use std::time::Duration;
 
 use stampede_protocol::admin::status::InDoubtRow;
-use stampede_protocol::commit::Prepare;
+use stampede_protocol::commit::{DecidedIntent, Prepare, ReadMessage};
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{iterate_operations, validate_operations};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
@@ -18,6 +19,7 @@ use stampede_store::Key;
 
 pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
+use self::reads::ReadShares;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{
@@ -55,13 +57,14 @@ enum Preparation {
 #[derive(Default)]
 pub(crate) struct Participant {
     pub entries: EntryTable,
+    pub reads: ReadShares,
     results: Vec<u8>,
 }
 
 impl Participant {
     #[inline]
     pub fn is_idle(&self) -> bool {
-        self.entries.slots.get_item_count() == 0
+        self.entries.slots.get_item_count() == 0 && self.reads.is_idle()
     }
 
     #[inline]
@@ -119,9 +122,10 @@ impl Participant {
         &mut self,
         context: &mut Context,
         home: Address,
-        intent_index: LogIndex,
+        DecidedIntent { index: intent_index, decider }: DecidedIntent,
         timestamp: CommitTimestamp,
     ) {
+        self.reads.deciders.record_commit(decider, context.issue_timestamp());
         if let Some(slot) = self.entries.find_slot(context.service.partition, home)
             && let Stage::Installed(intent) = &self.entries.slots[slot].stage
             && intent.index == intent_index
@@ -150,6 +154,9 @@ impl Participant {
     }
 
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
+        if matches!(job.kind, JobKind::ResumeShare) {
+            return self.reads.run_job(context, job);
+        }
         if self.entries.slots.get_item(job.partition, job.slot).is_none() {
             return;
         }
@@ -195,6 +202,7 @@ impl Participant {
                 schedule(Job { partition, slot, kind: JobKind::CheckIntent });
             }
         });
+        self.reads.schedule_checks(now, schedule);
         self.entries.index.release_memory();
         crate::shrink_buffer(&mut self.results);
     }
@@ -227,6 +235,9 @@ impl Participant {
         service: &mut PartitionService,
         keeps_intents: bool,
     ) {
+        self.reads.abandon_work(locks, service, |service, home| {
+            messenger.send_message(service, home, ImmediateMessage::Read(ReadMessage::Outdated));
+        });
         for slot in self.entries.slots.list_slots(service.partition) {
             let Entry { header, stage } = &mut self.entries.slots[slot];
             match stage {

@@ -51,6 +51,7 @@ fn check_data_directory(format_name: &str) {
     let mut recovery = Recovery::open(file_system, LogOptions::new(true, 0)).unwrap();
     let (address, http_address, zone) = Default::default();
     let options = WorkerOptions {
+        cuts: Default::default(),
         settings: Settings::default(),
         info: ServerInfo { id: ServerId(1), address, http_address, zone, worker_count: 1 },
         incarnation: Incarnation(1),

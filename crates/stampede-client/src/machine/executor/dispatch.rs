@@ -292,7 +292,8 @@ impl<C> Executor<C> {
                     consistency: session.consistency,
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
-                if request.attempt_count == 1 {
+                // A read needs no intents, unless it validates the reads of an interactive transaction.
+                if request.attempt_count == 1 && (id.is_some() || session.is_interactive) {
                     if request.direct_attempt.is_none() && !execute.is_resend {
                         let Self { direct_attempts, router, now, .. } = self;
                         request.direct_attempt =

@@ -1,0 +1,326 @@
+//! The state machine by which one server closes, seals and certifies cuts (R30).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stampede_protocol::cut::{Cut, CutNotice, CutStep, MemberDigest};
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::membership::{Configuration, Member};
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+
+/// Periods are this times a power of two, and cuts are multiples of their period. So servers with similar
+/// clocks choose the same cuts without a message.
+pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
+/// An output waits for a cut for at most this part of the period.
+const HOLD_DIVISOR: u32 = 2;
+/// The periods after which a cut for which no output waits is sealed without the missing servers.
+const SEAL_PERIOD_COUNT: u32 = 2;
+/// The periods for which cuts continue after a read has met a busy row.
+const DEMAND_PERIOD_COUNT: u32 = 16;
+/// The periods for which they continue after a peer's notice of its demand.
+const PEER_DEMAND_PERIOD_COUNT: u32 = 4;
+/// A server that was late for this many cuts in a row is not awaited until it is in time again.
+const MAX_MISSED_COUNT: u32 = 3;
+/// The number of cuts that a server remembers.
+const MAX_CUT_COUNT: usize = 32;
+
+/// What the worker that advances the barrier knows.
+#[derive(Clone, Copy)]
+pub struct CutInput<'a> {
+    /// This server's process.
+    pub member: Member,
+    /// The other servers.
+    pub peers: &'a [ServerId],
+    /// The time between two cuts that this server needs.
+    pub period: Duration,
+    /// The worker's commit clock.
+    pub clock: CommitTimestamp,
+    /// The worker's monotonic time.
+    pub now: Timestamp,
+}
+
+/// What the reads of a server need to know of its cuts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CutStatus {
+    /// The newest cut that all of its members have sealed with the same members.
+    pub certified: Cut,
+    /// Until then, cuts run because some server's reads meet busy rows.
+    pub demand_end: Timestamp,
+    /// When the oldest cut after `certified` was closed, while cuts run.
+    pub uncertified_since: Option<Timestamp>,
+}
+
+/// What a server has heard of one cut.
+#[derive(Debug, Default)]
+struct CutRecord {
+    /// The processes that have closed it. The seal ends this list.
+    members: Vec<Member>,
+    skipped_servers: Vec<ServerId>,
+    seals: Vec<(Member, MemberDigest)>,
+    /// Whether this server has closed or skipped it.
+    is_answered: bool,
+    is_sealed: bool,
+    /// The longest period that one of `members` needs.
+    period: Duration,
+    /// What this server has sealed it with, unless it cannot vouch for its commits.
+    digest: Option<MemberDigest>,
+    /// When this server stops waiting for the others.
+    deadline: Timestamp,
+}
+
+impl CutRecord {
+    fn has_answer(&self, server: ServerId) -> bool {
+        self.members.iter().any(|member| member.server == server)
+            || self.skipped_servers.contains(&server)
+    }
+}
+
+/// The cuts of one server.
+#[derive(Debug)]
+pub struct CutBarrier {
+    pub(super) last_closed: CommitTimestamp,
+    /// No higher timestamp has left the server. It is the open cut, or else the lowest that may follow.
+    pub(super) exposure_limit: CommitTimestamp,
+    records: BTreeMap<CommitTimestamp, CutRecord>,
+    /// The configurations in which a successor of each of the server's primaries could be elected.
+    configurations: BTreeMap<PartitionId, Vec<Configuration>>,
+    /// Members that are known to include a quorum of each of `configurations`.
+    quorum_digest: Option<MemberDigest>,
+    /// For how many cuts in a row each peer was late.
+    missed_counts: BTreeMap<ServerId, u32>,
+    status: CutStatus,
+    /// The longest period that this server or a member of its last cut needs.
+    period: Duration,
+    own_demand_end: Timestamp,
+    /// Cuts run until then.
+    activity_end: Timestamp,
+    /// When the next cut is closed even if no clock has reached it, or [`Timestamp::NEVER`].
+    close_deadline: Timestamp,
+}
+
+impl Default for CutBarrier {
+    fn default() -> Self {
+        Self {
+            last_closed: CommitTimestamp::ZERO,
+            exposure_limit: CommitTimestamp::ZERO + MIN_CUT_PERIOD,
+            records: BTreeMap::new(),
+            configurations: BTreeMap::new(),
+            quorum_digest: None,
+            missed_counts: BTreeMap::new(),
+            status: CutStatus::default(),
+            period: MIN_CUT_PERIOD,
+            own_demand_end: Timestamp::default(),
+            activity_end: Timestamp::default(),
+            close_deadline: Timestamp::NEVER,
+        }
+    }
+}
+
+impl CutBarrier {
+    /// Returns what reads need to know.
+    pub fn get_status(&self) -> CutStatus {
+        self.status
+    }
+
+    /// Returns a value that changes whenever held outputs or waiting reads can go on.
+    pub fn get_progress(&self) -> [CommitTimestamp; 2] {
+        [self.exposure_limit, self.status.certified.timestamp]
+    }
+
+    /// Returns the members of `cut`, if this server has sealed it with them.
+    pub fn find_members(&self, cut: Cut) -> Option<&[Member]> {
+        let record = self.records.get(&cut.timestamp)?;
+        (record.digest == Some(cut.members)).then_some(&record.members)
+    }
+
+    /// Records that a read has met a busy row, so that cuts run for a while.
+    pub fn record_demand(&mut self, now: Timestamp) {
+        self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.period;
+        self.extend_demand(self.own_demand_end, now);
+    }
+
+    /// Has one more cut run, for a read that waits.
+    pub fn request_cut(&mut self, now: Timestamp) {
+        self.extend_activity(now + 2 * self.period, now);
+    }
+
+    /// Replaces the `configurations` of this server's primary of `partition`. A former primary has none.
+    pub fn set_configurations(
+        &mut self,
+        partition: PartitionId,
+        configurations: Vec<Configuration>,
+    ) {
+        self.quorum_digest = None;
+        self.configurations.insert(partition, configurations);
+    }
+
+    /// Returns whether outputs with timestamps up to `timestamp` may leave now. They then count as exposed.
+    pub fn try_expose(&mut self, timestamp: CommitTimestamp, now: Timestamp) -> bool {
+        if !self.is_open() && now >= self.activity_end {
+            self.record_exposure(timestamp);
+        }
+        timestamp <= self.exposure_limit
+    }
+
+    /// Records that timestamps up to `timestamp` may become visible, which spoils the lower unsealed cuts.
+    pub fn record_exposure(&mut self, timestamp: CommitTimestamp) {
+        if timestamp > self.exposure_limit {
+            if let Some(record) = self.get_open_record() {
+                record.is_sealed = true;
+            }
+            self.exposure_limit = round_up(timestamp, MIN_CUT_PERIOD);
+        }
+    }
+
+    /// Records that an output waits for the open cut, which limits the time until its seal.
+    pub fn record_hold(&mut self, now: Timestamp) {
+        let deadline = now + self.period / HOLD_DIVISOR;
+        if let Some(record) = self.get_open_record() {
+            record.deadline = record.deadline.min(deadline);
+        }
+    }
+
+    /// Takes the `notice` of `sender`. [`Self::advance`] must follow.
+    pub fn handle_notice(&mut self, sender: Member, notice: CutNotice, now: Timestamp) {
+        let record = self.records.entry(notice.timestamp).or_default();
+        match notice.step {
+            CutStep::Closed { period_ns, has_demand } => {
+                if !record.is_sealed && !record.members.contains(&sender) {
+                    record.members.push(sender);
+                    record.period = record.period.max(Duration::from_nanos(period_ns.into()));
+                }
+                if now < record.deadline || notice.timestamp >= self.exposure_limit {
+                    self.missed_counts.remove(&sender.server);
+                }
+                if has_demand {
+                    self.extend_demand(now + PEER_DEMAND_PERIOD_COUNT * self.period, now);
+                }
+            }
+            CutStep::Skipped => record.skipped_servers.push(sender.server),
+            CutStep::Sealed(digest) => self.record_seal(notice.timestamp, sender, digest),
+        }
+    }
+
+    /// Takes the steps that are due, and appends their `notices` for all peers.
+    pub fn advance(&mut self, input: CutInput, notices: &mut Vec<CutNotice>) {
+        while !self.is_open() || self.try_seal(input, notices) {
+            let next = self.select_next_cut(input);
+            let skipped = self.records.range_mut(..next.unwrap_or(self.exposure_limit));
+            for (&timestamp, record) in skipped.filter(|(_, record)| !record.is_answered) {
+                (record.is_answered, record.is_sealed) = (true, true);
+                notices.push(CutNotice { timestamp, step: CutStep::Skipped });
+            }
+            let Some(timestamp) = next else { break };
+            notices.push(self.close_cut(timestamp, input));
+        }
+        if input.now >= self.activity_end {
+            (self.close_deadline, self.status.uncertified_since) = (Timestamp::NEVER, None);
+        }
+        while self.records.len() > MAX_CUT_COUNT
+            && let Some(oldest) = self.records.first_entry()
+            && *oldest.key() < self.last_closed
+        {
+            oldest.remove();
+        }
+    }
+
+    pub(super) fn get_deadline(&self) -> Timestamp {
+        if self.is_open() { self.records[&self.last_closed].deadline } else { self.close_deadline }
+    }
+
+    /// Returns whether the last closed cut is not sealed yet.
+    fn is_open(&self) -> bool {
+        self.last_closed == self.exposure_limit
+    }
+
+    fn get_open_record(&mut self) -> Option<&mut CutRecord> {
+        self.is_open().then(|| self.records.get_mut(&self.last_closed))?
+    }
+
+    fn extend_demand(&mut self, end: Timestamp, now: Timestamp) {
+        self.status.demand_end = self.status.demand_end.max(end);
+        self.extend_activity(end, now);
+    }
+
+    fn extend_activity(&mut self, end: Timestamp, now: Timestamp) {
+        self.activity_end = self.activity_end.max(end);
+        if self.close_deadline == Timestamp::NEVER {
+            self.close_deadline = now + self.period;
+        }
+    }
+
+    /// Returns the newest cut that a peer has closed and this server can still join, or else its own.
+    fn select_next_cut(&self, input: CutInput) -> Option<CommitTimestamp> {
+        let mut announced = self.records.range(self.exposure_limit..);
+        if let Some((&timestamp, _)) = announced.rfind(|(_, record)| !record.members.is_empty()) {
+            return Some(timestamp);
+        }
+        let is_due = input.clock > self.exposure_limit || input.now >= self.close_deadline;
+        let passed = CommitTimestamp(input.clock.0 - input.clock.0 % self.period.as_nanos() as u64);
+        (is_due && input.now < self.activity_end).then(|| passed.max(self.exposure_limit))
+    }
+
+    fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
+        let CutInput { member, period, now, .. } = input;
+        (self.last_closed, self.exposure_limit) = (timestamp, timestamp);
+        self.period = self.period.max(period);
+        // A clock that is ahead of the wall clock stands still. Cuts advance it, but slower than time does.
+        self.close_deadline = now + self.period + self.period / 8;
+        self.status.uncertified_since.get_or_insert(now);
+        let record = self.records.entry(timestamp).or_default();
+        (record.is_answered, record.deadline) = (true, now + SEAL_PERIOD_COUNT * self.period);
+        record.period = record.period.max(period);
+        record.members.push(member);
+        let (period_ns, has_demand) = (period.as_nanos() as u32, now < self.own_demand_end);
+        CutNotice { timestamp, step: CutStep::Closed { period_ns, has_demand } }
+    }
+
+    /// Seals the open cut, unless a peer is still awaited. Returns whether it did.
+    fn try_seal(&mut self, input: CutInput, notices: &mut Vec<CutNotice>) -> bool {
+        let timestamp = self.last_closed;
+        let record = self.records.get_mut(&timestamp).expect("the open cut has a record");
+        let missing = input.peers.iter().filter(|&&server| !record.has_answer(server));
+        let is_awaited =
+            |server| self.missed_counts.get(server).is_none_or(|&count| count < MAX_MISSED_COUNT);
+        if input.now < record.deadline && missing.clone().any(is_awaited) {
+            return false;
+        }
+        for &server in missing {
+            let count = self.missed_counts.entry(server).or_default();
+            *count = count.saturating_add(1);
+        }
+        (record.is_sealed, self.period) = (true, record.period);
+        self.exposure_limit = round_up(CommitTimestamp(timestamp.0 + 1), self.period);
+        let incarnations = record.members.iter().map(|member| member.incarnation.0);
+        let digest = MemberDigest(incarnations.fold(0, u64::wrapping_add));
+        // A successor could expose this server's commits early. Then a member has noticed its election.
+        let has_quorum = |configuration: &Configuration| {
+            configuration.has_quorum(|member| record.members.contains(&member))
+        };
+        if self.quorum_digest == Some(digest)
+            || self.configurations.values().flatten().all(has_quorum)
+        {
+            (record.digest, self.quorum_digest) = (Some(digest), Some(digest));
+            notices.push(CutNotice { timestamp, step: CutStep::Sealed(digest) });
+            self.record_seal(timestamp, input.member, digest);
+        }
+        true
+    }
+
+    fn record_seal(&mut self, timestamp: CommitTimestamp, sender: Member, digest: MemberDigest) {
+        let record = self.records.entry(timestamp).or_default();
+        record.seals.push((sender, digest));
+        if record.digest == Some(digest)
+            && timestamp > self.status.certified.timestamp
+            && record.seals.len() >= record.members.len()
+            && record.members.iter().all(|&member| record.seals.contains(&(member, digest)))
+        {
+            self.status.certified = Cut { timestamp, members: digest };
+            self.status.uncertified_since = None;
+        }
+    }
+}
+
+fn round_up(timestamp: CommitTimestamp, period: Duration) -> CommitTimestamp {
+    CommitTimestamp(timestamp.0.next_multiple_of(period.as_nanos() as u64))
+}

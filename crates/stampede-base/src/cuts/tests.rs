@@ -1,0 +1,172 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use stampede_protocol::cut::{CutNotice, CutStep};
+use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
+use stampede_protocol::membership::{Configuration, Member};
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+
+use super::{CutBarrier, CutInput, MIN_CUT_PERIOD};
+
+const SERVER_COUNT: usize = 3;
+const FIRST_CUT: CommitTimestamp = CommitTimestamp(MIN_CUT_PERIOD.as_nanos() as u64);
+const AFTER_FIRST_CUT: CommitTimestamp = CommitTimestamp(FIRST_CUT.0 + 1);
+
+fn to_member(index: usize) -> Member {
+    Member { server: ServerId(index as u32), incarnation: Incarnation(1 << index) }
+}
+
+/// Servers whose notices a test delivers.
+#[derive(Default)]
+struct Cluster {
+    barriers: [CutBarrier; SERVER_COUNT],
+    clocks: [CommitTimestamp; SERVER_COUNT],
+    now: Timestamp,
+    /// The sender, the receiver and the content of each notice in flight.
+    notices: Vec<(usize, usize, CutNotice)>,
+    /// The highest timestamp that each server has exposed.
+    exposed: [CommitTimestamp; SERVER_COUNT],
+    /// `exposed` at the instant at which a server closed a cut.
+    exposed_at_close: BTreeMap<(CommitTimestamp, ServerId), [CommitTimestamp; SERVER_COUNT]>,
+}
+
+impl Cluster {
+    /// Creates a cluster whose server 0 has closed the first cut.
+    fn with_open_cut() -> Self {
+        let mut cluster = Self { clocks: [AFTER_FIRST_CUT; _], ..Self::default() };
+        cluster.barriers[0].record_demand(cluster.now);
+        cluster.advance_server(0);
+        cluster
+    }
+
+    fn advance_server(&mut self, index: usize) {
+        let others = (0..SERVER_COUNT).filter(|&other| other != index);
+        let peers = &Vec::from_iter(others.clone().map(|other| to_member(other).server));
+        let (member, clock, mut notices) = (to_member(index), self.clocks[index], Vec::new());
+        let input = CutInput { member, peers, period: MIN_CUT_PERIOD, clock, now: self.now };
+        self.barriers[index].advance(input, &mut notices);
+        for notice in notices {
+            if matches!(notice.step, CutStep::Closed { .. }) {
+                self.exposed_at_close.insert((notice.timestamp, member.server), self.exposed);
+            }
+            self.notices.extend(others.clone().map(|other| (index, other, notice)));
+        }
+    }
+
+    fn deliver_notice(&mut self, position: usize) {
+        let (sender, receiver, notice) = self.notices.remove(position);
+        self.barriers[receiver].handle_notice(to_member(sender), notice, self.now);
+        self.advance_server(receiver);
+    }
+
+    /// Delivers the notices among the first `server_count` servers until none is left, and loses the others.
+    fn deliver_among(&mut self, server_count: usize) {
+        while let Some(&(sender, receiver, _)) = self.notices.first() {
+            if sender.max(receiver) < server_count {
+                self.deliver_notice(0);
+            } else {
+                self.notices.remove(0);
+            }
+        }
+    }
+
+    fn list_certified(&self) -> [CommitTimestamp; SERVER_COUNT] {
+        self.barriers.each_ref().map(|barrier| barrier.get_status().certified.timestamp)
+    }
+}
+
+#[test]
+fn outputs_above_a_cut_wait_until_every_server_has_closed_it() {
+    let mut cluster = Cluster::with_open_cut();
+    assert!(cluster.barriers[0].try_expose(FIRST_CUT, cluster.now));
+    assert!(!cluster.barriers[0].try_expose(AFTER_FIRST_CUT, cluster.now));
+    cluster.deliver_among(SERVER_COUNT);
+    assert!(cluster.barriers[0].try_expose(AFTER_FIRST_CUT, cluster.now));
+    assert_eq!(cluster.list_certified(), [FIRST_CUT; SERVER_COUNT]);
+}
+
+#[test]
+fn server_that_has_exposed_a_later_commit_is_no_member_and_delays_nobody() {
+    let mut cluster = Cluster::with_open_cut();
+    assert!(cluster.barriers[2].try_expose(AFTER_FIRST_CUT, cluster.now));
+    cluster.deliver_among(SERVER_COUNT);
+    assert_eq!(cluster.list_certified(), [FIRST_CUT, FIRST_CUT, CommitTimestamp::ZERO]);
+    let cut = cluster.barriers[0].get_status().certified;
+    assert_eq!(cluster.barriers[0].find_members(cut), Some(&[0, 1].map(to_member)[..]));
+    assert_eq!(cluster.barriers[2].find_members(cut), None);
+}
+
+#[test]
+fn silent_server_delays_outputs_by_half_a_period_and_only_for_three_cuts() {
+    let mut cluster = Cluster::with_open_cut();
+    let hold_times = [(); 5].map(|()| {
+        cluster.deliver_among(2);
+        let start = cluster.now;
+        while !cluster.barriers[0].try_expose(cluster.clocks[0], cluster.now) {
+            cluster.barriers[..2].iter_mut().for_each(|barrier| barrier.record_hold(start));
+            cluster.now = cluster.barriers[0].get_deadline();
+            (0..2).for_each(|index| cluster.advance_server(index));
+        }
+        cluster.deliver_among(2);
+        assert_eq!(cluster.list_certified()[0].0 + 1, cluster.clocks[0].0);
+        cluster.clocks[0] = cluster.clocks[0] + MIN_CUT_PERIOD;
+        cluster.advance_server(0);
+        (cluster.now - start).as_millis()
+    });
+    assert_eq!(hold_times, [2, 2, 2, 0, 0]);
+}
+
+#[test]
+fn cut_is_not_certified_without_a_quorum_of_each_primary() {
+    let mut cluster = Cluster::with_open_cut();
+    let configuration = Configuration::new([1, 2, 3].map(to_member));
+    cluster.barriers[1].set_configurations(PartitionId(0), vec![configuration]);
+    cluster.barriers[2].record_exposure(AFTER_FIRST_CUT);
+    cluster.deliver_among(SERVER_COUNT);
+    assert_eq!(cluster.list_certified(), [CommitTimestamp::ZERO; SERVER_COUNT]);
+}
+
+#[test]
+fn no_member_exposes_a_later_commit_before_all_have_closed_a_certified_cut() {
+    let mut certified_count = 0;
+    for seed in 0..100 {
+        let (mut rng, mut cluster) = (SmallRng::seed_from_u64(seed), Cluster::default());
+        for _ in 0..3000 {
+            let (index, previous) = (rng.random_range(0..SERVER_COUNT), cluster.list_certified());
+            let (barrier, clock) = (&mut cluster.barriers[index], cluster.clocks[index]);
+            match rng.random_range(0..100) {
+                0 => barrier.record_demand(cluster.now),
+                1 => {
+                    barrier.record_exposure(clock);
+                    cluster.exposed[index] = clock;
+                }
+                2..8 => {
+                    cluster.clocks[index] = clock + Duration::from_micros(rng.random_range(0..5000))
+                }
+                8..16 => {
+                    cluster.now = cluster.now + Duration::from_micros(rng.random_range(0..2000))
+                }
+                16..30 if barrier.try_expose(clock, cluster.now) => cluster.exposed[index] = clock,
+                16..30 => barrier.record_hold(cluster.now),
+                45.. if !cluster.notices.is_empty() => {
+                    cluster.deliver_notice(rng.random_range(0..cluster.notices.len()))
+                }
+                _ => cluster.advance_server(index),
+            }
+            certified_count += usize::from(cluster.list_certified() != previous);
+            for barrier in &cluster.barriers {
+                let cut = barrier.get_status().certified;
+                let members = barrier.find_members(cut).unwrap_or_default();
+                for closer in members {
+                    let exposed = cluster.exposed_at_close[&(cut.timestamp, closer.server)];
+                    let is_hidden =
+                        |member: &Member| exposed[member.server.0 as usize] <= cut.timestamp;
+                    assert!(members.iter().all(is_hidden), "seed={seed}: {cut:?}, {exposed:?}");
+                }
+            }
+        }
+    }
+    assert!(certified_count > 1000, "only {certified_count} cuts were certified");
+}

@@ -1,0 +1,102 @@
+//! Drives the server's cuts (R30) from one worker: their timers, their notices and their pace.
+
+use std::time::Duration;
+
+use stampede_base::{CutInput, MIN_CUT_PERIOD};
+use stampede_protocol::cut::CutNotice;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::membership::Member;
+use stampede_protocol::peer::PeerMessage;
+use stampede_protocol::time::Timestamp;
+
+use super::LocalEvent;
+use crate::{Destination, Environment};
+
+/// The period in round trips. An output waits for half a period at most, and usually needs less than one hop.
+const ROUND_TRIPS_PER_PERIOD: u32 = 3;
+/// What the notices to and from one peer add to the period of a server with one worker.
+const PERIOD_PER_PEER: Duration = Duration::from_micros(250);
+const MAX_PERIOD_FACTOR: u32 = 8;
+
+/// One worker's share in the cuts of its server. Whichever worker first sees that a step is due takes it.
+#[derive(Default)]
+pub(super) struct CutDriver {
+    status_version: u64,
+    /// Whether this turn has sealed or certified a cut, which other workers may wait for.
+    has_progress: bool,
+    peers: Vec<ServerId>,
+    notices: Vec<CutNotice>,
+}
+
+impl CutDriver {
+    /// Takes the steps that are due, and updates the worker's copy of the status.
+    #[inline]
+    pub fn advance_if_due(&mut self, environment: &mut Environment) {
+        let turn = &environment.turn;
+        let deadline = turn.cuts.get_deadline();
+        // A deadline that passed during this turn waits for the next, which first reads what has arrived.
+        if deadline <= turn.start_time
+            || deadline != Timestamp::NEVER
+                && !turn.cuts.is_exposable(turn.commit_clock.get_latest())
+        {
+            self.advance_barrier(None, environment);
+        }
+        let turn = &mut environment.turn;
+        let version = turn.cuts.get_status_version();
+        if std::mem::replace(&mut self.status_version, version) != version {
+            turn.cut_status = turn.cuts.update(|barrier| barrier.get_status());
+        }
+    }
+
+    /// Wakes the other workers if necessary. Returns when the next step is due.
+    #[inline]
+    pub fn finish_turn(&mut self, environment: &mut Environment) -> Timestamp {
+        if std::mem::take(&mut self.has_progress) {
+            environment.events.broadcast_event(|| LocalEvent::CutProgress);
+        }
+        environment.turn.cuts.get_deadline()
+    }
+
+    /// Handles a peer's `notice`, if any, and sends the notices of the steps that are due.
+    #[inline(never)]
+    pub fn advance_barrier(
+        &mut self,
+        notice: Option<(Member, CutNotice)>,
+        environment: &mut Environment,
+    ) {
+        let Environment { turn, view, peers, outbox, .. } = environment;
+        self.peers.clear();
+        let servers = view.routing.servers.keys();
+        self.peers
+            .extend(servers.filter(|&&id| id != turn.member.server && !peers.is_suspected(id)));
+        let round_trips = peers.iterate_responsive(turn.now).map(|id| peers.get_min_round_trip(id));
+        let round_trip = round_trips.max().unwrap_or_default() + turn.pressure.network_delay;
+        let min_period = (ROUND_TRIPS_PER_PERIOD * round_trip)
+            .max(PERIOD_PER_PEER * self.peers.len() as u32 / view.info.worker_count.into());
+        let factor = min_period.as_nanos().div_ceil(MIN_CUT_PERIOD.as_nanos()) as u32;
+        let input = CutInput {
+            member: turn.member,
+            peers: &self.peers,
+            period: MIN_CUT_PERIOD * factor.min(MAX_PERIOD_FACTOR).next_power_of_two(),
+            clock: turn.commit_clock.get_latest(),
+            now: turn.start_time,
+        };
+        self.has_progress |= turn.cuts.update(|barrier| {
+            let progress = barrier.get_progress();
+            if let Some((sender, notice)) = notice {
+                barrier.handle_notice(sender, notice, input.now);
+            }
+            barrier.advance(input, &mut self.notices);
+            barrier.get_progress() != progress
+        });
+        for notice in self.notices.drain(..) {
+            for &server in &self.peers {
+                outbox.send(
+                    Destination::Server(server),
+                    PartitionId::NONE,
+                    &PeerMessage::Cut(notice),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! Read-only transactions that take no locks (R27 to R30).
+
+mod closed_timestamps;
+mod hot_rows;
+mod real_time;
+
+use stampede_client::Commit;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::{Consistency, Transaction};
+use stampede_sim::{Simulation, Ticket};
+
+use crate::support::*;
+
+const HOUR_US: i64 = 3_600_000_000;
+
+/// Returns a read of the account of each of `partitions`. The first is its home.
+fn create_read(simulation: &Simulation, partitions: &[PartitionId]) -> Transaction {
+    let mut read = Transaction::new();
+    partitions.iter().for_each(|&partition| read.get((TABLE, &simulation.find_key(partition))));
+    read
+}
+
+fn start_read(
+    simulation: &mut Simulation,
+    client_index: usize,
+    read: &Transaction,
+    consistency: Consistency,
+) -> Ticket {
+    let mut read = read.clone();
+    read.set_consistency(consistency);
+    simulation.start_transaction(client_index, &read)
+}
+
+fn decode_balances(read: &Transaction, commit: &Commit) -> Vec<i64> {
+    let results = commit.decode_results(read).unwrap();
+    let rows = results.iter().map(|result| result.get_row());
+    rows.map(|row| row.map_or(0, |row| row.get_integer(FIELD).unwrap())).collect()
+}

@@ -1,0 +1,169 @@
+//! Reads of rows that always have unequal pending additions hold no checkout back (R27, R29, R30).
+
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use stampede_protocol::id::ServerId;
+use stampede_protocol::{Consistency, Row, Scan, Transaction};
+use stampede_sim::{Options, Simulation};
+
+use super::{create_read, decode_balances, start_read};
+use crate::support::*;
+
+/// The 99th percentiles of the latencies of one run.
+#[derive(Debug)]
+struct Latencies {
+    transfer: Duration,
+    read: Duration,
+}
+
+fn create_accounts(options: Options) -> Simulation {
+    let mut simulation = create_cluster(options);
+    let mut load = Transaction::new();
+    for partition in simulation.list_partitions() {
+        load.update((TABLE, &simulation.find_key(partition))).set(FIELD, 0);
+    }
+    (0..3).for_each(|client_index| drop(simulation.execute(client_index, &load).unwrap()));
+    simulation.run_for(to_millis(500));
+    simulation
+}
+
+/// Runs transfers of random amounts, and reads of all accounts at `consistency`, whose sum must be 0.
+fn run_transfers(simulation: &mut Simulation, consistency: Option<Consistency>) -> Latencies {
+    let mut rng = StdRng::seed_from_u64(simulation.get_options().seed);
+    let partitions = simulation.list_partitions();
+    let (read, mut calls) = (create_read(simulation, &partitions), [Vec::new(), Vec::new()]);
+    for index in 0..2000 {
+        let (mut transfer, amount) = (Transaction::new(), rng.random_range(1..1000));
+        for (&partition, delta) in partitions.choose_multiple(&mut rng, 2).zip([amount, -amount]) {
+            transfer.update((TABLE, &simulation.find_key(partition))).add(FIELD, delta);
+        }
+        calls[0]
+            .push((simulation.get_time(), simulation.start_transaction(1 + index % 2, &transfer)));
+        if let Some(consistency) = consistency.filter(|_| index % 4 == 0) {
+            calls[1].push((simulation.get_time(), start_read(simulation, 0, &read, consistency)));
+        }
+        simulation.run_for(Duration::from_micros(rng.random_range(0..400)));
+    }
+    let [transfer, read] = calls.map(|calls| {
+        let mut latencies = Vec::from_iter(calls.into_iter().map(|(start, ticket)| {
+            let commit = simulation.wait_for_transaction(ticket).unwrap();
+            if commit.transaction_id.is_none() {
+                assert_eq!(decode_balances(&read, &commit).iter().sum::<i64>(), 0);
+            }
+            simulation.get_reply_time(ticket) - start
+        }));
+        latencies.sort();
+        latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default()
+    });
+    Latencies { transfer, read }
+}
+
+#[track_caller]
+fn assert_transfers_are_unaffected(options: Options, consistency: Consistency) {
+    let mut simulation = create_accounts(options);
+    let alone = run_transfers(&mut simulation, None);
+    let mixed = run_transfers(&mut simulation, Some(consistency));
+    assert!(mixed.transfer < alone.transfer + to_millis(1), "{alone:?} became {mixed:?}");
+    assert!(mixed.read < to_millis(25), "{mixed:?}");
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+    simulation.audit();
+}
+
+fn create_skewed_options(seed: u64) -> Options {
+    Options { max_wall_clock_skew: Duration::from_secs(1), ..Options::new(seed, 5) }
+}
+
+#[test]
+fn strict_reads_delay_no_transfer() {
+    assert_transfers_are_unaffected(Options::new(1, 5), Consistency::Strict);
+}
+
+#[test]
+fn strict_reads_delay_no_transfer_under_clock_skew() {
+    assert_transfers_are_unaffected(create_skewed_options(2), Consistency::Strict);
+}
+
+#[test]
+fn snapshot_reads_delay_no_transfer_under_clock_skew() {
+    assert_transfers_are_unaffected(create_skewed_options(3), Consistency::Snapshot);
+}
+
+#[test]
+fn cuts_continue_without_a_dead_server() {
+    let mut simulation = create_accounts(Options::new(4, 3));
+    simulation.cut_power(ServerId(2));
+    assert_commits_continue(&mut simulation, 0);
+    run_transfers(&mut simulation, None);
+    let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
+    assert!(latencies.transfer < to_millis(10) && latencies.read < to_millis(25), "{latencies:?}");
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+}
+
+#[test]
+fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
+    for delay in [None, Some(to_millis(1)), Some(to_millis(5)), Some(to_millis(50))] {
+        let mut simulation = create_accounts(Options::new(7, 4));
+        let (servers, bystander) = ([1, 2, 3].map(ServerId), ServerId(4));
+        for partition in simulation.list_partitions() {
+            let mut members = servers;
+            members.rotate_left(usize::from(partition.0) % 3);
+            simulation.move_copies(partition, &members);
+        }
+        run_transfers(&mut simulation, None);
+        let healthy = run_transfers(&mut simulation, Some(Consistency::Strict));
+        match delay {
+            None => simulation.pause_server(bystander),
+            Some(delay) => {
+                servers.into_iter().for_each(|id| simulation.delay_link(bystander, id, delay))
+            }
+        }
+        let disturbed = run_transfers(&mut simulation, Some(Consistency::Strict));
+        let context = format!("delay={delay:?}: {healthy:?} became {disturbed:?}");
+        assert!(disturbed.transfer < healthy.transfer + Duration::from_micros(2500), "{context}");
+        assert!(disturbed.read < to_millis(25), "{context}");
+        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{context}");
+    }
+}
+
+#[test]
+fn cuts_of_64_servers_with_a_round_trip_of_4_ms_delay_transfers_by_less_than_a_round_trip() {
+    let mut options = Options { worker_counts: vec![1; 64], ..Options::new(8, 64) };
+    (options.network.latency, options.network.jitter) = (to_millis(1), to_millis(2));
+    let mut simulation = create_accounts(options);
+    let alone = run_transfers(&mut simulation, None);
+    let mixed = run_transfers(&mut simulation, Some(Consistency::Strict));
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+    assert!(mixed.transfer < alone.transfer + to_millis(4), "{alone:?} became {mixed:?}");
+}
+
+#[test]
+fn scans_find_a_moving_row_exactly_once() {
+    for (seed, consistency) in [(5, Consistency::Strict), (6, Consistency::Snapshot)] {
+        let mut simulation = create_accounts(create_skewed_options(seed));
+        let keys = [HOME, PARTICIPANT].map(|partition| simulation.find_key(partition));
+        let mut scans = Transaction::new();
+        for (key, reverse) in keys.iter().zip([false, true]) {
+            scans.scan("parcels", key, &Scan { reverse, ..Scan::default() });
+        }
+        let mut tickets = Vec::new();
+        for step in 1..200_usize {
+            let mut movement = Transaction::new();
+            movement.delete(("parcels", &keys[(step - 1) % 2], &(step - 1).to_string()));
+            movement.insert(("parcels", &keys[step % 2], &step.to_string()), &Row::new());
+            simulation.execute(1, &movement).unwrap();
+            tickets.push((step, start_read(&mut simulation, 0, &scans, consistency)));
+        }
+        for (step, ticket) in tickets {
+            let results =
+                simulation.wait_for_transaction(ticket).unwrap().decode_results(&scans).unwrap();
+            let rows = results.iter().flat_map(|result| &result.get_page().unwrap().rows);
+            let steps: Vec<usize> =
+                rows.map(|row| str::from_utf8(&row.sort_key).unwrap().parse().unwrap()).collect();
+            assert!(matches!(steps[..], [found] if found >= step), "step {step}: {steps:?}");
+        }
+        assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+    }
+}

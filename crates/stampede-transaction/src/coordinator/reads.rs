@@ -1,0 +1,447 @@
+//! The home's side of read-only transactions that take no locks (R29, R30).
+//!
+//! | Read | Passes over its partitions |
+//! |---|---|
+//! | Strict, while no row is known to be busy | A probe, and then a read of the unchanged rows |
+//! | Strict, otherwise | One read at the next certified cut |
+//! | Snapshot | A probe, and then a read at the highest clock |
+//!
+//! A pass that fails is repeated until the retry interval ends. The read then takes locks, which guarantee
+//! progress and report every kind of outage.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use stampede_base::{Trace, Turn};
+use stampede_protocol::Consistency;
+use stampede_protocol::admin::latency::{Stage, TransactionKind};
+use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
+use stampede_protocol::error::Error;
+use stampede_protocol::id::{Epoch, PartitionId};
+use stampede_protocol::idempotency::is_key_group;
+use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionResponse};
+
+use super::conclusion::{pace_callers, start_trace};
+use super::plan::{Plan, Runs, Share, SpareBuffers};
+use super::votes::compute_result_share;
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::execution::MAX_SMALL_WORK_BYTES;
+use crate::job::{Job, JobKind};
+use crate::marks::Mark;
+use crate::messenger::{Address, ImmediateMessage, ImmediateResponse};
+use crate::slots::{Slot, Slots};
+use crate::{Departure, Messenger, PartitionService};
+
+/// The low bits of the number of a read's attempt are its slot.
+const SLOT_BITS: u32 = 20;
+/// Each cut takes two notices between each pair of servers, so a larger cluster runs none.
+const MAX_CUT_SERVER_COUNT: usize = 128;
+/// How often a worker renews the demand for cuts.
+const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
+
+/// Returns whether `execute`, whose operations are valid, can run without locks.
+///
+/// A check of versions needs the current ones, and idempotency keys have no history. Only the window of
+/// `Prepare`s bounds the work of large requests.
+pub(super) fn can_read_without_locks(execute: &Execute) -> bool {
+    execute.id.is_none()
+        && execute.reservation.is_none()
+        && execute.attempt.is_none()
+        && execute.operations.len() <= DirectPrepare::MAX_OPERATION_BYTES
+        && iterate_operations(execute.operations).all(|operation| {
+            operation.kind != OperationKind::CheckRange
+                && !is_key_group(operation.group)
+                && (operation.kind == OperationKind::Scan
+                    || !operation
+                        .iterate_conditions()
+                        .any(|test| matches!(test, Condition::Version(_))))
+        })
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    Probing,
+    /// Waits for a certified cut above this timestamp.
+    AwaitingCut(CommitTimestamp),
+    Reading,
+}
+
+/// One partition of a read.
+struct Part {
+    share: Share,
+    is_awaited: bool,
+    /// The epoch and the clock of the primary that has answered the probe.
+    probe: (Epoch, CommitTimestamp),
+    /// Within [`Read::results`].
+    result_range: std::ops::Range<usize>,
+}
+
+struct Read {
+    caller: Caller,
+    /// The request without its operations, which are in `plan`.
+    request: Execute<'static>,
+    plan: Plan,
+    /// Sorted by partition. The home sends itself messages too, so that R2 holds the results of each part.
+    parts: SmallVec<[Part; 4]>,
+    awaited_count: usize,
+    results: Vec<u8>,
+    pass: Pass,
+    /// The timestamp that the current pass reads at.
+    timestamp: CommitTimestamp,
+    /// Identifies the current pass.
+    attempt: AttemptId,
+    start_time: Timestamp,
+    /// From then on, the read takes locks.
+    lock_time: Timestamp,
+    /// Whether the read has no other way past busy rows, and so keeps the cuts running.
+    needs_cuts: bool,
+    trace: Trace,
+}
+
+/// A read that has to take locks.
+pub(super) struct LockingRead {
+    pub caller: Caller,
+    request: Execute<'static>,
+    plan: Plan,
+}
+
+impl LockingRead {
+    pub fn get_request(&self) -> Execute<'_> {
+        Execute { operations: self.plan.get_request(), ..self.request }
+    }
+}
+
+/// The reads of all homes of one worker.
+#[derive(Default)]
+pub(super) struct Reads {
+    slots: Slots<Read>,
+    /// The reads that wait for a cut above each timestamp, which ascend.
+    cut_waiters: VecDeque<(CommitTimestamp, Job)>,
+    /// The newest certified cut at the start of the turn.
+    certified: CommitTimestamp,
+    next_demand_time: Timestamp,
+    next_request_time: Timestamp,
+    spare_buffers: SpareBuffers,
+}
+
+impl Reads {
+    #[inline]
+    pub fn get_read_count(&self) -> usize {
+        self.slots.get_item_count()
+    }
+
+    #[inline]
+    pub fn has_jobs(&self) -> bool {
+        self.cut_waiters.front().is_some_and(|&(floor, _)| floor < self.certified)
+    }
+
+    pub fn poll_job(&mut self) -> Option<Job> {
+        self.cut_waiters.pop_front_if(|&mut (floor, _)| floor < self.certified).map(|(_, job)| job)
+    }
+
+    /// Lets the reads use the newest certified cut, and asks for another if any needs it.
+    #[inline]
+    pub fn follow_cuts(&mut self, turn: &Turn) {
+        self.certified = turn.cut_status.certified.timestamp;
+        if self.cut_waiters.back().is_some_and(|&(floor, _)| floor >= self.certified) {
+            self.request_cut(turn);
+        }
+    }
+
+    /// Starts `execute`, whose operations have `runs`. Returns false if it has to take locks.
+    pub fn start_read(
+        &mut self,
+        context: &mut Context,
+        caller: Caller,
+        execute: &Execute,
+        runs: &mut Runs,
+        needs_cuts: bool,
+    ) -> bool {
+        let (slot, status) = (self.slots.get_next_slot(), context.messenger.turn.cut_status);
+        let uses_cut =
+            execute.consistency == Consistency::Strict && context.now < status.demand_end;
+        if slot.0 >> SLOT_BITS > 0 || uses_cut && !can_await_cut(context) {
+            return false;
+        }
+        let mut parts = SmallVec::new();
+        let operations = self.spare_buffers.copy_operations(execute.operations);
+        let plan = Plan::new(
+            operations,
+            runs,
+            PartitionId::NONE,
+            context.get_partition_count(),
+            |share| {
+                parts.push(Part {
+                    share,
+                    is_awaited: false,
+                    probe: Default::default(),
+                    result_range: 0..0,
+                });
+            },
+        );
+        let timeout = Duration::from_millis(execute.timeout_ms.into());
+        let mut trace = start_trace(context, execute.operations);
+        trace.enter_stage(Stage::Votes, context.now);
+        let read = Read {
+            caller,
+            request: execute.replace_operations(&[]),
+            plan,
+            parts,
+            awaited_count: 0,
+            results: Vec::new(),
+            pass: Pass::Probing,
+            timestamp: CommitTimestamp::ZERO,
+            attempt: AttemptId { issuer: 0, number: 0 },
+            start_time: context.now,
+            lock_time: context.now
+                + context.policies.timeouts.get_retry_interval().min(timeout / 2),
+            needs_cuts,
+            trace,
+        };
+        context.service.load.add_request(execute.operations.len());
+        self.slots.insert_item(context.service.partition, read);
+        if uses_cut {
+            self.await_cut(context, slot);
+        } else {
+            self.start_pass(context, slot, Pass::Probing, |_| ReadStep::Probe);
+        }
+        true
+    }
+
+    /// Handles the `answer` of `sender`, whose clock was `clock`.
+    pub fn handle_answer(
+        &mut self,
+        context: &mut Context,
+        sender: Address,
+        clock: CommitTimestamp,
+        answer: &ReadMessage,
+    ) -> Option<LockingRead> {
+        let slot = Slot((sender.attempt.number % (1 << SLOT_BITS)) as u32);
+        self.slots.get_item(context.service.partition, slot)?;
+        let read = Some(&mut self.slots[slot]).filter(|read| read.attempt == sender.attempt)?;
+        let index = read.parts.binary_search_by_key(&sender.partition, |part| part.share.partition);
+        let part = &mut read.parts[index.ok()?];
+        std::mem::take(&mut part.is_awaited).then_some(())?;
+        read.awaited_count -= 1;
+        let (is_complete, is_strict) =
+            (read.awaited_count == 0, read.request.consistency == Consistency::Strict);
+        match *answer {
+            ReadMessage::Probed { epoch, is_quiet } if is_quiet || !is_strict => {
+                part.probe = (epoch, clock);
+                // Each answer has raised the clock.
+                let highest = context.messenger.turn.commit_clock.get_latest();
+                let select_step = |&Part { probe: (epoch, clock), .. }: &Part| match is_strict {
+                    true => ReadStep::ReadUnchanged(epoch, clock),
+                    false => ReadStep::ReadSnapshot(epoch, highest),
+                };
+                if is_complete {
+                    read.timestamp = highest;
+                    self.start_pass(context, slot, Pass::Reading, select_step);
+                }
+            }
+            ReadMessage::Results { was_busy, results } => {
+                part.result_range = read.results.len()..read.results.len() + results.len();
+                if read.parts.len() > 1 {
+                    read.results.extend_from_slice(results);
+                }
+                if was_busy && is_strict && read.needs_cuts {
+                    self.record_demand(context.messenger.turn);
+                }
+                if is_complete {
+                    let merged = self.slots[slot].merge_results();
+                    let results = merged.as_deref().unwrap_or(results);
+                    self.finish_read(context, slot, Ok(results));
+                }
+            }
+            ReadMessage::Failed(ref error) => {
+                let error = read.plan.translate_error(sender.partition, error.clone());
+                self.finish_read(context, slot, Err(error));
+            }
+            ReadMessage::Probed { .. } | ReadMessage::Outdated => {
+                return self.repeat_read(context, slot);
+            }
+            ReadMessage::NeedsLocks => return Some(self.resort_to_locks(context, slot)),
+            ReadMessage::Request { .. } => {}
+        }
+        None
+    }
+
+    /// Reads at the certified cut if the read in `job.slot` waits for it, or enforces its timeout.
+    pub fn run_job(&mut self, context: &mut Context, job: Job) -> Option<LockingRead> {
+        let read = self.slots.get_item(job.partition, job.slot)?;
+        let cut = context.messenger.turn.cut_status.certified;
+        if read.lock_time <= context.now {
+            return Some(self.resort_to_locks(context, job.slot));
+        }
+        if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
+            context.statistics.counters.cut_read_count += 1;
+            self.slots[job.slot].timestamp = cut.timestamp;
+            self.start_pass(context, job.slot, Pass::Reading, |_| ReadStep::ReadCut(cut));
+        }
+        None
+    }
+
+    /// Passes a job for each overdue read to `schedule`.
+    pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
+        self.slots.visit_items(|partition, slot, read| {
+            if read.lock_time <= now {
+                schedule(Job { partition, slot, kind: JobKind::ResumeRead });
+            }
+        });
+        self.cut_waiters.retain(|(_, job)| self.slots.get_item(job.partition, job.slot).is_some());
+    }
+
+    /// Redirects the clients of the partition's reads.
+    pub fn abandon_work(
+        &mut self,
+        messenger: &mut Messenger,
+        service: &mut PartitionService,
+        departure: &Departure,
+    ) {
+        for slot in self.slots.list_slots(service.partition) {
+            let response = ImmediateResponse::Redirect(departure.route.clone());
+            messenger.send_response(
+                service.partition,
+                self.remove_read(service, slot).caller,
+                response,
+            );
+        }
+    }
+
+    fn start_pass(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        pass: Pass,
+        select_step: impl Fn(&Part) -> ReadStep,
+    ) {
+        let read = &mut self.slots[slot];
+        read.enter_pass(context, slot, pass);
+        read.awaited_count = read.parts.len();
+        read.results.clear();
+        let max_result_bytes =
+            compute_result_share(read.parts.len()).min(MAX_SMALL_WORK_BYTES as u32);
+        for part in &mut read.parts {
+            part.is_awaited = true;
+            let (step, operations) = (select_step(part), read.plan.get_operations(&part.share));
+            let address = context.messenger.locate_primary(part.share.partition, read.attempt);
+            let request = ReadMessage::Request { step, max_result_bytes, operations };
+            context.send_message(address, ImmediateMessage::Read(request));
+        }
+    }
+
+    /// Has the read wait for a cut that this server has not closed yet. Nothing above that cut was exposed
+    /// before the read arrived.
+    fn await_cut(&mut self, context: &mut Context, slot: Slot) {
+        let floor = context.messenger.turn.cuts.get_last_closed();
+        self.slots[slot].enter_pass(context, slot, Pass::AwaitingCut(floor));
+        let job = Job { partition: context.service.partition, slot, kind: JobKind::ResumeRead };
+        self.cut_waiters.push_back((floor, job));
+        self.request_cut(context.messenger.turn);
+    }
+
+    fn repeat_read(&mut self, context: &mut Context, slot: Slot) -> Option<LockingRead> {
+        context.record_mark(Mark::ReadRepeated);
+        let read = &self.slots[slot];
+        let is_strict = read.request.consistency == Consistency::Strict;
+        if read.lock_time <= context.now || is_strict && !can_await_cut(context) {
+            return Some(self.resort_to_locks(context, slot));
+        }
+        context.statistics.counters.repeated_read_count += 1;
+        if is_strict {
+            if read.needs_cuts {
+                self.record_demand(context.messenger.turn);
+            }
+            self.await_cut(context, slot);
+        } else {
+            self.start_pass(context, slot, Pass::Probing, |_| ReadStep::Probe);
+        }
+        None
+    }
+
+    fn record_demand(&mut self, turn: &Turn) {
+        if self.next_demand_time <= turn.now {
+            self.next_demand_time = turn.now + DEMAND_INTERVAL;
+            turn.cuts.update(|barrier| barrier.record_demand(turn.now));
+        }
+    }
+
+    fn request_cut(&mut self, turn: &Turn) {
+        if self.next_request_time <= turn.now {
+            self.next_request_time = turn.now + DEMAND_INTERVAL / 2;
+            turn.cuts.update(|barrier| barrier.request_cut(turn.now));
+        }
+    }
+
+    fn finish_read(&mut self, context: &mut Context, slot: Slot, result: Result<&[u8], Error>) {
+        let Read { caller, mut plan, trace, parts, timestamp, .. } =
+            self.remove_read(context.service, slot);
+        self.spare_buffers.recycle_plan(&mut plan);
+        pace_callers(context, &[caller], result.as_ref().map_or(0, |results| results.len()));
+        let (turn, counters) = (&mut *context.messenger.turn, &mut context.statistics.counters);
+        counters.multi_partition_count += u64::from(parts.len() > 1 && result.is_ok());
+        let response = match result.inspect_err(|error| turn.metrics.record_failure(error.code)) {
+            Ok(results) => TransactionResponse::Committed { results },
+            Err(error) => TransactionResponse::Aborted(error),
+        };
+        counters.count_response(&response, true);
+        if trace.is_sampled() {
+            turn.metrics.finish_trace(
+                trace,
+                TransactionKind::Read,
+                context.service.partition,
+                turn.now,
+            );
+        }
+        context.send_response(caller, ImmediateResponse::Read(response, timestamp));
+    }
+
+    #[cold]
+    fn resort_to_locks(&mut self, context: &mut Context, slot: Slot) -> LockingRead {
+        context.record_mark(Mark::ReadResortedToLocks);
+        context.statistics.counters.locking_read_count += 1;
+        let Read { caller, mut request, plan, start_time, .. } =
+            self.remove_read(context.service, slot);
+        let elapsed_ms = (context.now - start_time).as_millis().try_into().unwrap_or(u32::MAX);
+        request.timeout_ms = request.timeout_ms.saturating_sub(elapsed_ms);
+        LockingRead { caller, request, plan }
+    }
+
+    fn remove_read(&mut self, service: &mut PartitionService, slot: Slot) -> Read {
+        let read = self.slots.take_item(slot);
+        service.load.remove_request(read.plan.get_request_length());
+        read
+    }
+}
+
+impl Read {
+    /// Makes the answers to earlier passes obsolete.
+    fn enter_pass(&mut self, context: &mut Context, slot: Slot, pass: Pass) {
+        let AttemptId { issuer, number } = context.service.issue_attempt_id();
+        self.attempt = AttemptId { issuer, number: number << SLOT_BITS | u64::from(slot.0) };
+        self.pass = pass;
+    }
+
+    /// Returns the results of all parts in the client's order, unless there is only one part.
+    fn merge_results(&self) -> Option<Vec<u8>> {
+        (self.parts.len() > 1).then(|| {
+            let get_results =
+                |part: &Part| (part.share.partition, &self.results[part.result_range.clone()]);
+            self.plan.merge_results(
+                &mut self.parts.iter().map(get_results).collect::<SmallVec<[_; 8]>>(),
+            )
+        })
+    }
+}
+
+/// Returns whether a cut is likely to be certified soon.
+fn can_await_cut(context: &Context) -> bool {
+    let Messenger { turn, view, .. } = &context.messenger;
+    let timeout = context.policies.timeouts.get_retry_interval();
+    view.routing.servers.len() <= MAX_CUT_SERVER_COUNT
+        && turn.cut_status.uncertified_since.is_none_or(|since| context.now < since + timeout)
+}

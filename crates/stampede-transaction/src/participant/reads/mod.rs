@@ -1,0 +1,237 @@
+//! A partition's share of a read that takes no locks (R27, R29, R30). It waits for earlier writes, but holds
+//! none back, and logs nothing.
+
+mod deciders;
+mod evaluation;
+
+use smallvec::SmallVec;
+use stampede_protocol::commit::{ReadMessage, ReadStep};
+use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_store::Key;
+
+use self::deciders::Deciders;
+use self::evaluation::read_rows;
+use crate::PartitionService;
+use crate::admission::{check_congestion, check_queue};
+use crate::bulk_requests::check_restored;
+use crate::claims::{KeyRange, Mode};
+use crate::concurrency::{LockManager, WaiterId};
+use crate::context::Context;
+use crate::execution::Access;
+use crate::job::{Job, JobKind};
+use crate::messenger::{Address, GatedMessage, ImmediateMessage};
+use crate::slots::{Slot, Slots};
+
+/// What a home asks of this partition, apart from the operations.
+#[derive(Clone, Copy)]
+struct ShareRequest {
+    home: Address,
+    step: ReadStep,
+    max_result_bytes: u32,
+    /// The share waits for the intents that may commit at or below this.
+    timestamp: CommitTimestamp,
+}
+
+struct WaitingShare {
+    request: ShareRequest,
+    operations: SmallVec<[u8; 64]>,
+    waiter: Option<WaiterId>,
+    /// The home has given up by then.
+    deadline: Timestamp,
+}
+
+/// The shares of all primaries of one worker.
+#[derive(Default)]
+pub(crate) struct ReadShares {
+    waiting: Slots<WaitingShare>,
+    pub deciders: Deciders,
+    results: Vec<u8>,
+}
+
+impl ReadShares {
+    #[inline]
+    pub fn is_idle(&self) -> bool {
+        self.waiting.get_item_count() == 0
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        home: Address,
+        step: ReadStep,
+        max_result_bytes: u32,
+        operations: &[u8],
+    ) {
+        if check_restored(context).and_then(|()| check_congestion(context)).is_err() {
+            return send_answer(context, home, ReadMessage::NeedsLocks);
+        }
+        let Some(timestamp) = Self::admit_step(context, step) else {
+            return send_answer(context, home, ReadMessage::Outdated);
+        };
+        let request = ShareRequest { home, step, max_result_bytes, timestamp };
+        self.run_share(context, request, operations, None);
+    }
+
+    /// Continues the share in `job.slot`, or drops it if it is overdue.
+    pub fn run_job(&mut self, context: &mut Context, job: Job) {
+        if self.waiting.get_item(job.partition, job.slot).is_some() {
+            let share = self.remove_share(context.locks, context.service, job.slot);
+            if context.now < share.deadline {
+                self.run_share(context, share.request, &share.operations, Some(share.deadline));
+            } else {
+                send_answer(context, share.request.home, ReadMessage::NeedsLocks);
+            }
+        }
+    }
+
+    /// Passes a job for each overdue share to `schedule`.
+    pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
+        self.waiting.visit_items(|partition, slot, share| {
+            if share.deadline <= now {
+                schedule(Job { partition, slot, kind: JobKind::ResumeShare });
+            }
+        });
+        crate::shrink_buffer(&mut self.results);
+    }
+
+    /// Drops the partition's shares, and passes the home of each to `notify`.
+    pub fn abandon_work(
+        &mut self,
+        locks: &mut LockManager,
+        service: &mut PartitionService,
+        mut notify: impl FnMut(&PartitionService, Address),
+    ) {
+        for slot in self.waiting.list_slots(service.partition) {
+            let share = self.remove_share(locks, service, slot);
+            notify(service, share.request.home);
+        }
+    }
+
+    /// Returns the timestamp of `step`, unless this primary cannot take it.
+    fn admit_step(context: &mut Context, step: ReadStep) -> Option<CommitTimestamp> {
+        match step {
+            ReadStep::Probe => Some(context.issue_timestamp()),
+            // The probe may have reached a deposed primary, which lacks acknowledged writes.
+            ReadStep::ReadUnchanged(epoch, _) | ReadStep::ReadSnapshot(epoch, _)
+                if epoch != context.service.epoch =>
+            {
+                None
+            }
+            ReadStep::ReadUnchanged(_, timestamp) => Some(timestamp),
+            ReadStep::ReadSnapshot(_, timestamp) => {
+                context.close_through(timestamp);
+                Some(timestamp)
+            }
+            // Nobody vouches for the commits that an earlier primary has applied.
+            ReadStep::ReadCut(cut) => Some(cut.timestamp)
+                .filter(|&timestamp| context.service.attach_timestamp <= timestamp),
+        }
+    }
+
+    /// Answers `request`, or lets it wait. One that has waited passes its `deadline`.
+    fn run_share(
+        &mut self,
+        context: &mut Context,
+        request: ShareRequest,
+        operations: &[u8],
+        deadline: Option<Timestamp>,
+    ) {
+        let ShareRequest { home, step, max_result_bytes, timestamp } = request;
+        let (partition, accesses) = (context.service.partition, list_accesses(context, operations));
+        let lowest_vote = context.locks.find_lowest_vote_among(partition, &accesses);
+        let is_unchanged_required = matches!(step, ReadStep::ReadUnchanged(..));
+        let answer = if is_unchanged_required && lowest_vote.is_some() {
+            ReadMessage::Outdated
+        } else if lowest_vote.is_some_and(|vote| vote < timestamp) {
+            return self.insert_share(context, request, operations, &accesses, deadline);
+        } else if let ReadStep::ReadCut(cut) = step
+            && !self.deciders.are_members(cut, &context.messenger.turn.cuts)
+        {
+            ReadMessage::Outdated
+        } else if step == ReadStep::Probe {
+            // The other partitions act on these values before they leave here under R2.
+            let is_quiet = lowest_vote.is_none() && context.messenger.turn.try_expose_clock();
+            ReadMessage::Probed { epoch: context.service.epoch, is_quiet }
+        } else {
+            context.sample_accesses(&accesses);
+            let results = &mut self.results;
+            match read_rows(context, operations, &accesses, timestamp, max_result_bytes, results) {
+                Ok(reading) if reading.has_later_changes && is_unchanged_required => {
+                    ReadMessage::Outdated
+                }
+                Ok(reading) => reading.failure.map_or_else(
+                    || {
+                        let was_busy = reading.has_later_changes || deadline.is_some();
+                        ReadMessage::Results { was_busy, results }
+                    },
+                    ReadMessage::Failed,
+                ),
+                Err(answer) => answer,
+            }
+        };
+        send_answer(context, home, answer);
+    }
+
+    fn insert_share(
+        &mut self,
+        context: &mut Context,
+        request: ShareRequest,
+        operations: &[u8],
+        accesses: &[Access],
+        deadline: Option<Timestamp>,
+    ) {
+        if check_queue(context, false).is_err() {
+            return send_answer(context, request.home, ReadMessage::NeedsLocks);
+        }
+        let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
+        let job = Job { partition, slot, kind: JobKind::ResumeShare };
+        let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
+        let deadline = deadline
+            .unwrap_or_else(|| context.now + context.policies.timeouts.get_retry_interval());
+        context.service.load.add_request(operations.len());
+        let share = WaitingShare {
+            request,
+            operations: SmallVec::from_slice(operations),
+            waiter,
+            deadline,
+        };
+        self.waiting.insert_item(partition, share);
+    }
+
+    fn remove_share(
+        &mut self,
+        locks: &mut LockManager,
+        service: &mut PartitionService,
+        slot: Slot,
+    ) -> WaitingShare {
+        let mut share = self.waiting.take_item(slot);
+        locks.remove_waiter(&mut share.waiter);
+        service.load.remove_request(share.operations.len());
+        share
+    }
+}
+
+/// Returns the row or the whole range of each of `operations`.
+fn list_accesses<'a>(context: &Context, operations: &'a [u8]) -> SmallVec<[Access<'a>; 2]> {
+    let rows = context.primary.get_state().get_store(Space::Rows);
+    let mut accesses = SmallVec::new();
+    for operation in iterate_operations(operations) {
+        let key = Key { group: operation.group, sort_key: operation.sort_key };
+        let mut access = Access::new(key, rows.hash_group(key.group), Mode::Read);
+        access.range = operation.get_scan().map(|scan| {
+            Box::new(KeyRange { start: scan.start.to_vec(), end: scan.end.map(<[u8]>::to_vec) })
+        });
+        accesses.push(access);
+    }
+    accesses
+}
+
+fn send_answer(context: &mut Context, home: Address, answer: ReadMessage) {
+    if matches!(answer, ReadMessage::Results { .. } | ReadMessage::Failed(_)) {
+        context.hold_message(home, GatedMessage::Read(answer));
+    } else {
+        context.send_message(home, ImmediateMessage::Read(answer));
+    }
+}
