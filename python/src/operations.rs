@@ -6,7 +6,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use stampede_client::{Error, ErrorCode};
 use stampede_protocol::operation::OperationBuilder;
-use stampede_protocol::{Comparison, Row, Scan, Transaction, Value};
+use stampede_protocol::{Comparison, Consistency, Row, Scan, Transaction, Value, quote_bytes};
 
 use crate::outcome::create_exception;
 use crate::request::lock_mutex;
@@ -40,6 +40,19 @@ impl Operations {
 
     fn __repr__(&self) -> PyResult<String> {
         self.access_transaction(|transaction| format!("{transaction:?}"))
+    }
+
+    fn set_consistency(&self, consistency: &str) -> PyResult<()> {
+        let consistency = match consistency {
+            "strict" => Consistency::Strict,
+            "snapshot" => Consistency::Snapshot,
+            _ => {
+                let name = quote_bytes(consistency.as_bytes());
+                let message = format!("consistency is {name}: expected \"strict\" or \"snapshot\"");
+                return Err(PyValueError::new_err(message));
+            }
+        };
+        self.access_transaction(|transaction| transaction.set_consistency(consistency))
     }
 
     fn get(&self, table: &str, key: Key, sort_key: Key) -> PyResult<()> {

@@ -30,7 +30,7 @@ from stampede._errors import (
     TransactionCancelledError,
 )
 from stampede._native import generate_key
-from stampede._operations import Condition, IdempotencyKey, Key, Transaction
+from stampede._operations import Condition, Consistency, IdempotencyKey, Key, Transaction
 from stampede._results import (
     Change,
     Commit,
@@ -56,6 +56,7 @@ __all__ = [
     "Commit",
     "Condition",
     "ConditionFailedError",
+    "Consistency",
     "FeedPage",
     "FeedSuspendedError",
     "FunctionFailedError",

@@ -9,7 +9,14 @@ from typing import Literal, Self, TypeVar, Unpack, cast, overload
 from stampede import _native
 from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
 from stampede._errors import StampedeError
-from stampede._operations import Condition, IdempotencyKey, Key, ScanOptions, Transaction
+from stampede._operations import (
+    Condition,
+    Consistency,
+    IdempotencyKey,
+    Key,
+    ScanOptions,
+    Transaction,
+)
 from stampede._results import (
     Commit,
     FeedPage,
@@ -93,13 +100,24 @@ class Client(BaseClient):
             call,
         )
 
-    def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
+    def get(
+        self, table: str, key: Key, sort_key: Key = b"", *, consistency: Consistency = "strict"
+    ) -> Row | None:
         """Read a row, or None if it is absent."""
-        return self.execute(Transaction().get(table, key, sort_key)).get_row(0)
+        read = Transaction(consistency=consistency).get(table, key, sort_key)
+        return self.execute(read).get_row(0)
 
-    def scan(self, table: str, key: Key, **options: Unpack[ScanOptions]) -> ScanResult:
+    def scan(
+        self,
+        table: str,
+        key: Key,
+        *,
+        consistency: Consistency = "strict",
+        **options: Unpack[ScanOptions],
+    ) -> ScanResult:
         """Read one page of the rows of `table` with the partition key `key`."""
-        return self.execute(Transaction().scan(table, key, **options)).get_page(0)
+        read = Transaction(consistency=consistency).scan(table, key, **options)
+        return self.execute(read).get_page(0)
 
     def scan_table(
         self,

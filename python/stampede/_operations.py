@@ -2,12 +2,18 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
-from typing import Self, TypeAlias, TypedDict, Unpack
+from typing import Literal, Self, TypeAlias, TypedDict, Unpack
 
 from stampede import _native
 
 Key: TypeAlias = str | bytes
 """A partition key, sort key or idempotency key. A str stands for its UTF-8 encoding."""
+
+Consistency: TypeAlias = Literal["strict", "snapshot"]
+"""A read level. "strict" is one serial order with all writes, which respects real time.
+
+"snapshot" is a prefix of timestamp order, with every acknowledged write of its rows and its client.
+"""
 
 
 @dataclass(frozen=True, slots=True)
@@ -139,6 +145,12 @@ class WriteBuffer:
 
 class Transaction(WriteBuffer):
     """A list of operations that apply in order, atomically. Every method returns the list."""
+
+    def __init__(self, *, consistency: Consistency = "strict") -> None:
+        """Create an empty list. A `consistency` other than "strict" requires that it only reads."""
+        super().__init__()
+        if consistency != "strict":
+            self._operations.set_consistency(consistency)
 
     def get(self, table: str, key: Key, sort_key: Key = b"") -> Self:
         """Read a row and its version."""

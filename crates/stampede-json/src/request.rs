@@ -5,9 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use serde::Deserialize;
 use stampede_client::{Client, IdempotencyKey, Settings, Status, StatusQuery, TransactionOptions};
-use stampede_protocol::Transaction;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::TransactionId;
+use stampede_protocol::{Consistency, Transaction};
 use utoipa::ToSchema;
 
 use crate::operation::{EncodedOperations, JsonOperation};
@@ -31,15 +31,31 @@ pub struct TransactionRequest {
     /// The time after which the request is answered, whatever is known of its outcome.
     #[schema(minimum = 1)]
     pub timeout_ms: Option<u32>,
+    /// The read level of a transaction that cannot write. The default is `strict`.
+    #[schema(value_type = Option<ConsistencySchema>)]
+    pub consistency: Option<Consistency>,
     /// A later operation sees the writes of an earlier one.
     #[schema(value_type = Vec<JsonOperation>, min_items = 1, max_items = 4096)]
     operations: EncodedOperations,
 }
 
+/// `strict` is one serial order with all writes, which respects real time. `snapshot` is a prefix of
+/// timestamp order, with every write of its rows that was acknowledged before it began.
+#[derive(ToSchema)]
+#[schema(as = Consistency, rename_all = "snake_case")]
+#[expect(dead_code, reason = "it only describes `Consistency`, whose crate has no schemas")]
+enum ConsistencySchema {
+    Strict,
+    Snapshot,
+}
+
 impl TransactionRequest {
     /// Returns the operations, or the reason why they are invalid.
     pub fn into_transaction(self) -> Result<Transaction, Error> {
-        self.operations.0
+        let mut transaction = self.operations.0?;
+        transaction.set_consistency(self.consistency.unwrap_or_default());
+        transaction.get_consistency().validate(transaction.can_write())?;
+        Ok(transaction)
     }
 
     /// Returns the timeout from now, which ends by the deadline, and the idempotency key.

@@ -1,6 +1,7 @@
 //! The subcommands that read, write and import rows.
 
 mod import_modes;
+mod read_levels;
 
 use std::fmt::Write;
 

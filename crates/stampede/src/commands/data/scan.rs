@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::io::Write;
 
 use clap::Args;
-use stampede_client::{OperationResult, Scan, ScanPage, Transaction};
+use stampede_client::{Consistency, OperationResult, Scan, ScanPage, Transaction};
 use stampede_json::{JsonBytes, JsonResult, RowView, decode_cursor, encode_cursor};
 
 use super::RequestArguments;
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Continue the scan that printed this cursor
     #[arg(long)]
     cursor: Option<String>,
+    /// The read level of each page
+    #[arg(long, value_name = "LEVEL", value_enum, default_value_t)]
+    consistency: Consistency,
     #[command(flatten)]
     request: RequestArguments,
 }
@@ -49,6 +52,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     loop {
         scan.limit = u32::try_from(remaining_count).unwrap_or(u32::MAX);
         let mut transaction = Transaction::new();
+        transaction.set_consistency(arguments.consistency);
         transaction.scan(&arguments.table, arguments.key.as_encoded_bytes(), &scan);
         let mut outcome = request.run_read(&client, &transaction).await?;
         let Some(OperationResult::Scan(page)) = outcome.results.pop() else {

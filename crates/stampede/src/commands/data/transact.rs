@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use stampede_client::{Error, OperationResult};
+use stampede_client::{Consistency, Error, OperationResult};
 use stampede_json::{JsonResult, Outcome, TransactionRequest, parse_json};
 
 use super::{RequestArguments, read_text};
@@ -18,12 +18,16 @@ pub struct Arguments {
     /// Commit at most once under this key [default: that of the request, or a generated key]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
+    /// The read level of a read-only transaction [default: that of the request, or strict]
+    #[arg(long, value_name = "LEVEL")]
+    consistency: Option<Consistency>,
     #[command(flatten)]
     request: RequestArguments,
 }
 
 /// Runs the transaction and prints its results.
-pub async fn run(Arguments { file, idempotency_key, request }: Arguments) -> anyhow::Result<()> {
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { file, idempotency_key, consistency, request } = arguments;
     let text = match file.as_os_str().as_encoded_bytes() {
         inline if inline.trim_ascii_start().starts_with(b"{") => inline.to_vec(),
         _ => request.report_setup_error(read_text(&file))?,
@@ -31,6 +35,7 @@ pub async fn run(Arguments { file, idempotency_key, request }: Arguments) -> any
     let parse_request = || -> Result<_, Error> {
         let mut body: TransactionRequest = parse_json(&text)?;
         body.idempotency_key = idempotency_key.or(body.idempotency_key);
+        body.consistency = consistency.or(body.consistency);
         body.timeout_ms = request.timeout_ms.or(body.timeout_ms);
         let (options, scope) = (body.build_options()?, body.key_scope.take().unwrap_or_default());
         Ok((body.into_transaction()?, options, scope))

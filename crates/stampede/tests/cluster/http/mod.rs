@@ -6,6 +6,7 @@ mod dashboard;
 mod delayed_requests;
 mod limits;
 mod operations;
+mod read_levels;
 mod transactions;
 
 use std::sync::Arc;
