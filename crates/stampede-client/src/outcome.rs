@@ -28,9 +28,16 @@ pub struct Commit {
     /// least that of every write that it saw. It is zero for a replay, and for an interactive transaction
     /// that needed no commit request.
     pub timestamp: CommitTimestamp,
+    /// Whether `timestamp` is the commit timestamp of a write.
+    pub is_timestamp_exact: bool,
 }
 
 impl Commit {
+    /// Returns the commit timestamp of a write, if its response held that.
+    pub fn get_exact_timestamp(&self) -> Option<CommitTimestamp> {
+        self.is_timestamp_exact.then_some(self.timestamp)
+    }
+
     /// Returns one result per operation of `transaction`, or none for a replay.
     pub fn decode_results(
         &self,

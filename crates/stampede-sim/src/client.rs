@@ -45,6 +45,8 @@ struct Connection {
 
 pub(crate) struct Client {
     index: usize,
+    /// Differs from that of every other client, and of this one before its restart.
+    pub process_id: u64,
     machine: ClientMachine<u64>,
     timer: Timer,
     connections: BTreeMap<ConnectionId, Connection>,
@@ -71,6 +73,7 @@ impl Client {
         };
         Self {
             index,
+            process_id: options.seed,
             machine: ClientMachine::new(options, now),
             timer: Timer::new(Event::ClientTurn(index)),
             connections: BTreeMap::new(),

@@ -147,6 +147,8 @@ impl Options {
         shrink_budgets(&mut options.settings, rng);
         options.client_settings.uses_direct_attempts = !seed.is_multiple_of(5);
         options.settings.comparison_period = Duration::from_millis(100 << (seed % 8));
+        options.max_wall_clock_skew =
+            Duration::from_millis([0, 2, 100, 2000][(seed / 8 % 4) as usize]);
         if !seed.is_multiple_of(3) {
             options.settings.min_forwarding_round_trip = Duration::ZERO;
         }

@@ -29,6 +29,9 @@ const MIN_OVERRUN_COUNT: u64 = 3;
 /// One seed of this many has hundreds of partitions and of concurrent transactions.
 const LARGE_RUN_INTERVAL: u64 = 49;
 const MAX_LARGE_RUN_DURATION: Duration = Duration::from_secs(3);
+/// One seed of this many reads hot rows at a high rate.
+const HOT_READ_RUN_INTERVAL: u64 = 11;
+const HOT_READ_RUN_DURATION: Duration = Duration::from_secs(2);
 /// The share of the other seeds that end with an operator's command.
 const COMMAND_PROBABILITY: f64 = 0.25;
 /// The share of the remaining seeds that end with old disks on former members, if they have the servers.
@@ -66,11 +69,17 @@ pub fn run_seed(seed: u64) -> RunReport {
 pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options)) -> RunReport {
     let mut rng = SmallRng::seed_from_u64(!seed);
     let is_large = seed % LARGE_RUN_INTERVAL == LARGE_RUN_INTERVAL - 1;
-    let (mut options, workload) = if is_large {
+    let (mut options, mut workload) = if is_large {
         (Options::draw_large(seed, &mut rng), WorkloadOptions::draw_large(&mut rng))
     } else {
         (Options::draw_random(seed, &mut rng), WorkloadOptions::draw_random(&mut rng))
     };
+    let has_hot_reads = !is_large && seed.is_multiple_of(HOT_READ_RUN_INTERVAL);
+    if has_hot_reads {
+        workload = WorkloadOptions::create_hot_reads();
+    } else if seed % 7 < 3 {
+        workload.wide_read_fraction = 0.25;
+    }
     adjust_options(&mut options);
     tracing::info!(?options, ?workload, "seed {seed}");
     // Fault points discard messages and attempts at random, so no bound on time holds with them.
@@ -79,6 +88,7 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
     simulation.start_workload(workload);
     let duration = Duration::from_secs(choose_value(&mut rng, [1, 1, 1, 2, 3, 3, 3, 6, 6, 20]));
     let duration = if is_large { duration.min(MAX_LARGE_RUN_DURATION) } else { duration };
+    let duration = if has_hot_reads { HOT_READ_RUN_DURATION } else { duration };
     FaultInjector::new(rng.random()).run(&mut simulation, duration);
     simulation.check_history();
     let max_commit_gap =

@@ -40,7 +40,13 @@ impl Workload {
         };
         tracing::debug!(transaction_index = index, ?result, "reply");
         match result {
-            Ok(commit) => self.record_commit(index, &commit, time_us),
+            Ok(commit) => {
+                self.record_commit(index, &commit, time_us);
+                if !commit.is_replay {
+                    let client_id = clients.clients[request.client_index].process_id;
+                    self.history.record_committer(index, client_id, commit.get_exact_timestamp());
+                }
+            }
             Err(failure) => self.record_failure(index, &failure, time_us),
         }
         self.start_next_final_read(clients);

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::Rng;
 use stampede_client::machine::InteractiveTransaction;
 use stampede_protocol::limits::MAX_CONDITION_COUNT;
-use stampede_protocol::{Comparison, OperationResult, Row, Transaction};
+use stampede_protocol::{Comparison, Consistency, OperationResult, Row, Transaction};
 use stampede_workload::history::{
     DataType, History, MicroOperation, TransactionGenerator, TransactionIndex, encode_transaction,
 };
@@ -31,6 +31,7 @@ const MAX_TTL_MS: u64 = 300;
 /// Keeps the keys of locks apart from those of counters.
 const FIRST_LOCK_KEY: u32 = 1 << 30;
 const FINAL_READ_CONCURRENCY: usize = 4;
+const TIMEOUT_MS: u64 = 2000;
 /// The timeout of the requests that must succeed.
 const LONG_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -51,6 +52,10 @@ pub struct WorkloadOptions {
     pub lock_fraction: f64,
     /// The share of transactions whose writes are left out.
     pub read_only_fraction: f64,
+    /// The share of transactions that are one-shot reads of several groups.
+    pub wide_read_fraction: f64,
+    /// The share of those reads that are snapshot reads.
+    pub snapshot_fraction: f64,
     /// The share of interactive transactions.
     pub interactive_fraction: f64,
     /// The probability of each rarer feature: a key, a racing query, a short timeout, an expiry,
@@ -70,6 +75,8 @@ impl Default for WorkloadOptions {
             counter_fraction: 0.4,
             lock_fraction: 0.0,
             read_only_fraction: 0.0,
+            wide_read_fraction: 0.0,
+            snapshot_fraction: 0.5,
             interactive_fraction: 0.2,
             feature_probability: 0.15,
             large_fraction: 0.0,
@@ -90,7 +97,21 @@ impl WorkloadOptions {
             read_only_fraction: choose_value(rng, [0.0, 0.0, 0.5, 0.9]),
             interactive_fraction: choose_value(rng, [0.0, 0.2, 0.6]),
             feature_probability: choose_value(rng, [0.0, 0.1, 0.3]),
-            large_fraction: 0.0,
+            ..Self::default()
+        }
+    }
+
+    /// Returns a mix of reads at both levels beside unequal additions, inserts and deletions of few rows.
+    pub fn create_hot_reads() -> Self {
+        Self {
+            interval: Duration::from_millis(1),
+            max_burst_size: 1,
+            counter_fraction: 0.7,
+            lock_fraction: 0.6,
+            wide_read_fraction: 0.4,
+            interactive_fraction: 0.02,
+            feature_probability: 0.05,
+            ..Self::default()
         }
     }
 
@@ -212,8 +233,37 @@ impl Workload {
         self.history.record_invocation(operations, clients.io.scheduler.now.0)
     }
 
+    fn choose_generator(&mut self, rng: &mut impl Rng) -> &mut TransactionGenerator {
+        if rng.random_bool(self.options.counter_fraction) {
+            &mut self.counters
+        } else if rng.random_bool(self.options.lock_fraction) {
+            &mut self.locks
+        } else {
+            &mut self.lists
+        }
+    }
+
+    fn start_wide_read(&mut self, clients: &mut Clients) {
+        let rng = &mut clients.io.scheduler.rng;
+        let is_snapshot = rng.random_bool(self.options.snapshot_fraction);
+        let consistency = if is_snapshot { Consistency::Snapshot } else { Consistency::Strict };
+        let operations = self.choose_generator(rng).generate_wide_read(rng);
+        let mut transaction = encode_transaction(&operations);
+        transaction.set_consistency(consistency);
+        if rng.random_bool(self.options.feature_probability) {
+            transaction.get((EXPIRING_TABLE, &draw_expiring_key(rng)));
+        }
+        let record = Record::new(Program::Fixed(transaction), Duration::from_millis(TIMEOUT_MS));
+        let transaction_index = self.add_record(record, operations, clients);
+        self.history.record_consistency(transaction_index, consistency);
+        self.start_transaction(transaction_index, clients);
+    }
+
     fn start_random_transaction(&mut self, clients: &mut Clients) {
         let (options, rng) = (self.options, &mut clients.io.scheduler.rng);
+        if options.wide_read_fraction > 0.0 && rng.random_bool(options.wide_read_fraction) {
+            return self.start_wide_read(clients);
+        }
         let [has_key, has_short_timeout, has_expiry, has_known_id, has_race, has_rollback] =
             [(); 6].map(|()| rng.random_bool(options.feature_probability));
         let is_interactive = rng.random_bool(options.interactive_fraction);
@@ -221,14 +271,7 @@ impl Workload {
             let operations = self.relocations.generate_transaction(rng);
             (Program::Relocation(operations.clone()), operations)
         } else {
-            let generator = if rng.random_bool(options.counter_fraction) {
-                &mut self.counters
-            } else if rng.random_bool(options.lock_fraction) {
-                &mut self.locks
-            } else {
-                &mut self.lists
-            };
-            let mut operations = generator.generate_transaction(rng);
+            let mut operations = self.choose_generator(rng).generate_transaction(rng);
             if rng.random_bool(options.read_only_fraction) {
                 operations.iter_mut().for_each(replace_write_by_read);
             }
@@ -242,7 +285,7 @@ impl Workload {
             (Program::Fixed(transaction), operations)
         };
         let can_write = !matches!(&program, Program::Fixed(fixed) if !fixed.can_write());
-        let timeout_ms = if has_short_timeout { rng.random_range(2..300) } else { 2000 };
+        let timeout_ms = if has_short_timeout { rng.random_range(2..300) } else { TIMEOUT_MS };
         let record = Record {
             is_interactive,
             is_rolled_back: has_rollback && !has_key && matches!(program, Program::Fixed(_)),
@@ -390,9 +433,13 @@ fn replace_write_by_read(operation: &mut MicroOperation) {
     }
 }
 
+fn draw_expiring_key(rng: &mut impl Rng) -> String {
+    rng.random_range(0..4).to_string()
+}
+
 /// Adds a write that the history does not record. The audit waits for the row to expire.
 fn append_expiring_row(transaction: &mut Transaction, rng: &mut impl Rng) {
-    let key = rng.random_range(0..4).to_string();
+    let key = draw_expiring_key(rng);
     let (row_key, ttl_ms) = ((EXPIRING_TABLE, &key), rng.random_range(1..=MAX_TTL_MS));
     match rng.random_range(0..4) {
         0 => drop(transaction.delete(row_key)),

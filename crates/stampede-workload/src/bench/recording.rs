@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use stampede_client::{Commit, Failure, TransactionOptions};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::{OperationResult, Transaction};
+use stampede_protocol::{Consistency, OperationResult, Transaction};
 use tokio::task::JoinSet;
 
 use super::{Deployment, RunResult};
@@ -27,6 +27,8 @@ const CLIENT_COUNT: usize = 2;
 const RATE_PER_GROUP: u64 = 20;
 /// The share of transactions that read first, and write in a second request.
 const INTERACTIVE_FRACTION: f64 = 0.25;
+/// The share of transactions that only read several groups. Half of them are snapshot reads.
+const WIDE_READ_FRACTION: f64 = 0.2;
 const CONCURRENT_FINAL_READ_COUNT: usize = 256;
 
 /// What the clients share. The lock also puts their events in one real-time order.
@@ -84,10 +86,15 @@ impl HistoryLoad {
             DataType::List => TransactionType::List,
             DataType::Counter | DataType::Lock => TransactionType::Counter,
         };
-        let create_session = |_| {
+        let create_session = |client_index| {
             let (transaction, options) = Default::default();
-            let workload =
-                HistoryWorkload { shared: shared.clone(), transaction_type, transaction, options };
+            let workload = HistoryWorkload {
+                shared: shared.clone(),
+                client_id: client_index as u64,
+                transaction_type,
+                transaction,
+                options,
+            };
             ClientSession::new(&deployment.client_options, workload)
         };
         let sessions = (0..CLIENT_COUNT).map(create_session).collect::<Result<_, _>>()?;
@@ -133,6 +140,7 @@ pub fn save_history(history: &History, path: &Path) -> Result<(), BenchError> {
 
 struct HistoryWorkload {
     shared: SharedRecording,
+    client_id: u64,
     transaction_type: TransactionType,
     transaction: Transaction,
     options: TransactionOptions,
@@ -148,6 +156,18 @@ struct HistoryRequest {
     results: Vec<OperationResult>,
 }
 
+impl HistoryWorkload {
+    fn draw_wide_read(&self, rng: &mut SmallRng) -> HistoryRequest {
+        let consistency = if rng.random() { Consistency::Snapshot } else { Consistency::Strict };
+        let operations = self.shared.lock_recording().generator.generate_wide_read(rng);
+        let mut transaction = encode_transaction(&operations);
+        transaction.set_consistency(consistency);
+        let index = self.shared.record_invocation(operations);
+        self.shared.lock_recording().history.record_consistency(index, consistency);
+        HistoryRequest { index, transaction, writes: None, results: Vec::new() }
+    }
+}
+
 impl Workload for HistoryWorkload {
     type Request = HistoryRequest;
     type Output = ();
@@ -157,6 +177,9 @@ impl Workload for HistoryWorkload {
         _: Timestamp,
         rng: &mut SmallRng,
     ) -> (TransactionType, Self::Request) {
+        if rng.random_bool(WIDE_READ_FRACTION) {
+            return (self.transaction_type, self.draw_wide_read(rng));
+        }
         let mut operations = self.shared.lock_recording().generator.generate_transaction(rng);
         let read_count = operations.iter().filter(|operation| operation.is_read()).count();
         let mut request_length = operations.len();
@@ -196,6 +219,13 @@ impl Workload for HistoryWorkload {
         now: Timestamp,
     ) {
         let HistoryRequest { index, transaction, writes, results } = request;
+        if let Ok(commit) = outcome {
+            self.shared.lock_recording().history.record_committer(
+                index,
+                self.client_id,
+                commit.get_exact_timestamp(),
+            );
+        }
         if writes.is_none() {
             return self.shared.record_completion(index, &transaction, outcome);
         }

@@ -47,6 +47,18 @@ struct Condition {
 }
 
 impl Condition {
+    fn require_possible(&self, is_possible: bool) -> Result<(), Violation> {
+        let &Self { tester, minimum, is_true, anomaly_kind } = self;
+        if is_possible {
+            return Ok(());
+        }
+        let relation = if is_true { "below" } else { "at least" };
+        let message = format!(
+            "the value was {relation} {minimum} throughout T{tester}, which observed the opposite"
+        );
+        Err((anomaly_kind, vec![tester], message))
+    }
+
     fn is_favored_by(&self, add: &Add) -> bool {
         (add.delta > 0) == self.is_true
     }
@@ -234,6 +246,17 @@ impl Counters {
         });
     }
 
+    /// Reports the conditions of snapshot reads whose result is impossible.
+    pub fn check_snapshot_conditions(&self, history: &History, findings: &mut Findings) {
+        let transactions = history.get_transactions();
+        self.check_each(findings, |_, counter| {
+            counter.check_agreement()?;
+            (counter.conditions.iter())
+                .filter(|condition| transactions[condition.tester].is_snapshot())
+                .try_for_each(|condition| counter.check_snapshot_condition(condition, transactions))
+        });
+    }
+
     fn check_each(
         &self,
         findings: &mut Findings,
@@ -373,15 +396,26 @@ impl Counter {
         condition: &Condition,
         intervals: &[Interval],
     ) -> Result<(), Violation> {
-        let &Condition { tester, minimum, is_true, anomaly_kind } = condition;
-        if self.is_possible(condition, None, intervals) {
-            return Ok(());
-        }
-        let relation = if is_true { "below" } else { "at least" };
-        let message = format!(
-            "the value was {relation} {minimum} throughout T{tester}, which observed the opposite"
-        );
-        Err((anomaly_kind, vec![tester], message))
+        condition.require_possible(self.is_possible(condition, None, intervals))
+    }
+
+    /// A snapshot holds the additions that completed before it began, and any of the concurrent ones.
+    fn check_snapshot_condition(
+        &self,
+        condition: &Condition,
+        transactions: &[RecordedTransaction],
+    ) -> Result<(), Violation> {
+        let snapshot = &transactions[condition.tester];
+        let is_applied = |add: &&Add| match &transactions[add.writer] {
+            writer if condition.is_favored_by(add) => Some(writer.invocation) < snapshot.completion,
+            writer => {
+                writer.outcome == Outcome::Committed
+                    && writer.completion < Some(snapshot.invocation)
+            }
+        };
+        let value: i64 =
+            self.iterate_unaborted_adds().filter(is_applied).map(|add| add.delta).sum();
+        condition.require_possible((value >= condition.minimum) == condition.is_true)
     }
 
     /// Iterates over the concurrent additions that have only one order against a possible `condition`.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use petgraph::algo::{astar, kosaraju_scc};
 use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
 use petgraph::visit::{EdgeFiltered, EdgeRef};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::report::{AnomalyKind, Findings, MAX_ANOMALIES_PER_KIND};
 use crate::history::{EventIndex, History, Key, Outcome, TransactionIndex};
@@ -29,8 +29,19 @@ pub(super) enum Dependency {
     WriteRead(Write),
     /// The source did not observe the target's write.
     ReadWrite(Write),
-    /// An edge into, along or out of the chain of clock nodes.
+    /// An edge into, along or out of a chain of clock nodes.
+    Order(Order),
+}
+
+/// An order that a chain of clock nodes expresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Order {
     RealTime,
+    /// The real-time order of one client's transactions.
+    Client(u64),
+    /// The real-time order between the writes and the snapshot reads of the row with this table and key.
+    Row(&'static str, Key),
+    Timestamp,
 }
 
 /// When a transaction can have serialized: after event `first`, and before event `last + 1`.
@@ -40,39 +51,58 @@ pub(super) struct Interval {
     pub last: EventIndex,
 }
 
-/// Has a node for each transaction, followed by a chain of clock nodes, one for each completion.
-/// The chain expresses the real-time order in a linear number of edges.
+/// Has a node for each transaction, followed by chains of clock nodes. Each chain expresses
+/// an [`Order`] in a linear number of edges.
 ///
 /// A transaction with an unknown outcome has outgoing edges only if a read observed it. So it is
 /// part of a cycle only if it did commit.
 pub(super) struct DependencyGraph<'a> {
     history: &'a History,
     graph: DiGraph<(), Dependency>,
+    /// The last node of each chain.
+    clocks: FxHashMap<Order, NodeIndex>,
 }
 
 impl<'a> DependencyGraph<'a> {
-    /// Creates the graph of the real-time order.
+    /// Creates a graph without edges.
     pub fn new(history: &'a History) -> Self {
-        let transactions = history.get_transactions();
         let mut graph = DiGraph::new();
-        for _ in transactions {
+        for _ in history.get_transactions() {
             graph.add_node(());
         }
-        let mut clock = graph.add_node(());
-        for (event_index, transaction_index) in history.iterate_events() {
-            let transaction = &transactions[transaction_index];
-            let node = NodeIndex::new(transaction_index);
+        Self { history, graph, clocks: FxHashMap::default() }
+    }
+
+    /// Creates the graph of the real-time order.
+    pub fn from_real_time(history: &'a History) -> Self {
+        let mut graph = Self::new(history);
+        for (event_index, index) in history.iterate_events() {
+            let transaction = &history.get_transactions()[index];
             if event_index == transaction.invocation {
-                graph.add_edge(clock, node, Dependency::RealTime);
+                graph.follow_chain(Order::RealTime, index);
             } else if transaction.completion == Some(event_index)
                 && transaction.outcome != Outcome::Unknown
             {
-                let previous_clock = std::mem::replace(&mut clock, graph.add_node(()));
-                graph.add_edge(previous_clock, clock, Dependency::RealTime);
-                graph.add_edge(node, clock, Dependency::RealTime);
+                graph.extend_chain(Order::RealTime, index);
             }
         }
-        Self { history, graph }
+        graph
+    }
+
+    /// Records that `target` serializes after every transaction that has extended the chain of `order`.
+    pub fn follow_chain(&mut self, order: Order, target: TransactionIndex) {
+        if let Some(&clock) = self.clocks.get(&order) {
+            self.graph.add_edge(clock, NodeIndex::new(target), Dependency::Order(order));
+        }
+    }
+
+    /// Records that `source` serializes before every transaction that will follow the chain of `order`.
+    pub fn extend_chain(&mut self, order: Order, source: TransactionIndex) {
+        let clock = self.graph.add_node(());
+        if let Some(previous_clock) = self.clocks.insert(order, clock) {
+            self.graph.add_edge(previous_clock, clock, Dependency::Order(order));
+        }
+        self.graph.add_edge(NodeIndex::new(source), clock, Dependency::Order(order));
     }
 
     /// Records that `source` serializes before `target`, unless they are the same transaction.
@@ -132,10 +162,13 @@ impl<'a> DependencyGraph<'a> {
         let is_inside = |edge: EdgeReference<Dependency>| members.contains(&edge.target());
         // The dependencies that point furthest back in time are the likeliest to be the defect.
         let mut candidates: Vec<_> = (component.iter().flat_map(|&node| self.graph.edges(node)))
-            .filter(|&edge| is_inside(edge) && !matches!(edge.weight(), Dependency::RealTime))
+            .filter(|&edge| is_inside(edge) && self.is_transaction(edge.source()))
             .collect();
         candidates.sort_by_key(|edge| {
-            Reverse(edge.source().index() as i64 - edge.target().index() as i64)
+            Reverse((
+                self.is_transaction(edge.target()),
+                edge.source().index() as i64 - edge.target().index() as i64,
+            ))
         });
         let subgraph = EdgeFiltered::from_fn(&self.graph, is_inside);
         let find_return_path = |edge: &EdgeReference<Dependency>| {
@@ -143,23 +176,29 @@ impl<'a> DependencyGraph<'a> {
             astar(&subgraph, edge.target(), |node| node == edge.source(), get_cost, |_| 0)
         };
         let paths = candidates.iter().take(CYCLE_CANDIDATE_COUNT).filter_map(find_return_path);
-        paths.min().expect("the real-time order has no cycle, so a dependency is part of one").1
+        paths.min().expect("no chain has a cycle, so a transaction is part of one").1
     }
 
     fn report_cycle(&self, cycle: &[NodeIndex], findings: &mut Findings) {
-        let nodes: Vec<_> = cycle.iter().filter(|&&node| self.is_transaction(node)).collect();
-        let mut dependencies = Vec::new();
+        let edges = cycle.iter().zip(cycle.iter().cycle().skip(1));
+        let (nodes, dependencies): (Vec<_>, Vec<_>) = (edges
+            .filter(|edge| self.is_transaction(*edge.0)))
+        .filter_map(|(&source, &next)| {
+            Some((source, self.graph[self.graph.find_edge(source, next)?]))
+        })
+        .unzip();
         let mut explanation = String::new();
-        for (&&source, &&target) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
-            let edge = self.graph.find_edge(source, target);
-            let dependency = edge.map_or(Dependency::RealTime, |edge| self.graph[edge]);
+        for (index, &dependency) in dependencies.iter().enumerate() {
+            let (source, target) = (nodes[index], nodes[(index + 1) % nodes.len()]);
             explanation += &self.explain_dependency(source.index(), target.index(), dependency);
-            dependencies.push(dependency);
         }
         let missed_write_count =
             dependencies.iter().filter(|cause| matches!(cause, Dependency::ReadWrite(_))).count();
-        let is_real_time = dependencies.iter().any(|cause| matches!(cause, Dependency::RealTime));
+        let is_real_time = dependencies.iter().any(|cause| matches!(cause, Dependency::Order(_)));
+        let has_timestamp =
+            dependencies.iter().any(|cause| matches!(cause, Dependency::Order(Order::Timestamp)));
         let kind = match (missed_write_count, is_real_time) {
+            _ if has_timestamp => AnomalyKind::TimestampOrder,
             (0, _) => AnomalyKind::DependencyCycle,
             (_, true) => AnomalyKind::StaleRead,
             (1, false) => AnomalyKind::FracturedRead,
@@ -188,7 +227,18 @@ impl<'a> DependencyGraph<'a> {
             Dependency::ReadWrite(write) => {
                 format!("T{source} did not observe T{target}'s {}", describe(write))
             }
-            Dependency::RealTime => format!("T{source} completed before T{target} was invoked"),
+            Dependency::Order(Order::RealTime) => {
+                format!("T{source} completed before T{target} was invoked")
+            }
+            Dependency::Order(Order::Client(client_id)) => {
+                format!("client {client_id} completed T{source} before it invoked T{target}")
+            }
+            Dependency::Order(Order::Row(..)) => format!(
+                "T{source} wrote a row of the snapshot T{target}, and completed before that was invoked"
+            ),
+            Dependency::Order(Order::Timestamp) => {
+                format!("T{source} has the lower commit timestamp")
+            }
         };
         format!("T{source} precedes T{target}, because {reason}.\n")
     }

@@ -9,32 +9,42 @@
 //! sufficient, so they report no false anomaly.
 //!
 //! An aborted transaction serializes too: with its failed condition, and the reads that its client
-//! validated.
+//! validated. Snapshot reads are not part of that order, and have a check of their own.
 
 mod counter;
 mod graph;
 mod list;
 mod report;
+mod timestamp_order;
 
 pub use report::{Anomaly, AnomalyKind, CheckReport};
 
-use crate::history::History;
+use crate::history::{History, RecordedTransaction};
 
-/// Checks all the lists and counters of `history` against one serial order.
+/// Checks each transaction of `history` against the promise of its read level.
 pub fn check_history(history: &History) -> CheckReport {
     let mut findings = report::Findings::new(history);
-    let mut graph = graph::DependencyGraph::new(history);
-    list::add_dependencies(history, &mut graph, &mut findings);
-    let counters = counter::Counters::new(history, &mut findings);
-    counters.add_dependencies(&mut graph, &mut findings);
+    check_strict_order(&history.omit_transactions(RecordedTransaction::is_snapshot), &mut findings);
+    // Both checks would report the same malformed write.
+    if findings.is_empty() {
+        timestamp_order::check_timestamp_order(history, &mut findings);
+    }
+    findings.into_report()
+}
+
+/// Checks all the lists and counters of `history` against one serial order that respects real time.
+fn check_strict_order(history: &History, findings: &mut report::Findings) {
+    let mut graph = graph::DependencyGraph::from_real_time(history);
+    list::add_dependencies(history, &mut graph, findings);
+    let counters = counter::Counters::new(history, findings);
+    counters.add_dependencies(&mut graph, findings);
     let mut inferred_edges = rustc_hash::FxHashSet::default();
-    while let Some(intervals) = graph.find_intervals(&mut findings) {
-        counters.check_conditions(&intervals, &mut findings);
+    while let Some(intervals) = graph.find_intervals(findings) {
+        counters.check_conditions(&intervals, findings);
         if !findings.is_empty()
             || !counters.infer_dependencies(&intervals, &mut inferred_edges, &mut graph)
         {
             break;
         }
     }
-    findings.into_report()
 }

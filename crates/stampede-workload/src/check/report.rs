@@ -9,7 +9,7 @@ use crate::history::{History, Outcome, TransactionIndex};
 /// A defect repeats, so a report keeps only the first few anomalies of each kind.
 pub(super) const MAX_ANOMALIES_PER_KIND: usize = 3;
 
-/// The ways in which a history can violate strict serializability.
+/// The ways in which a history can violate the promise of a read level.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AnomalyKind {
@@ -39,6 +39,8 @@ pub enum AnomalyKind {
     /// A condition was reported false although it was true throughout the transaction, or in the
     /// state that the transaction read.
     FalseConditionFailure,
+    /// The commit timestamps are no serial order, or a snapshot read is no prefix of it.
+    TimestampOrder,
 }
 
 impl fmt::Display for AnomalyKind {
@@ -47,7 +49,7 @@ impl fmt::Display for AnomalyKind {
     }
 }
 
-/// One violation of strict serializability.
+/// One violation of such a promise.
 #[derive(Clone, Debug, Serialize)]
 pub struct Anomaly {
     /// The class of the violation.
@@ -67,12 +69,14 @@ pub struct CheckReport {
     pub aborted_count: usize,
     /// The number of transactions whose client did not learn the outcome.
     pub unknown_count: usize,
+    /// The number of the commits that are snapshot reads.
+    pub snapshot_count: usize,
     /// The first few anomalies of each kind.
     pub anomalies: Vec<Anomaly>,
 }
 
 impl CheckReport {
-    /// Returns whether the history is strictly serializable.
+    /// Returns whether every transaction got what its read level promises.
     pub fn is_valid(&self) -> bool {
         self.anomalies.is_empty()
     }
@@ -94,7 +98,11 @@ impl fmt::Display for CheckReport {
             self.committed_count,
             self.aborted_count,
             self.unknown_count,
-        )
+        )?;
+        if self.snapshot_count > 0 {
+            write!(formatter, "; {} snapshot reads were checked as such", self.snapshot_count)?;
+        }
+        Ok(())
     }
 }
 
@@ -134,6 +142,11 @@ impl<'a> Findings<'a> {
             committed_count: count_outcomes(|outcome| outcome == Outcome::Committed),
             aborted_count: count_outcomes(Outcome::is_aborted),
             unknown_count: count_outcomes(|outcome| outcome == Outcome::Unknown),
+            snapshot_count: (self.history.get_transactions().iter())
+                .filter(|transaction| {
+                    transaction.is_snapshot() && transaction.outcome == Outcome::Committed
+                })
+                .count(),
             anomalies: self.anomalies,
         }
     }

@@ -4,13 +4,16 @@
 //! Counters extend the format with `["add", key, [bit, delta]]`, `["guard", key, minimum]` and
 //! `["count", key, [value, add_mask]]`, and locks with `["insert", key, bit]`, `["delete", key, bit]`
 //! and `["exists", key, boolean]`. A `fail` event may name its `failed_operation`, and the
-//! `validated_count` of leading operations whose results it holds.
+//! `validated_count` of leading operations whose results it holds. An `invoke` event may name its
+//! `consistency`, and an `ok` event its `client_id` and `commit_timestamp`.
 
 use std::io;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use stampede_protocol::Consistency;
+use stampede_protocol::time::CommitTimestamp;
 
 use super::{
     CounterState, EventIndex, History, MAX_ADDS_PER_COUNTER, MicroOperation, Outcome,
@@ -63,6 +66,12 @@ struct JsonEvent {
     failed_operation: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     validated_count: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    consistency: Option<Consistency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    client_id: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    commit_timestamp: Option<u64>,
 }
 
 impl History {
@@ -155,6 +164,13 @@ impl History {
             failed_operation,
             validated_count: Some(transaction.validated_count)
                 .filter(|&count| is_completion && count > 0),
+            consistency: Some(transaction.consistency)
+                .filter(|&level| level != Consistency::Strict),
+            client_id: transaction.client_id.filter(|_| is_completion),
+            commit_timestamp: transaction
+                .commit_timestamp
+                .filter(|_| is_completion)
+                .map(|timestamp| timestamp.0),
         }
     }
 
@@ -207,9 +223,10 @@ impl Parser {
         let outcome = match event.event_type {
             EventType::Invoke => {
                 let operations = self.parse_operations(&event.value)?;
-                self.open_transactions
-                    .insert(process, self.history.record_invocation(operations, time_us));
-                return Ok(());
+                let index = self.history.record_invocation(operations, time_us);
+                self.history.record_consistency(index, event.consistency.unwrap_or_default());
+                self.open_transactions.insert(process, index);
+                return self.validate_consistency(index);
             }
             EventType::Ok => Outcome::Committed,
             EventType::Fail => {
@@ -224,6 +241,11 @@ impl Parser {
         };
         let validated_count = event.validated_count.filter(|_| outcome.is_aborted()).unwrap_or(0);
         self.history.transactions[transaction_index].validated_count = validated_count;
+        if outcome == Outcome::Committed {
+            let transaction = &mut self.history.transactions[transaction_index];
+            transaction.client_id = event.client_id;
+            transaction.commit_timestamp = event.commit_timestamp.map(CommitTimestamp);
+        }
         let has_results = outcome == Outcome::Committed || validated_count > 0;
         let results = has_results.then(|| self.parse_operations(&event.value));
         let operations = self.history.record_completion(transaction_index, outcome, time_us);
@@ -235,8 +257,14 @@ impl Parser {
                 "failed_operation is {index}, but the transaction has {} operations",
                 operations.len()
             )),
-            _ => Ok(()),
+            _ => self.validate_consistency(transaction_index),
         }
+    }
+
+    fn validate_consistency(&self, transaction_index: TransactionIndex) -> Result<(), String> {
+        let transaction = &self.history.transactions[transaction_index];
+        let can_write = transaction.operations.iter().any(MicroOperation::is_write);
+        transaction.consistency.validate(can_write).map_err(|error| error.message)
     }
 
     fn parse_operations(&mut self, value: &Value) -> Result<Vec<MicroOperation>, String> {

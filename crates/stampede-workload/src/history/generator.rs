@@ -1,6 +1,7 @@
 //! Draws the random transactions of a history.
 
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
 use super::{CounterState, Key, MAX_ADDS_PER_COUNTER, MicroOperation};
 
@@ -66,6 +67,22 @@ impl TransactionGenerator {
                 }
                 _ => operations.push(self.generate_write(group_index, key, rng)),
             }
+        }
+        operations
+    }
+
+    /// Draws a read of two to four groups, each by one key or a scan. It reads a lock with its counter.
+    pub fn generate_wide_read(&self, rng: &mut impl Rng) -> Vec<MicroOperation> {
+        let mut operations = Vec::new();
+        let group_count = rng.random_range(2..=MAX_STEP_COUNT);
+        for &Group { first_key, .. } in self.groups.choose_multiple(rng, group_count) {
+            let key = first_key + rng.random_range(0..KEYS_PER_GROUP);
+            if rng.random() {
+                operations.extend(self.generate_scan(first_key));
+            } else {
+                operations.push(self.generate_read(key));
+            }
+            operations.extend((self.data_type == DataType::Lock).then(|| create_lock_read(key)));
         }
         operations
     }

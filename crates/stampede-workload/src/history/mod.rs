@@ -15,8 +15,12 @@ mod request;
 
 use std::fmt;
 
+use stampede_protocol::Consistency;
+use stampede_protocol::time::CommitTimestamp;
+
 pub use elle::ParseHistoryError;
 pub use generator::{DataType, KEYS_PER_GROUP, TransactionGenerator};
+pub(crate) use request::locate_row;
 pub use request::{COUNTER_TABLE, LIST_TABLE, encode_transaction};
 
 /// The number of additions that one counter can record: one for each bit of a positive `i64`.
@@ -99,6 +103,11 @@ impl MicroOperation {
     pub fn is_read(&self) -> bool {
         matches!(self, Self::ReadList { .. } | Self::ReadCounter { .. } | Self::ReadLock { .. })
     }
+
+    /// Returns whether the operation changes data.
+    pub fn is_write(&self) -> bool {
+        !self.is_read() && !matches!(self, Self::Guard { .. })
+    }
 }
 
 /// What a read of a counter returns.
@@ -144,9 +153,20 @@ pub struct RecordedTransaction {
     /// The number of leading operations whose results the client validated before it reported an
     /// abort. They, and the failed condition, must hold at one instant.
     pub validated_count: usize,
+    /// The read level.
+    pub consistency: Consistency,
+    /// The client that received the commit.
+    pub client_id: Option<u64>,
+    /// The commit timestamp of a write, if that client learned it.
+    pub commit_timestamp: Option<CommitTimestamp>,
 }
 
 impl RecordedTransaction {
+    /// Returns whether the transaction is a snapshot read.
+    pub fn is_snapshot(&self) -> bool {
+        self.consistency == Consistency::Snapshot
+    }
+
     /// Returns whether the result of the operation at `operation_index` must fit the serial order.
     pub fn has_result(&self, operation_index: usize) -> bool {
         self.outcome == Outcome::Committed || operation_index < self.validated_count
@@ -184,6 +204,9 @@ impl History {
             invocation: self.events.len(),
             completion: None,
             validated_count: 0,
+            consistency: Consistency::Strict,
+            client_id: None,
+            commit_timestamp: None,
         });
         self.events.push(Event { transaction_index, time_us });
         transaction_index
@@ -203,6 +226,40 @@ impl History {
         transaction.completion = Some(self.events.len());
         self.events.push(Event { transaction_index, time_us });
         &mut transaction.operations
+    }
+
+    /// Records the read level of a transaction that has no writes.
+    pub fn record_consistency(
+        &mut self,
+        transaction_index: TransactionIndex,
+        consistency: Consistency,
+    ) {
+        self.transactions[transaction_index].consistency = consistency;
+    }
+
+    /// Records that the request of the client `client_id` has committed the transaction.
+    pub fn record_committer(
+        &mut self,
+        transaction_index: TransactionIndex,
+        client_id: u64,
+        commit_timestamp: Option<CommitTimestamp>,
+    ) {
+        let transaction = &mut self.transactions[transaction_index];
+        (transaction.client_id, transaction.commit_timestamp) = (Some(client_id), commit_timestamp);
+    }
+
+    /// Returns a copy in which each transaction that `is_omitted` selects has aborted without a result.
+    pub(crate) fn omit_transactions(
+        &self,
+        is_omitted: impl Fn(&RecordedTransaction) -> bool,
+    ) -> Self {
+        let mut history = self.clone();
+        for transaction in
+            history.transactions.iter_mut().filter(|transaction| is_omitted(transaction))
+        {
+            (transaction.outcome, transaction.validated_count) = (Outcome::Aborted, 0);
+        }
+        history
     }
 
     /// Returns the transactions in the order of their invocations.

@@ -154,7 +154,8 @@ fn store_results(
     }
 }
 
-fn locate_row(operation: &MicroOperation) -> (&'static str, Key) {
+/// Returns the table and the key of `operation`.
+pub(crate) fn locate_row(operation: &MicroOperation) -> (&'static str, Key) {
     match *operation {
         MicroOperation::Append { key, .. } | MicroOperation::ReadList { key, .. } => {
             (LIST_TABLE, key)

@@ -4,4 +4,5 @@ mod anomalies;
 mod audit;
 mod generator;
 mod http_session;
+mod read_levels;
 mod serial_model;

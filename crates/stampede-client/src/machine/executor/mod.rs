@@ -27,7 +27,9 @@ use super::forwarding::ResponseForwarding;
 use super::home::HomeSelector;
 use super::ids::IdAllocator;
 use super::links::{ConnectionId, LinkIndex, WindowKey};
-use super::requests::{Kind, MAX_REQUEST_COUNT, RequestId, RequestTable, Session, Slot, State};
+use super::requests::{
+    History, Kind, MAX_REQUEST_COUNT, RequestId, RequestTable, Session, Slot, State,
+};
 use super::router::Router;
 use crate::options::Settings;
 use crate::outcome::{Commit, Failure};
@@ -60,12 +62,13 @@ pub(super) struct Completion {
     pub attempt_count: u32,
     pub transaction_id: Option<TransactionId>,
     pub timestamp: CommitTimestamp,
+    pub is_timestamp_exact: bool,
 }
 
 impl Completion {
     #[inline]
     pub fn into_result(self) -> Result<Commit, Failure> {
-        let Self { answer, attempt_count, transaction_id, timestamp } = self;
+        let Self { answer, attempt_count, transaction_id, timestamp, is_timestamp_exact } = self;
         let error = match answer {
             Answer::Success(results) => {
                 return Ok(Commit {
@@ -74,6 +77,7 @@ impl Completion {
                     attempt_count,
                     transaction_id,
                     timestamp,
+                    is_timestamp_exact,
                 });
             }
             Answer::Aborted(error) | Answer::Failed(error) => error,
@@ -411,6 +415,8 @@ impl<C> Executor<C> {
             attempt_count: request.attempt_count,
             transaction_id: request.id,
             timestamp,
+            // A resend gets the recorded outcome with the home's clock.
+            is_timestamp_exact: request.id.is_some() && request.history == History::NotExecuted,
         };
         self.completions.extend(self.requests.remove(slot).map(|next| (next, completion)));
     }
