@@ -7,7 +7,7 @@ use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_value};
 
 use super::entry::{Entry, EntryKind};
 
-/// The capacity that the tail of an idle log keeps.
+/// The capacity that the tail of an idle log keeps. A tail of this size is *long*.
 const MIN_TAIL_BYTES: usize = 4 << 10;
 /// A shorter tail counts toward no budget, which keeps the accounts off the path of small writes.
 const MIN_ACCOUNTED_TAIL_BYTES: usize = 16 << 10;
@@ -44,6 +44,23 @@ impl Segment {
         let count = index.saturating_sub(self.previous_index) as usize;
         count.checked_sub(1).map_or(0, |last| self.ends[last] as usize)
     }
+
+    /// Removes the entries up to `index`, whose size is `trimmed_bytes`, and keeps the capacity.
+    #[inline]
+    fn remove_prefix(&mut self, index: LogIndex, trimmed_bytes: usize) {
+        let trimmed_count = (index - self.previous_index) as usize;
+        let kept_count = self.ends.len() - trimmed_count;
+        if kept_count > 0 {
+            self.bytes.copy_within(trimmed_bytes.., 0);
+        }
+        self.bytes.truncate(self.bytes.len() - trimmed_bytes);
+        for kept_index in 0..kept_count {
+            self.ends[kept_index] = self.ends[kept_index + trimmed_count] - trimmed_bytes as u32;
+        }
+        self.ends.truncate(kept_count);
+        self.previous_index = index;
+        self.start_offset += trimmed_bytes as u64;
+    }
 }
 
 /// Consecutive entries of one epoch, borrowed from the log.
@@ -71,6 +88,8 @@ pub struct EntryBuffer {
     base: LogPosition,
     tail: Segment,
     is_entry_open: bool,
+    /// Whether the sealed segments are stable, accounted for and unchanged since. They then cost a write nothing.
+    pub(super) is_settled: bool,
     /// The size at which the tail is sealed.
     segment_bytes: u32,
     /// The segments before `tail`. Each holds an entry after `base`.
@@ -84,6 +103,7 @@ impl EntryBuffer {
             base: LogPosition::default(),
             tail: Segment::default(),
             is_entry_open: false,
+            is_settled: false,
             segment_bytes: segment_bytes as u32,
             sealed: VecDeque::new(),
         }
@@ -137,7 +157,7 @@ impl EntryBuffer {
     /// shorter log, which saves a cache miss.
     #[inline]
     pub fn has_bytes_after(&self, index: LogIndex, byte_count: u64) -> bool {
-        self.get_sealed_bytes() + self.tail.bytes.len() as u64 >= byte_count
+        (!self.is_tail_after(index) || self.tail.bytes.len() as u64 >= byte_count)
             && self.count_bytes_after(index) >= byte_count
     }
 
@@ -147,13 +167,25 @@ impl EntryBuffer {
         self.tail.bytes.len()
     }
 
+    /// Returns whether the tail has outgrown the capacity of an idle log.
+    #[inline]
+    pub fn is_tail_long(&self) -> bool {
+        self.tail.bytes.len() >= MIN_TAIL_BYTES
+    }
+
+    /// Returns whether the tail holds all entries after `index`.
+    #[inline]
+    pub fn is_tail_after(&self, index: LogIndex) -> bool {
+        self.tail.previous_index <= index
+    }
+
     /// Returns whether the entries are in more than one buffer.
     #[inline]
     pub fn has_sealed_segments(&self) -> bool {
         !self.sealed.is_empty()
     }
 
-    /// Returns all entries after `index` of a log that has no sealed segment and no open entry.
+    /// Returns all entries after `index` of a log that has no open entry. The tail holds them.
     #[inline]
     pub fn get_tail_after(&self, index: LogIndex) -> &[u8] {
         &self.tail.bytes[self.tail.get_end(index)..]
@@ -256,6 +288,7 @@ impl EntryBuffer {
 
     /// Removes the entries after `index`, which is not below the base.
     pub fn truncate_after(&mut self, index: LogIndex) {
+        self.is_settled = false;
         while index < self.tail.previous_index {
             self.tail = self.sealed.pop_back().unwrap_or_else(|| Segment::new(self.base));
         }
@@ -269,7 +302,7 @@ impl EntryBuffer {
         if index <= self.base.index {
             return;
         }
-        self.base = self.get_position(index);
+        (self.base, self.is_settled) = (self.get_position(index), false);
         while self.sealed.pop_front_if(|segment| segment.get_last_index() <= index).is_some() {}
         let tail = &mut self.tail;
         let trimmed_bytes = if index == tail.get_last_index() {
@@ -278,20 +311,23 @@ impl EntryBuffer {
             tail.get_end(index.max(tail.previous_index))
         };
         if trimmed_bytes > 0 && trimmed_bytes * 2 >= tail.bytes.len() {
-            let trimmed_count = (index - tail.previous_index) as usize;
-            let kept_count = tail.ends.len() - trimmed_count;
-            if kept_count > 0 {
-                tail.bytes.copy_within(trimmed_bytes.., 0);
-            }
-            tail.bytes.truncate(tail.bytes.len() - trimmed_bytes);
+            tail.remove_prefix(index, trimmed_bytes);
             tail.bytes.shrink_to(2 * self.segment_bytes as usize);
-            for kept_index in 0..kept_count {
-                tail.ends[kept_index] =
-                    tail.ends[kept_index + trimmed_count] - trimmed_bytes as u32;
-            }
-            tail.ends.truncate(kept_count);
-            tail.previous_index = index;
-            tail.start_offset += trimmed_bytes as u64;
+        }
+    }
+
+    /// Copies the entries up to `index` into a sealed segment of their exact size, if they are most of the
+    /// tail. The tail then stays as small as if they were trimmed. No entry is open.
+    #[cold]
+    pub fn seal_prefix(&mut self, index: LogIndex) {
+        let tail = &mut self.tail;
+        let byte_count = tail.get_end(index);
+        if index > self.base.index && byte_count * 2 > tail.bytes.len() {
+            let bytes = tail.bytes[..byte_count].to_vec();
+            let ends = tail.ends[..(index - tail.previous_index) as usize].to_vec();
+            self.sealed.push_back(Segment { bytes, ends, ..*tail });
+            tail.remove_prefix(index, byte_count);
+            self.is_settled = false;
         }
     }
 
@@ -326,6 +362,7 @@ impl EntryBuffer {
 
     #[cold]
     fn seal_tail(&mut self, epoch: Epoch) {
+        self.is_settled = false;
         let next = Segment {
             previous_index: self.tail.get_last_index(),
             epoch,
@@ -376,6 +413,7 @@ mod tests {
                     log.trim_entries(model[offset].0.index);
                     model.drain(..offset);
                 }
+                19 => log.seal_prefix(model[offset].0.index),
                 action => {
                     let index = log.get_last_index() + if action < 5 { 1000 } else { 1 };
                     let payload = vec![rng.random::<u8>(); rng.random_range(0..40)];

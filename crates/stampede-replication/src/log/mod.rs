@@ -263,8 +263,8 @@ impl ReplicatedLog {
     #[inline]
     pub fn is_trim_due(&self) -> bool {
         self.trim_index.min(self.applied_index) > self.get_base().index
-            || self.count_retained_bytes() > 0
-            || self.accounted_bytes > 0
+            || self.is_tail_long()
+            || !self.is_settled && (self.has_sealed_segments() || self.accounted_bytes > 0)
     }
 
     /// Forgets the entries that neither a follower nor a reader at `reader_index` needs, and those
@@ -277,8 +277,18 @@ impl ReplicatedLog {
             context.record_mark(Mark::LogTrimmedAheadOfReader);
             index = index.max(self.find_excess_index(max_bytes));
         }
-        self.entries.trim_entries(index.min(self.get_stable_index()));
+        let stable_index = self.get_stable_index();
+        self.entries.trim_entries(index.min(stable_index));
+        if self.is_tail_long() && !self.is_entry_open() && self.has_absent_member(context) {
+            self.entries.seal_prefix(stable_index);
+        }
         self.account_bytes(self.count_retained_bytes(), context);
+    }
+
+    /// Returns whether the log may be kept for seconds, for a member that has failed.
+    fn has_absent_member(&self, context: &Context<'_>) -> bool {
+        (self.get_configuration())
+            .is_some_and(|known| known.voters.iter().any(|&member| !context.peers.is_live(member)))
     }
 
     /// Returns the memory of the entries that only followers and readers need.
@@ -298,6 +308,7 @@ impl ReplicatedLog {
     /// Removes the log from the budget of its worker, before it moves to another.
     pub fn detach_from_worker(&mut self, context: &mut Context<'_>) {
         self.account_bytes(0, context);
+        self.entries.is_settled = false;
     }
 
     /// Frees the room that a past burst has left. A server holds thousands of logs.
@@ -351,7 +362,13 @@ impl ReplicatedLog {
             *share = byte_count.try_into().unwrap_or(u32::MAX);
             *total += u64::from(*share);
         };
-        let unstable_bytes = self.count_bytes_after(self.get_stable_index()).min(retained_bytes);
+        let stable_index = self.get_stable_index();
+        self.entries.is_settled = self.is_tail_after(stable_index) && !self.is_tail_long();
+        let unstable_bytes = if self.is_settled {
+            0
+        } else {
+            self.count_bytes_after(stable_index).min(retained_bytes)
+        };
         let shared = &mut *context.shared;
         update_share(&mut shared.log_bytes, &mut self.accounted_bytes, retained_bytes);
         update_share(

@@ -392,7 +392,7 @@ impl Primary {
     ) -> Option<Member> {
         let last_index = copy.log.finish_entry();
         let has_deferred_work = self.gate.is_awaiting_round() || self.submitted_index < last_index;
-        let is_small = !copy.log.has_sealed_segments()
+        let is_small = (!copy.log.has_sealed_segments() || self.is_tail_sufficient(&copy.log))
             && self.gate.get_byte_count() as u64 <= context.turn.settings.congestion_bytes;
         if !self.is_steady || !is_small || self.is_clock_due {
             return self.finish_unsteady_turn(has_deferred_work, copy, context);
@@ -404,6 +404,13 @@ impl Primary {
             self.finish_round(copy, context);
         }
         None
+    }
+
+    /// Returns whether a steady primary keeps its sealed segments only for a suspected follower.
+    #[inline]
+    fn is_tail_sufficient(&self, log: &ReplicatedLog) -> bool {
+        log.is_tail_after(log.get_commit_index())
+            && self.tracker.followers.iter().any(Progress::has_backlog)
     }
 
     #[inline(never)]

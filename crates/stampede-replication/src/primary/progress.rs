@@ -41,6 +41,8 @@ pub struct Progress {
     /// It is boxed so that the progress of a steady follower takes one cache line.
     lag: Box<Lag>,
     state: FollowerState,
+    /// Whether entries that it needs were dropped since its last response, which makes later ones useless.
+    pub is_abandoned: bool,
 }
 
 const _: () = assert!(size_of::<Progress>() <= 64);
@@ -78,6 +80,7 @@ impl Progress {
             acknowledged_round: 0,
             last_advance: now,
             state: FollowerState::Replicate,
+            is_abandoned: false,
             lag: Box::new(Lag {
                 backlog_bytes: 0,
                 is_needed: false,
@@ -128,6 +131,9 @@ impl Progress {
     /// Returns the index after which the follower still needs the log.
     #[inline]
     pub fn get_needed_index(&self) -> LogIndex {
+        if self.is_abandoned {
+            return LogIndex::MAX;
+        }
         self.get_image().map_or(self.match_index, |image| image.index)
     }
 
@@ -175,7 +181,7 @@ impl Progress {
         self.acknowledged_round = self.acknowledged_round.max(round);
         self.match_index = self.match_index.max(index);
         self.sent_index = self.sent_index.max(index);
-        self.last_advance = now;
+        (self.last_advance, self.is_abandoned) = (now, false);
         if self.state == FollowerState::Image && round >= self.lag.resync_round {
             self.state = FollowerState::Replicate;
         }
@@ -192,7 +198,7 @@ impl Progress {
         if rejection.round < self.lag.resync_round {
             return false;
         }
-        self.last_advance = now;
+        (self.last_advance, self.is_abandoned) = (now, false);
         self.lag.is_diverged = (rejection.log).is_some_and(|(_, committed)| {
             committed > log.get_base() && !log.has_position(committed)
         });

@@ -86,7 +86,7 @@ impl ProgressTracker {
     }
 
     /// Like [`Self::compute_quorum`], if the two followers are the other members. Also returns the last
-    /// entry that both hold.
+    /// entry that neither needs again.
     #[inline]
     pub fn compute_steady_quorum(&self) -> (Quorum, LogIndex) {
         let [first, second] = &self.followers[..] else {
@@ -95,7 +95,9 @@ impl ProgressTracker {
         let low_index = first.get_match_index().min(second.get_match_index());
         let high_index = first.get_match_index().max(second.get_match_index());
         let round = first.get_acknowledged_round().max(second.get_acknowledged_round());
-        (Quorum { index: self.durable_index.min(high_index).max(low_index), round }, low_index)
+        let trim_index =
+            if first.is_abandoned | second.is_abandoned { high_index } else { low_index };
+        (Quorum { index: self.durable_index.min(high_index).max(low_index), round }, trim_index)
     }
 
     /// Sends the entries after `previous_index` to the followers of a steady primary, which were sent
@@ -141,14 +143,18 @@ impl ProgressTracker {
     /// Computes the last entry that no follower needs again. A worker whose logs exceed half of their
     /// budget keeps none for an unresponsive follower.
     #[inline]
-    pub fn compute_trim_index(&self, commit_index: LogIndex, context: &Context<'_>) -> LogIndex {
+    pub fn compute_trim_index(
+        &mut self,
+        commit_index: LogIndex,
+        context: &Context<'_>,
+    ) -> LogIndex {
         let max_bytes =
             context.turn.settings.max_worker_log_bytes.min(context.compute_log_budget(2));
         let is_over_budget = context.shared.log_bytes > max_bytes;
-        (self.followers.iter())
-            .filter(|follower| !is_over_budget || follower.is_responsive(context.get_view()))
-            .map(Progress::get_needed_index)
-            .fold(commit_index, LogIndex::min)
+        for follower in self.followers.iter_mut().filter(|_| is_over_budget) {
+            follower.is_abandoned |= !follower.is_responsive(context.get_view());
+        }
+        self.followers.iter().map(Progress::get_needed_index).fold(commit_index, LogIndex::min)
     }
 
     /// Iterates over the members that are caught up, the primary included.
