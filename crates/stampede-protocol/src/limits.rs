@@ -6,6 +6,8 @@ pub const DEFAULT_PARTITION_COUNT: u16 = 4096;
 pub const MAX_PARTITION_COUNT: u16 = 32_768;
 /// The number of copies of each partition.
 pub const REPLICA_COUNT: usize = 3;
+/// A server this far above its memory limit accepts no growth at all. It is half of the documented allowance.
+pub const MAX_MEMORY_EXCESS_BYTES: u64 = 256 << 20;
 /// The longest table name, in bytes.
 pub const MAX_TABLE_NAME_BYTES: usize = 255;
 /// The longest partition key or sort key, in bytes.

@@ -27,6 +27,8 @@ pub enum ReplicationMessage {
         source: ServerId,
         /// The oldest committed position from which the primary's log can continue.
         minimum: LogPosition,
+        /// What the follower needs to plan its memory.
+        demand: ImageDemand,
     },
     /// Asks for a vote.
     RequestVote(VoteRequest),
@@ -138,6 +140,15 @@ pub struct Rejection {
     pub image: Option<ImageProgress>,
     /// Whether the follower may have forgotten a vote or an acknowledged entry.
     pub is_no_state: bool,
+}
+
+/// The size and the urgency of an image that a primary asks for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ImageDemand {
+    /// The memory of the primary's copy.
+    pub byte_count: u64,
+    /// Whether the follower's server is a member, and the others commit without it.
+    pub is_redundant: bool,
 }
 
 /// How far an image stream has come.

@@ -460,14 +460,17 @@ impl Consensus {
     }
 
     fn start_pre_vote(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
-        if !copy.log.has_copy() {
+        if !copy.log.has_copy() && copy.unloaded_bytes.is_none() {
             // A new primary or a finished image starts the timer again.
             self.timer.deadline = Timestamp::NEVER;
             return self.step_down(copy, context);
         }
         self.timer.query_membership(copy, context);
         self.timer.record_campaign(context.turn);
-        if copy.has_current_lineage() {
+        if !copy.log.has_copy() {
+            // The unloaded copy may be from an old disk, so it must not stay unconfirmed (R5).
+            self.step_down(copy, context);
+        } else if copy.has_current_lineage() {
             self.request_votes(Candidate::new(ElectionKind::PreVote, copy), copy, context);
         } else {
             context.record_mark(Mark::ReplicaOfLowerLineageFenced);

@@ -56,6 +56,7 @@ pub use self::forwarding::{
     AcceptedAttachment, AttachmentSender, ClientDirectory, OutputForwarder,
 };
 pub use self::image::CheckpointStep;
+pub use self::image::FetchAdmission;
 pub use self::inspector::ReplicaInspector;
 pub use self::local_copy::LocalCopy;
 pub use self::primary::{

@@ -10,7 +10,7 @@ use stampede_protocol::image::{
 use stampede_protocol::limits::MAX_TABLE_NAME_BYTES;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::peer::PeerMessage;
-use stampede_protocol::replication::Acknowledgement;
+use stampede_protocol::replication::{Acknowledgement, ImageDemand};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
@@ -52,6 +52,8 @@ pub struct LocalCopy {
     /// The lineage that is confirmed to supersede the last recovery in the log (R22).
     pub(crate) superseding_lineage: Lineage,
     pub(crate) receiver: ImageReceiver,
+    /// The size of the outdated copy that has left the memory for its image, and is still on disk (R15).
+    pub(crate) unloaded_bytes: Option<u64>,
     pub(crate) clock: PartitionClock,
     pub(crate) comparator: Comparator,
     pub(crate) state: PartitionState,
@@ -72,15 +74,11 @@ impl LocalCopy {
             vote_sync_time: Timestamp::default(),
             superseding_lineage: Lineage::default(),
             receiver: ImageReceiver::default(),
+            unloaded_bytes: None,
             clock: PartitionClock::default(),
             comparator: Comparator::new(partition),
             state: context.create_state(),
         }
-    }
-
-    /// Starts the queued fetch. Returns false if none is queued.
-    pub fn start_fetch(&mut self, context: &mut Context<'_>) -> bool {
-        self.receiver.start_fetch(self.hard_state.epoch, &self.records, context)
     }
 
     /// Gives up a fetch whose source has failed. Returns whether a fetch is still running.
@@ -110,6 +108,10 @@ impl LocalCopy {
     pub fn write_checkpoint_part(&mut self, context: &mut Context<'_>) -> CheckpointStep {
         let source = ImageSource { log: &self.log, state: &self.state };
         let fetch_segment = self.receiver.get_start_segment();
+        // The checkpoint would replace the copy on disk by a tombstone, which blocks a restart election.
+        if self.unloaded_bytes.is_some() && !context.turn.pressure.log.is_space_exhausted {
+            return CheckpointStep::Blocked;
+        }
         let previous_segment = self.get_checkpoint_segment();
         let step = self.checkpointer.write_part(
             source,
@@ -336,6 +338,7 @@ impl LocalCopy {
         source: ServerId,
         minimum: LogPosition,
         round: u64,
+        mut demand: ImageDemand,
         context: &mut Context<'_>,
     ) {
         if self.log.has_copy() && self.log.has_position(minimum) {
@@ -344,7 +347,10 @@ impl LocalCopy {
         if self.log.has_copy() && self.log.get_commit_position() >= minimum {
             self.cancel_fetch(context);
         } else {
-            self.receiver.queue_fetch(source, round, &self.records, context);
+            // Only then do the other members hold all that this copy has acknowledged or recovered.
+            demand.is_redundant &= !self.log.has_copy()
+                || self.has_current_lineage() && self.log.get_last_position() < minimum;
+            self.receiver.queue_fetch(source, round, demand, &self.records, context);
         }
     }
 
@@ -404,6 +410,7 @@ impl LocalCopy {
 
     fn replace_state(&mut self, state: PartitionState, context: &mut Context<'_>) {
         context.discard_state(std::mem::replace(&mut self.state, state));
+        self.unloaded_bytes = None;
         self.comparator.handle_replaced_state();
         self.clock = PartitionClock::default();
         self.iterate_outgoing_images().for_each(OutgoingImage::abort);

@@ -187,7 +187,7 @@ impl Replica {
                     primary.handle_rejection(sender, rejection, copy, context);
                 }
             }
-            Message::FetchImage { epoch, round, source, minimum } => {
+            Message::FetchImage { epoch, round, source, minimum, demand } => {
                 let is_admitted = self.admit_epoch(sender.server, epoch, context);
                 let Self { consensus, copy } = self;
                 if is_admitted && consensus.follow_primary(sender, epoch, copy, context).is_some() {
@@ -195,7 +195,7 @@ impl Replica {
                     context.peers.probe_peer(source, context.turn.now);
                     let is_unreachable = context.peers.is_unreachable(source);
                     let source = if is_unreachable { sender.server } else { source };
-                    copy.request_image(source, minimum, round, context);
+                    copy.request_image(source, minimum, round, demand, context);
                 }
                 send_rejection(sender.server, round, copy, context);
             }
@@ -568,6 +568,7 @@ impl Replica {
     pub fn stop_activity(&mut self, context: &mut Context<'_>) {
         self.consensus.step_down(&mut self.copy, context);
         self.copy.cancel_fetch(context);
+        self.copy.unloaded_bytes = None;
         self.copy.apply_committed(usize::MAX);
     }
 

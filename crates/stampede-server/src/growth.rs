@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use tokio::time::sleep;
 
 use crate::compaction::is_compaction_due;
-use crate::memory::{MAX_EXCESS_BYTES, MemoryGuard, read_resident_bytes};
+use crate::memory::{MemoryGuard, read_resident_bytes};
 use crate::state::ServerState;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +30,8 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
             sleep(SAMPLE_INTERVAL).await;
             continue;
         };
-        let is_compaction_behind = resident_bytes.saturating_sub(limit_bytes) > MAX_EXCESS_BYTES
+        let is_compaction_behind = resident_bytes.saturating_sub(limit_bytes)
+            > MAX_MEMORY_EXCESS_BYTES
             && is_compaction_due(resident_bytes, limit_bytes);
         state.lock_resources().resident_bytes = resident_bytes;
         state.lock_resources().is_compaction_behind = is_compaction_behind;
@@ -41,7 +43,7 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
         }
         // Many workers could use up the allowance within one interval.
         let free_bytes =
-            limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_EXCESS_BYTES);
+            limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_MEMORY_EXCESS_BYTES);
         sleep(SAMPLE_INTERVAL.min(compute_min_fill_time(&state, free_bytes))).await;
     }
 }

@@ -3,12 +3,12 @@
 use std::fs;
 use std::path::Path;
 
+use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
+
 /// The share of the machine or container that the default limit leaves to the server.
 const DEFAULT_LIMIT_PERCENT: u64 = 80;
 /// Above this share of the limit, growth is refused whatever the amount of stored data.
 const HARD_LIMIT_PERCENT: u64 = 110;
-/// The same holds this far above the limit, which is half of the documented allowance.
-pub(crate) const MAX_EXCESS_BYTES: u64 = 256 << 20;
 /// The share of the stored data that must remain for the server to count as full.
 const FULL_DATA_PERCENT: u64 = 98;
 
@@ -84,7 +84,7 @@ impl MemoryGuard {
         let full_data_bytes = *self.full_data_bytes.get_or_insert(data_bytes);
         100 * data_bytes >= FULL_DATA_PERCENT * full_data_bytes
             || 100 * resident_bytes > HARD_LIMIT_PERCENT * self.limit_bytes
-            || resident_bytes - self.limit_bytes > MAX_EXCESS_BYTES
+            || resident_bytes - self.limit_bytes > MAX_MEMORY_EXCESS_BYTES
     }
 }
 

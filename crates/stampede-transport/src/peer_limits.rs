@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use stampede_base::Turn;
 use stampede_protocol::id::ServerId;
-use stampede_protocol::membership::Configuration;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::time::Timestamp;
 
@@ -26,19 +25,18 @@ pub struct PeerLimits {
 }
 
 impl PeerLimits {
-    /// Returns this server or one of `configuration` that is at a limit, and that limit. It prefers
+    /// Returns this server or one that satisfies `is_member` if it is at a limit, and that limit. It prefers
     /// the strictest.
     #[inline]
     pub fn find_reached_limit(
         &self,
-        configuration: Option<&Configuration>,
+        is_member: impl Fn(ServerId) -> bool,
         turn: &Turn,
     ) -> Option<(ServerId, GrowthLimit)> {
         let own_limit = turn.get_strictest_limit().map(|limit| (turn.member.server, limit));
         if self.notices.is_empty() {
             return own_limit;
         }
-        let is_member = |server| configuration.is_some_and(|members| members.has_server(server));
         let notices = self.notices.iter().filter(|notice| is_member(notice.server));
         (own_limit.into_iter().chain(notices.map(|notice| (notice.server, notice.limit))))
             .min_by_key(|&(_, limit)| limit != GrowthLimit::MemoryAllowance)

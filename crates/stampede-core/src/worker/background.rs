@@ -11,7 +11,7 @@ use super::PartitionTable;
 use super::checkpoint_pace::CheckpointPace;
 use super::compaction::CompactionPass;
 use super::log_eviction::enforce_log_budget;
-use crate::replication::CheckpointStep;
+use crate::replication::{CheckpointStep, FetchAdmission};
 use crate::{Environment, Replica};
 
 /// The image parts that a worker sends in one turn.
@@ -100,9 +100,12 @@ impl BackgroundWork {
         }
         self.compaction_pass.take_if(|pass| pass.run_step(partitions, environment));
         let stores = &mut environment.replication.discarded_stores;
+        // A fetch may wait for the last store, so another turn follows that one too.
+        let has_stores = !stores.is_empty();
+        while stores.pop_if(|store| store.is_empty()).is_some() {}
         stores.pop_if(|store| store.release_records(FREED_RECORDS_PER_TURN));
         let uptime_deadline = environment.replication.disk.write_due_uptime(&environment.turn);
-        if has_images || has_checkpoints || !stores.is_empty() || self.compaction_pass.is_some() {
+        if has_images || has_checkpoints || has_stores || self.compaction_pass.is_some() {
             environment.turn.now
         } else if self.checkpoints.is_empty() {
             environment.view.cluster.map_or(Timestamp::NEVER, |_| {
@@ -132,13 +135,22 @@ impl BackgroundWork {
         while self.running_fetches.len() < environment.turn.settings.max_concurrent_images
             && self.next_fetch_at <= environment.turn.now
             && !environment.turn.pressure.log.is_space_exhausted
-            && let Some(id) = environment.replication.queued_fetches.pop_front()
+            && let Some(&id) = environment.replication.queued_fetches.front()
         {
-            if partitions.get_without_flush(id).is_some_and(|p| {
-                p.replica.get_local_copy_mut().start_fetch(&mut environment.borrow_context())
+            let running = self.running_fetches.iter().filter_map(|&id| partitions.get(id));
+            let discarded = environment.replication.discarded_stores.iter();
+            let pending_bytes = running
+                .map(|partition| partition.replica.get_local_copy().estimate_fetch_bytes())
+                .chain(discarded.map(|store| store.get_byte_count() as u64))
+                .sum();
+            match partitions.get_without_flush(id).map(|partition| {
+                partition.replica.start_fetch(pending_bytes, &mut environment.borrow_context())
             }) {
-                self.running_fetches.push(id);
+                Some(FetchAdmission::Started) => self.running_fetches.push(id),
+                Some(FetchAdmission::Deferred) => break,
+                Some(FetchAdmission::Dropped) | None => {}
             }
+            environment.replication.queued_fetches.pop_front();
         }
     }
 

@@ -68,9 +68,10 @@ fn check_request(
     if disk.batch.sequence - disk.report.sequence > MAX_UNSYNCED_BATCH_COUNT {
         return Err(Error::new(ErrorCode::Overloaded, "the disk is behind"));
     }
+    let is_member = |server| replica.iterate_servers().any(|member| member == server);
     // The command has checked the disk limit, with an allowance.
     if let Some((server, limit)) =
-        environment.view.limits.find_reached_limit(replica.get_configuration(), &environment.turn)
+        environment.view.limits.find_reached_limit(is_member, &environment.turn)
         && limit != GrowthLimit::Disk
     {
         return Err(Error::new(

@@ -4,6 +4,7 @@
 //! meanwhile. The result is exact at the end of the pass however fast the partition is written: there
 //! are no dirty rounds.
 
+mod admission;
 mod checkpointer;
 mod compaction;
 mod incoming;
@@ -12,6 +13,7 @@ mod receiver;
 mod sender;
 mod window;
 
+pub use self::admission::FetchAdmission;
 pub use self::checkpointer::{CheckpointStep, Checkpointer};
 pub use self::incoming::IncomingImage;
 pub use self::outgoing::{ImageSource, OutgoingImage};

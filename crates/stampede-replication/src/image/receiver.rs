@@ -7,7 +7,7 @@ use stampede_protocol::id::{Epoch, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImageMessage, ImagePart, ImageRequest};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::recovery::RestoreRequest;
-use stampede_protocol::replication::ImageProgress;
+use stampede_protocol::replication::{ImageDemand, ImageProgress};
 use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
 
@@ -43,7 +43,7 @@ struct Fetch {
 #[derive(Clone, Copy)]
 enum Origin {
     /// The replica on `server`. The primary last asked for the image in `round`.
-    Replica { server: ServerId, round: u64 },
+    Replica { server: ServerId, round: u64, demand: ImageDemand },
     /// A client, of whose requests `request_count` were applied.
     Restore { request_count: u64 },
 }
@@ -129,6 +129,15 @@ impl ImageReceiver {
         self.fetch.as_mut().map(|fetch| &mut fetch.image.state)
     }
 
+    /// Returns what the primary has last said of the queued or running image.
+    pub fn get_demand(&self) -> Option<ImageDemand> {
+        if let Origin::Replica { demand, .. } = self.fetch.as_ref()?.origin {
+            Some(demand)
+        } else {
+            None
+        }
+    }
+
     pub fn get_progress(&self) -> Option<ImageProgress> {
         self.fetch.as_ref().map(|fetch| fetch.image.progress)
     }
@@ -143,6 +152,7 @@ impl ImageReceiver {
         &mut self,
         server: ServerId,
         round: u64,
+        demand: ImageDemand,
         records: &RecordWriter,
         context: &mut Context<'_>,
     ) {
@@ -150,26 +160,18 @@ impl ImageReceiver {
             && let Origin::Replica { server: previous_server, .. } = fetch.origin
         {
             let server = if fetch.stream.is_some() { previous_server } else { server };
-            fetch.origin = Origin::Replica { server, round };
+            fetch.origin = Origin::Replica { server, round, demand };
         } else {
-            self.replace_fetch(Origin::Replica { server, round }, None, records, context);
+            self.replace_fetch(Origin::Replica { server, round, demand }, None, records, context);
             context.shared.queued_fetches.push_back(records.get_partition());
         }
     }
 
-    /// Starts the queued fetch in `epoch`. Returns false if none is queued.
-    pub fn start_fetch(
-        &mut self,
-        epoch: Epoch,
-        records: &RecordWriter,
-        context: &mut Context<'_>,
-    ) -> bool {
-        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.stream.is_none()) else {
-            return false;
-        };
+    /// Starts the queued fetch in `epoch`.
+    pub fn start_fetch(&mut self, epoch: Epoch, records: &RecordWriter, context: &mut Context<'_>) {
+        let fetch = self.fetch.as_mut().expect("a fetch is queued");
         fetch.stream = Some(Stream::new(context.turn.rng.random(), epoch, context));
         self.send_request(ImageAction::Start { is_following: false }, records, context);
-        true
     }
 
     /// Gives up a fetch whose source has failed, or for which the disk has no space. Returns

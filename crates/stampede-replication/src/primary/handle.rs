@@ -3,7 +3,7 @@
 use stampede_base::Trace;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::frame::FrameBody;
-use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
+use stampede_protocol::id::{Epoch, LogIndex, PartitionId, ServerId};
 use stampede_protocol::membership::Configuration;
 use stampede_protocol::time::Timestamp;
 use stampede_state::{EntryWriter, PartitionState};
@@ -41,6 +41,17 @@ impl<'a> PrimaryHandle<'a> {
     #[inline]
     pub fn get_configuration(&self) -> &Configuration {
         self.copy.log.expect_configuration()
+    }
+
+    /// Returns whether `server` is a member that has to apply new writes to its copy. One that has
+    /// restarted or needs an image counts toward no quorum until it has caught up.
+    pub fn is_counted_member(&self, server: ServerId) -> bool {
+        let configuration = self.get_configuration();
+        configuration.has_server(server)
+            && self.primary.tracker.find_server(server).is_none_or(|follower| {
+                follower.get_image().is_none()
+                    && follower.get_member().is_none_or(|member| configuration.has_member(member))
+            })
     }
 
     /// Returns the replicated state, which includes the uncommitted writes.

@@ -147,10 +147,7 @@ impl Primary {
         log: &ReplicatedLog,
         view: View<'_>,
     ) -> bool {
-        log.expect_configuration().has_quorum(|member| {
-            member != excluded
-                && self.tracker.iterate_current_members(log, view).any(|other| other == member)
-        })
+        self.tracker.has_current_quorum(log, view, |member| member != excluded)
     }
 
     /// Returns the members that a comparison may start with. One that a move awaits includes a member

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use stampede_protocol::id::{LogIndex, LogPosition, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
-use stampede_protocol::replication::{Append, ReplicationMessage};
+use stampede_protocol::replication::{Append, ImageDemand, ReplicationMessage};
 use stampede_protocol::time::Timestamp;
 
 use super::progress::Progress;
@@ -169,6 +169,19 @@ impl ProgressTracker {
         })
     }
 
+    /// Returns whether the caught-up members that satisfy `is_included` form a quorum.
+    pub fn has_current_quorum(
+        &self,
+        log: &ReplicatedLog,
+        view: View<'_>,
+        is_included: impl Fn(Member) -> bool,
+    ) -> bool {
+        log.expect_configuration().has_quorum(|member| {
+            is_included(member)
+                && self.iterate_current_members(log, view).any(|other| other == member)
+        })
+    }
+
     /// Replicates to `servers`, and to no other. A new follower is assumed to hold the log up to
     /// `sent_index`. Returns the processes that are no longer followers.
     pub fn set_followers(
@@ -235,7 +248,13 @@ impl ProgressTracker {
             } else {
                 copy.log.get_base()
             };
-            let message = ReplicationMessage::FetchImage { epoch, round, source, minimum };
+            let is_other = |member: Member| member.server != target.server;
+            let demand = ImageDemand {
+                byte_count: copy.state.get_byte_count(),
+                is_redundant: copy.log.expect_configuration().has_server(target.server)
+                    && self.has_current_quorum(&copy.log, context.get_view(), is_other),
+            };
+            let message = ReplicationMessage::FetchImage { epoch, round, source, minimum, demand };
             context.send_message(target.server, copy.get_partition(), message);
         }
     }

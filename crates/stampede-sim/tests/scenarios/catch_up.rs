@@ -1,5 +1,7 @@
 //! Followers that have missed entries catch up without pausing commits (P4).
 
+mod memory;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,0 +1,70 @@
+//! Starts a queued fetch once the server has the memory for its image.
+
+use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
+
+use crate::marks::Mark;
+use crate::{Context, LocalCopy, Replica};
+
+/// Images and the copies that they replace may overlap in this part of the free memory. The rest is left
+/// for logs, buffers and new rows.
+const FREE_MEMORY_DIVISOR: u64 = 2;
+
+/// The result of [`Replica::start_fetch`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FetchAdmission {
+    /// The fetch runs.
+    Started,
+    /// The fetch stays queued until earlier ones have ended, and the replaced copies are freed.
+    Deferred,
+    /// No fetch is queued any more. The primary repeats its request if it still holds.
+    Dropped,
+}
+
+impl LocalCopy {
+    /// Returns the expected memory of the image that is queued or being fetched.
+    pub fn estimate_fetch_bytes(&self) -> u64 {
+        self.receiver.get_demand().map_or(0, |demand| demand.byte_count)
+    }
+}
+
+impl Replica {
+    /// Starts the queued fetch, on a worker whose running fetches and unfreed copies take `pending_bytes`.
+    ///
+    /// An image that does not fit beside them runs alone, and in the memory of the outdated copy.
+    pub fn start_fetch(&mut self, pending_bytes: u64, context: &mut Context<'_>) -> FetchAdmission {
+        let Self { consensus, copy } = self;
+        let is_queued = copy.receiver.get_start_segment().is_none();
+        let Some(demand) = copy.receiver.get_demand().filter(|_| is_queued) else {
+            return FetchAdmission::Dropped;
+        };
+        let limit_bytes = context.turn.settings.memory_limit_bytes;
+        let resident_bytes = context.turn.resources.resident_bytes;
+        let budget_bytes = limit_bytes.saturating_sub(resident_bytes)
+            / FREE_MEMORY_DIVISOR
+            / u64::from(context.cluster.info.worker_count);
+        if pending_bytes + demand.byte_count > budget_bytes
+            || context.shared.disk.is_enabled()
+                && context.turn.is_fault_injected(Mark::ImageMemoryWithheld)
+        {
+            let old_bytes = copy.unloaded_bytes.unwrap_or(copy.state.get_byte_count());
+            let growth_bytes = demand.byte_count.saturating_sub(old_bytes);
+            let excess_bytes = (resident_bytes + growth_bytes).saturating_sub(limit_bytes);
+            let is_redundant =
+                demand.is_redundant && consensus.get_live_primary(context.get_view()).is_some();
+            if pending_bytes > 0 {
+                return FetchAdmission::Deferred;
+            } else if is_redundant && growth_bytes > 0 && excess_bytes > MAX_MEMORY_EXCESS_BYTES {
+                context.record_mark(Mark::ImageExceedsMemory);
+                copy.cancel_fetch(context);
+                return FetchAdmission::Dropped;
+            } else if is_redundant && copy.log.has_copy() {
+                context.record_mark(Mark::OutdatedCopyUnloaded);
+                copy.delete_copy(copy.log.get_last_position(), context);
+                copy.unloaded_bytes = Some(old_bytes);
+                return FetchAdmission::Deferred;
+            }
+        }
+        copy.receiver.start_fetch(copy.hard_state.epoch, &copy.records, context);
+        FetchAdmission::Started
+    }
+}
