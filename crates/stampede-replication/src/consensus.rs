@@ -99,6 +99,7 @@ impl Consensus {
             return;
         }
         self.watch_peers(copy, context);
+        copy.log.observe_members(context.peers);
         copy.log.release_spare_capacity();
         copy.state.release_memory(copy.log.get_stable_index());
         if self.get_primary().is_some() {
@@ -114,6 +115,7 @@ impl Consensus {
 
     /// Reacts to a new suspicion, a recovered link or a restarted server.
     pub fn handle_peer_change(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
+        copy.log.observe_members(context.peers);
         if self.get_primary().is_some() {
             self.check_quorum(copy, context);
         } else if copy.log.has_copy()

@@ -100,10 +100,12 @@ impl BackgroundWork {
         }
         self.compaction_pass.take_if(|pass| pass.run_step(partitions, environment));
         let stores = &mut environment.replication.discarded_stores;
-        // A fetch may wait for the last store, so another turn follows that one too.
-        let has_stores = !stores.is_empty();
-        while stores.pop_if(|store| store.is_empty()).is_some() {}
+        // A queued fetch may wait for the last store, so another turn follows that one too.
+        let has_waiting_fetch =
+            !stores.is_empty() && !environment.replication.queued_fetches.is_empty();
+        while stores.pop_if(|store| has_waiting_fetch && store.is_empty()).is_some() {}
         stores.pop_if(|store| store.release_records(FREED_RECORDS_PER_TURN));
+        let has_stores = has_waiting_fetch || !stores.is_empty();
         let uptime_deadline = environment.replication.disk.write_due_uptime(&environment.turn);
         if has_images || has_checkpoints || has_stores || self.compaction_pass.is_some() {
             environment.turn.now

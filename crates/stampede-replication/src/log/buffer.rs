@@ -7,7 +7,7 @@ use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_value};
 
 use super::entry::{Entry, EntryKind};
 
-/// The capacity that the tail of an idle log keeps. A tail of this size is *long*.
+/// The capacity that the tail of an idle log keeps.
 const MIN_TAIL_BYTES: usize = 4 << 10;
 /// A shorter tail counts toward no budget, which keeps the accounts off the path of small writes.
 const MIN_ACCOUNTED_TAIL_BYTES: usize = 16 << 10;
@@ -90,6 +90,8 @@ pub struct EntryBuffer {
     is_entry_open: bool,
     /// Whether the sealed segments are stable, accounted for and unchanged since. They then cost a write nothing.
     pub(super) is_settled: bool,
+    /// Whether the entries may be kept for seconds, for a member that has failed.
+    pub(super) has_absent_member: bool,
     /// The size at which the tail is sealed.
     segment_bytes: u32,
     /// The segments before `tail`. Each holds an entry after `base`.
@@ -104,6 +106,7 @@ impl EntryBuffer {
             tail: Segment::default(),
             is_entry_open: false,
             is_settled: false,
+            has_absent_member: false,
             segment_bytes: segment_bytes as u32,
             sealed: VecDeque::new(),
         }
@@ -167,10 +170,12 @@ impl EntryBuffer {
         self.tail.bytes.len()
     }
 
-    /// Returns whether the tail has outgrown the capacity of an idle log.
+    /// Returns whether the tail is due to be sealed for an absent member, or else to be accounted for.
     #[inline]
     pub fn is_tail_long(&self) -> bool {
-        self.tail.bytes.len() >= MIN_TAIL_BYTES
+        let max_bytes =
+            if self.has_absent_member { MIN_TAIL_BYTES } else { MIN_ACCOUNTED_TAIL_BYTES };
+        self.tail.bytes.len() >= max_bytes
     }
 
     /// Returns whether the tail holds all entries after `index`.

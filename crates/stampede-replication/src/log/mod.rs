@@ -10,6 +10,7 @@ use stampede_protocol::frame::encode;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, ServerId};
 use stampede_protocol::image::ImageEnd;
 use stampede_protocol::membership::Configuration;
+use stampede_transport::FailureDetector;
 
 pub use self::buffer::{EntryBuffer, EntryRun};
 pub use self::entry::RecoveryBarrier;
@@ -279,16 +280,16 @@ impl ReplicatedLog {
         }
         let stable_index = self.get_stable_index();
         self.entries.trim_entries(index.min(stable_index));
-        if self.is_tail_long() && !self.is_entry_open() && self.has_absent_member(context) {
+        if self.has_absent_member && self.is_tail_long() && !self.is_entry_open() {
             self.entries.seal_prefix(stable_index);
         }
         self.account_bytes(self.count_retained_bytes(), context);
     }
 
-    /// Returns whether the log may be kept for seconds, for a member that has failed.
-    fn has_absent_member(&self, context: &Context<'_>) -> bool {
-        (self.get_configuration())
-            .is_some_and(|known| known.voters.iter().any(|&member| !context.peers.is_live(member)))
+    /// Records whether a member is suspected or has restarted.
+    pub fn observe_members(&mut self, peers: &FailureDetector) {
+        self.entries.has_absent_member = (self.get_configuration())
+            .is_some_and(|known| known.voters.iter().any(|&member| !peers.is_live(member)));
     }
 
     /// Returns the memory of the entries that only followers and readers need.
