@@ -93,6 +93,8 @@ pub struct Resources {
     pub resident_bytes: u64,
     /// The largest size of the data whose log fits on the disk.
     pub max_disk_data_bytes: u64,
+    /// Whether a compaction runs. The memory that it will free serves no row until it ends.
+    pub is_compacting: bool,
     /// Whether the server is far above its memory limit, with memory that a compaction has yet to free.
     pub is_compaction_behind: bool,
     /// Whether peers have failed to connect to the advertised address.
@@ -106,6 +108,7 @@ impl Default for Resources {
         Self {
             resident_bytes: 0,
             max_disk_data_bytes: u64::MAX,
+            is_compacting: false,
             is_compaction_behind: false,
             is_unreachable: false,
             is_address_confirmed: true,

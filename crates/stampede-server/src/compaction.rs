@@ -55,7 +55,10 @@ pub(crate) async fn compact_stores(state: Arc<ServerState>) {
             continue;
         }
         let growth_budget_bytes = compute_growth_budget(resident_bytes, limit_bytes);
-        if run_compaction(&state, growth_budget_bytes as usize).await != Some(true) {
+        state.lock_resources().is_compacting = true;
+        let result = run_compaction(&state, growth_budget_bytes as usize).await;
+        state.lock_resources().is_compacting = false;
+        if result != Some(true) {
             sleep(CHECK_INTERVAL.max(start.elapsed()) * BACKOFF_FACTOR).await;
         }
     }

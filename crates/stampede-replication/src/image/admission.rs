@@ -8,13 +8,15 @@ use crate::{Context, LocalCopy, Replica};
 /// Images and the copies that they replace may overlap in this part of the free memory. The rest is left
 /// for logs, buffers and new rows.
 const FREE_MEMORY_DIVISOR: u64 = 2;
+/// This part of the limit does not count as free, because a compaction may need it.
+const RESERVE_DIVISOR: u64 = 16;
 
 /// The result of [`Replica::start_fetch`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FetchAdmission {
     /// The fetch runs.
     Started,
-    /// The fetch stays queued until earlier ones have ended, and the replaced copies are freed.
+    /// The fetch stays queued until earlier ones have ended, and the memory of replaced copies is free.
     Deferred,
     /// No fetch is queued any more. The primary repeats its request if it still holds.
     Dropped,
@@ -39,7 +41,8 @@ impl Replica {
         };
         let limit_bytes = context.turn.settings.memory_limit_bytes;
         let resident_bytes = context.turn.resources.resident_bytes;
-        let budget_bytes = limit_bytes.saturating_sub(resident_bytes)
+        let budget_bytes = (limit_bytes - limit_bytes / RESERVE_DIVISOR)
+            .saturating_sub(resident_bytes)
             / FREE_MEMORY_DIVISOR
             / u64::from(context.cluster.info.worker_count);
         if pending_bytes + demand.byte_count > budget_bytes
@@ -51,7 +54,7 @@ impl Replica {
             let excess_bytes = (resident_bytes + growth_bytes).saturating_sub(limit_bytes);
             let is_redundant =
                 demand.is_redundant && consensus.get_live_primary(context.get_view()).is_some();
-            if pending_bytes > 0 {
+            if pending_bytes > 0 || is_redundant && context.turn.resources.is_compacting {
                 return FetchAdmission::Deferred;
             } else if is_redundant && growth_bytes > 0 && excess_bytes > MAX_MEMORY_EXCESS_BYTES {
                 context.record_mark(Mark::ImageExceedsMemory);

@@ -52,7 +52,7 @@ fn measure_row_bytes(simulation: &Simulation) -> u64 {
 #[test]
 fn images_and_outdated_copies_stay_within_the_free_memory() {
     for (free_bytes, unloaded_count) in [(PARTITION_BYTES / 2, 6), (3 * PARTITION_BYTES, 0)] {
-        let mut simulation = restart_with_outdated_copies(1, LIMIT_BYTES - free_bytes);
+        let mut simulation = restart_with_outdated_copies(1, LIMIT_BYTES / 16 * 15 - free_bytes);
         let max_bytes = measure_row_bytes(&simulation) + free_bytes;
         simulation.wait_until("the server has rejoined", |simulation| {
             let byte_count = measure_row_bytes(simulation);
@@ -62,6 +62,17 @@ fn images_and_outdated_copies_stay_within_the_free_memory() {
         assert_eq!(simulation.count_marks(UNLOADED_MARK), unloaded_count);
         simulation.audit();
     }
+}
+
+#[test]
+fn image_without_free_memory_waits_for_a_running_compaction() {
+    let mut simulation = restart_with_outdated_copies(1, LIMIT_BYTES);
+    let resources = Resources { resident_bytes: LIMIT_BYTES, ..Resources::default() };
+    simulation.set_resources(SERVER, Resources { is_compacting: true, ..resources });
+    simulation.run_for(2 * FAILOVER_LIMIT);
+    assert_eq!(simulation.count_marks("image installed"), 0);
+    simulation.set_resources(SERVER, resources);
+    simulation.audit();
 }
 
 #[test]
