@@ -98,6 +98,10 @@ class Session:
 
     def _send_with_key(self, request: Request, is_interactive: bool) -> None:
         request.idempotency_key = f"request-{request.request_id}"
+        if self._rng.random() < 0.75:
+            with contextlib.suppress(stampede.RetryableError):
+                scope = self._rng.choice(["", request.idempotency_key])
+                request.idempotency_key = self._client.generate_key(scope)
         if self._rng.random() < 0.1:
             self._request_status(request)
         for _ in range(MAX_CALL_COUNT):

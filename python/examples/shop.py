@@ -74,7 +74,7 @@ class Shop:
         """Add units to a cart, without holding them. A repeat of `request_id` adds none."""
         validate_quantity(quantity)
         addition = Transaction().update("carts", shopper, add={sku: quantity}, ttl=CART_SECONDS)
-        key = IdempotencyKey(request_id or stampede.generate_key(), scope=shopper)
+        key = IdempotencyKey(request_id or self.client.generate_key(shopper), scope=shopper)
         self.client.execute(addition, idempotency_key=key, until_settled=True)
 
     def reserve_cart(self, shopper: str, order_id: str) -> None:
@@ -215,7 +215,7 @@ def main() -> None:
 
         shop.add_to_cart(ada, sku, 1)
         shop.reserve_cart(ada, f"{ada}-1")
-        print("Ada pays:", shop.pay_order(ada, f"{ada}-1", f"{ada}-payment"))
+        print("Ada pays:", shop.pay_order(ada, f"{ada}-1", client.generate_key(ada)))
 
         shop.add_to_cart(bob, sku, 2)
         Shop(client, hold_seconds=0.5).reserve_cart(bob, f"{bob}-1")
@@ -230,17 +230,16 @@ def main() -> None:
         while not shop.expire_holds(sku):
             time.sleep(0.1)
         print("Bob's hold has expired:", shop.browse_product(sku))
-        print("Bob pays too late:", shop.pay_order(bob, f"{bob}-1", f"{bob}-payment"))
+        print("Bob pays too late:", shop.pay_order(bob, f"{bob}-1", client.generate_key(bob)))
 
-        order_id, payment_id = f"{eve}-2", f"{eve}-payment"
+        order_id, payment_id = f"{eve}-2", client.generate_key(eve)
         shop.reserve_cart(eve, order_id)
         server = multiprocessing.get_context("spawn").Process(
             target=pay_and_crash, args=(eve, order_id, payment_id)
         )
         server.start()
         server.join()
-        key = IdempotencyKey(payment_id, scope=eve)
-        print("Eve's lost answer:", client.get_status(idempotency_key=key).status)
+        print("Eve's lost answer:", client.get_status(idempotency_key=payment_id).status)
         print("Eve resends her payment:", shop.pay_order(eve, order_id, payment_id))
         print("Eve's orders:", list(shop.list_orders(eve).values()))
         print("In stock:", shop.browse_product(sku))

@@ -372,7 +372,8 @@ fn main() {
         let request = request.expect("the iterator is endless");
         let order_id = orders.issue_id();
         let is_keyed = idempotency_keys && matches!(request, SaleRequest::Checkout(..));
-        options.idempotency_key = is_keyed.then(|| order_id.to_bytes().into());
+        options.idempotency_key =
+            is_keyed.then(|| client.generate_key(&[]).expect("the client has loaded rows"));
         client.execute(encoder.encode_request(&request, order_id), &options, 0);
     };
     cluster.run_transactions(transactions / 2, batch, |_, client| send(None, client));

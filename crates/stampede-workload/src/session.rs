@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
-use stampede_client::{ClientOptions, Commit, Failure, TransactionOptions};
+use stampede_client::{ClientOptions, Commit, Failure, IdempotencyKey, TransactionOptions};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{OperationResult, Transaction};
@@ -17,6 +17,8 @@ use crate::load::{Completion, Recorder, Session, TransactionType};
 pub enum Plan<'a> {
     /// The whole transaction.
     OneShot(&'a Transaction, &'a TransactionOptions),
+    /// The whole transaction, under a generated idempotency key with this scope.
+    Keyed(&'a Transaction, &'a [u8]),
     /// The reads of an interactive transaction, whose results go to [`Workload::decide_writes`].
     Interactive(&'a Transaction),
 }
@@ -121,6 +123,17 @@ impl<W: Workload> ClientSession<W> {
         match self.workload.encode_request(&pending.request) {
             Plan::OneShot(operations, options) => {
                 machine.execute(operations, options, Some(pending))
+            }
+            Plan::Keyed(operations, scope) => {
+                // A client without contact has no generation, and an arrival cannot wait for one.
+                let create_uuid =
+                    || IdempotencyKey::new(IdempotencyKey::generate_name()).with_scope(scope);
+                let key = machine.generate_key(scope).unwrap_or_else(create_uuid);
+                machine.execute(
+                    operations,
+                    &TransactionOptions::default().with_idempotency_key(key),
+                    Some(pending),
+                )
             }
             Plan::Interactive(reads) => {
                 let create_transaction =

@@ -56,7 +56,6 @@ pub struct HttpSession<W: Workload> {
     idle_indexes: VecDeque<usize>,
     /// The requests that wait for a connection.
     queue: VecDeque<PendingRequest<W::Request>>,
-    next_key: u128,
     /// Why a request could not be encoded. It ends the run.
     encoding_error: Option<io::Error>,
 }
@@ -84,7 +83,6 @@ impl<W: Workload> HttpSession<W> {
                 .collect(),
             idle_indexes: (0..CONNECTION_COUNT).collect(),
             queue: VecDeque::new(),
-            next_key: u128::from(rand::random::<u64>()) << 64,
             encoding_error: None,
         })
     }
@@ -93,10 +91,15 @@ impl<W: Workload> HttpSession<W> {
         let Plan::OneShot(transaction, _) = self.workload.encode_request(request) else {
             return Err(io::Error::other("--http cannot send an interactive transaction"));
         };
-        self.next_key += 1;
-        let (key, timeout_ms) = (self.next_key, self.options.settings.timeout.as_millis());
+        let (key, timeout_ms) = (
+            stampede_client::IdempotencyKey::generate_name(),
+            self.options.settings.timeout.as_millis(),
+        );
+        let deadline_ms =
+            std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() + timeout_ms;
         let mut body = Vec::with_capacity(INITIAL_BODY_BYTES);
-        write!(body, r#"{{"idempotency_key":"{key:x}","timeout_ms":{timeout_ms},"operations":["#)?;
+        write!(body, r#"{{"idempotency_key":"{key}","timeout_ms":{timeout_ms},"#)?;
+        write!(body, r#""deadline_unix_ms":{deadline_ms},"operations":["#)?;
         write_operations(&mut body, transaction)?;
         body.extend_from_slice(b"]}");
         Ok(body)

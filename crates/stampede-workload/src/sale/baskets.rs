@@ -109,7 +109,7 @@ impl BasketWorkload {
         self.log.ledger.wrong_answer_count += u64::from(is_wrong);
         if action != BasketAction::Read {
             let order = Digest::from_order(order_id, cart.shopper, items);
-            self.log.record_change(order, outcome, || None);
+            self.log.record_change(order, outcome);
         }
     }
 }

@@ -178,9 +178,9 @@ impl Workload for LifecycleWorkload {
         let order = Digest::from_order(request.id, request.shopper, &request.items);
         let code = outcome.as_ref().err().map(|failure| failure.error.code);
         match request.step {
-            TransactionType::Checkout => self.log.record_change(order, outcome, || None),
+            TransactionType::Checkout => self.log.record_change(order, outcome),
             TransactionType::Cancel | TransactionType::Expire => {
-                self.log.record_change(order.scale(-1), outcome, || None);
+                self.log.record_change(order.scale(-1), outcome);
             }
             _ => {}
         }

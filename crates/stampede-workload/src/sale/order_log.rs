@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use stampede_client::{Client, Commit, Failure, IdempotencyKey, Status, StatusQuery};
+use stampede_client::{Client, Commit, Failure, Status, StatusQuery};
 use tokio::task::JoinSet;
 
 use super::{Digest, Ledger, OrderId, TimeSamples};
@@ -52,19 +52,17 @@ impl OrderLog {
         self.next_id.take_next()
     }
 
-    /// Records the outcome of a transaction that applies `change` to the stored orders. If it had
-    /// an idempotency key, `get_key` returns it.
+    /// Records the outcome of a transaction that applies `change` to the stored orders.
     #[inline]
-    pub(super) fn record_change(
-        &mut self,
-        change: Digest,
-        outcome: &Result<Commit, Failure>,
-        get_key: impl FnOnce() -> Option<IdempotencyKey>,
-    ) {
+    pub(super) fn record_change(&mut self, change: Digest, outcome: &Result<Commit, Failure>) {
         match outcome {
             Ok(_) => self.ledger.add_orders(self.next_id.stream_id, change),
             Err(failure) if failure.is_outcome_unknown() => {
-                let key_query = get_key().map(|key| StatusQuery::Key { key, age: None });
+                let key_query = failure
+                    .idempotency_key
+                    .as_deref()
+                    .cloned()
+                    .map(|key| StatusQuery::Key { key, age: None });
                 match key_query.or(failure.transaction_id.map(StatusQuery::Id)) {
                     Some(query) => self.unknown_changes.push((query, change)),
                     None => self.ledger.unsettled_count += 1,

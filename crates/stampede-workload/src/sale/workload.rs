@@ -1,16 +1,14 @@
 //! Sends the requests of a sale to Stampede and checks their answers.
 
 use rand::rngs::SmallRng;
-use stampede_client::{Commit, Failure, IdempotencyKey, TransactionOptions};
+use stampede_client::{Commit, Failure, TransactionOptions};
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::{OperationResult, Transaction};
 
 use super::mix::SUPPLIER;
 use super::rows::{RequestEncoder, format_shopper_key, has_valid_stock};
-use super::{
-    CartId, DataSet, Digest, ItemId, OrderId, OrderLog, RequestSource, SaleFeatures, SaleRequest,
-};
+use super::{DataSet, Digest, ItemId, OrderId, OrderLog, RequestSource, SaleFeatures, SaleRequest};
 use crate::load::TransactionType;
 use crate::session::{Plan, Workload};
 
@@ -28,26 +26,13 @@ pub enum CheckoutStyle {
     Interactive,
 }
 
-impl CheckoutStyle {
-    #[inline]
-    fn create_key(self, cart: CartId, order_id: OrderId) -> Option<IdempotencyKey> {
-        match self {
-            Self::Keyed => Some(order_id.to_bytes().into()),
-            Self::Scoped => Some(
-                IdempotencyKey::new(order_id.to_bytes())
-                    .with_scope(&*format_shopper_key(cart.shopper)),
-            ),
-            Self::OneShot | Self::Interactive => None,
-        }
-    }
-}
-
 /// The workload of one generator thread, which takes its requests from `Source`.
 pub struct SaleWorkload<Source> {
     source: Source,
     style: CheckoutStyle,
     encoder: RequestEncoder,
     options: TransactionOptions,
+    key_scope: Vec<u8>,
     log: OrderLog,
     records_commit_times: bool,
 }
@@ -71,6 +56,7 @@ impl<Source> SaleWorkload<Source> {
             encoder: RequestEncoder::with_features(data_set.tables.clone(), features),
             records_commit_times: features.is_production(),
             options: TransactionOptions::default(),
+            key_scope: Vec::new(),
             log: OrderLog::new(data_set.load_id),
         }
     }
@@ -105,14 +91,18 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
 
     #[inline]
     fn encode_request(&mut self, (request, order_id): &Self::Request) -> Plan<'_> {
-        self.options.idempotency_key = match (request, self.style) {
+        match (request, self.style) {
             (SaleRequest::Checkout(_, items), CheckoutStyle::Interactive) => {
-                return Plan::Interactive(self.encoder.encode_stock_reads(items));
+                Plan::Interactive(self.encoder.encode_stock_reads(items))
             }
-            (SaleRequest::Checkout(cart, _), style) => style.create_key(*cart, *order_id),
-            _ => None,
-        };
-        Plan::OneShot(self.encoder.encode_request(request, *order_id), &self.options)
+            (SaleRequest::Checkout(cart, _), CheckoutStyle::Keyed | CheckoutStyle::Scoped) => {
+                if self.style == CheckoutStyle::Scoped {
+                    format_shopper_key(cart.shopper)[..].clone_into(&mut self.key_scope);
+                }
+                Plan::Keyed(self.encoder.encode_request(request, *order_id), &self.key_scope)
+            }
+            _ => Plan::OneShot(self.encoder.encode_request(request, *order_id), &self.options),
+        }
     }
 
     fn decide_writes(
@@ -152,11 +142,11 @@ impl<Source: RequestSource> Workload for SaleWorkload<Source> {
                     self.log.commit_times.record_event(id, now);
                 }
                 let order = Digest::from_order(order_id, cart.shopper, &items);
-                self.log.record_change(order, outcome, || self.style.create_key(cart, order_id));
+                self.log.record_change(order, outcome);
             }
             (SaleRequest::Restock(items), _) => {
                 let record = Digest::from_order(order_id, SUPPLIER.shopper, &items);
-                self.log.record_change(record, outcome, || None);
+                self.log.record_change(record, outcome);
             }
             _ => {}
         }

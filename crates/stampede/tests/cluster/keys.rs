@@ -44,6 +44,28 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
 }
 
 #[tokio::test]
+async fn aborted_key_does_not_commit_after_a_restore_has_lost_its_cancellation() {
+    let (source, target) = tokio::join!(TestCluster::start(), TestCluster::start());
+    let (directory, client) = (tempfile::tempdir().unwrap(), source.connect().await);
+    let path = directory.path().join("backup").display().to_string();
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    let create_keys = async |client: &Client| {
+        [client.generate_key("ada").await.unwrap(), IdempotencyKey::generate_name().into()]
+    };
+    let keys = create_keys(&client).await;
+    for key in keys.clone() {
+        assert!(matches!(get_status(&client, key, None).await, Status::Aborted { .. }));
+    }
+    run_on_cluster(&target, &["restore", "--input", &path]).await;
+    let (client, increment) = (target.connect().await, create_increment("charged"));
+    for (old_key, new_key) in keys.into_iter().zip(create_keys(&client).await) {
+        let failure = client.execute_with(&increment, &create_options(old_key)).await.unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::KeyExpired);
+        client.execute_with(&increment, &create_options(new_key)).await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query() {
     let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = directory.path().join("backup").display().to_string();
