@@ -1,6 +1,6 @@
 """A CSV import whose rows are all in an available partition succeeds while other partitions are unavailable.
 
-With --control the cluster has one committed idempotency key. c14ded4 passes without it.
+With --control the import has --keep-keys. c14ded4 passes without it.
 """
 
 import time
@@ -23,14 +23,11 @@ def main():
     available_keys = list(filter(is_available, keys))
     assert 0 < len(available_keys) < PARTITION_COUNT, available_keys
     key = available_keys[0]
-    if IS_CONTROL:
-        cluster.commit_transaction(
-            [{"op": "put", "table": "carts", "key": key, "row": {}}], key_scope=key
-        )
+    flags = ["--table=prices", *(["--keep-keys"] if IS_CONTROL else [])]
     path = cluster.directory / "prices.csv"
     path.write_text(f"key,price\n{key},10\n")
     start = time.monotonic()
-    result = cluster.run_command("import", path, "--table=prices", timeout_s=150)
+    result = cluster.run_command("import", path, *flags, timeout_s=150)
     return (
         result.returncode != 0,
         f"exit code {result.returncode} after {time.monotonic() - start:.1f} s: {result.stderr[-250:]}",
