@@ -293,12 +293,16 @@ fn key_whose_outcome_a_restore_has_lost_never_executes() {
         simulation.call_planner(PlannerRequest::AdvanceClientGeneration(generation)).unwrap();
         simulation.run_for(2 * SECOND);
         set_server_clocks(&mut simulation, [clock_offset_h; 3]);
+        let early_uuid = format_uuid(&simulation, clock_offset_h * HOUR_US + 490_000);
+        let early_key = IdempotencyKey::new(early_uuid).with_scope(simulation.find_key(HOME));
+        assert_ne!(get_status(&mut simulation, &early_key), "unknown");
         let stream = RestoreStream { image: &backup.images[0], stream_id: 1 };
         for send_part in [RestoreStream::send_records, RestoreStream::send_end] {
             let ticket = send_part(stream, &mut simulation);
             simulation.wait_for_reply(ticket);
         }
         assert_expired(&mut simulation, &key);
+        assert_expired(&mut simulation, &early_key);
         simulation.run_for(SECOND / 2);
         settle_new_keys(&mut simulation, create_key);
     }

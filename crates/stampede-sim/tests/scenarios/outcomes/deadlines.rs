@@ -2,6 +2,7 @@
 
 use stampede_client::TransactionOptions;
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::id::PartitionId;
 use stampede_sim::{Options, Simulation, Ticket, Verdict};
 
 use crate::support::*;
@@ -18,10 +19,14 @@ fn create_skewed_cluster() -> Simulation {
     simulation
 }
 
-fn start_transfer(simulation: &mut Simulation, timeout_ms: u64) -> Ticket {
-    let transfer = create_transfer(simulation);
+fn start_deposit(
+    simulation: &mut Simulation,
+    partitions: &[PartitionId],
+    timeout_ms: u64,
+) -> Ticket {
+    let deposit = create_deposit(simulation, partitions);
     let options = TransactionOptions::default().with_timeout(to_millis(timeout_ms));
-    simulation.start_request(1, |machine, token| machine.execute(&transfer, &options, token))
+    simulation.start_request(1, |machine, token| machine.execute(&deposit, &options, token))
 }
 
 #[test]
@@ -29,12 +34,12 @@ fn first_write_of_a_connection_commits_only_before_its_deadline() {
     for (delay_ms, expected_balance) in [(800, 1), (1001, 0), (100_000, 0)] {
         let mut simulation = create_skewed_cluster();
         intercept(&mut simulation, Verdict::Hold, is_execute_request);
-        start_transfer(&mut simulation, 1000);
+        start_deposit(&mut simulation, &[HOME], 1000);
         simulation.run_for(to_millis(delay_ms));
         simulation.clear_filter();
         simulation.release_held_messages();
         simulation.run_for(to_millis(1000));
-        assert_eq!(read_balances(&mut simulation), [expected_balance; 2], "{delay_ms} ms");
+        assert_eq!(read_balances(&mut simulation), [expected_balance, 0], "{delay_ms} ms");
     }
 }
 
@@ -44,7 +49,7 @@ fn home_that_pauses_before_its_decision_does_not_commit_after_the_deadline() {
     let vote_count = intercept(&mut simulation, Verdict::Hold, |message| {
         matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
     });
-    let ticket = start_transfer(&mut simulation, 100);
+    let ticket = start_deposit(&mut simulation, &[HOME, PARTICIPANT], 100);
     wait_for_count(&mut simulation, &vote_count, 1);
     let [primary, ..] = simulation.get_members(HOME);
     simulation.pause_server(primary);
