@@ -114,7 +114,7 @@ def repeat_import_and_archive(injector: Injector) -> None:
         input_path, output_directory = Path(directory, "rows.jsonl"), Path(directory, "archive")
         lines = (json.dumps({"table": table, "key": key, "row": {"count": 0}}) for key in keys)
         input_path.write_text("\n".join(lines))
-        complete_command(cluster, "import", str(input_path))
+        complete_command(cluster, "import", "--keep-keys", str(input_path))
         rows = _parse_lines(complete_command(cluster, "scan-table", table))
         is_exact = Counter(row["key"] for row in rows) == Counter(keys)
         violation = None if is_exact else f"the scan of {table} returned {len(rows)} rows"
