@@ -238,6 +238,9 @@ pub struct ChangePage<'a> {
     /// Every change after the page has a higher timestamp (R27).
     #[serde(deserialize_with = "read_trailing_field")]
     pub resolved_timestamp: CommitTimestamp,
+    /// The partition's last restore or lossy recovery, which voids the earlier resolved timestamps.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub data_loss_index: LogIndex,
 }
 
 /// What happened to a row.

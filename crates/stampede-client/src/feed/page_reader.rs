@@ -292,6 +292,7 @@ impl<'a> PageReader<'a> {
         is_fetch: bool,
     ) -> Result<(), Error> {
         let PageCursor { receipts, round_count, state, round, .. } = &mut self.cursor;
+        round.record_data_loss(page.data_loss_index);
         let is_delivered = is_fetch && page.lost_count > 0 || !page.changes.is_empty();
         let has_unreported_loss = page.lost_count > 0 && !is_delivered;
         round.record_response(
@@ -380,6 +381,7 @@ mod tests {
                 first_intent_index: Some(intent_index),
                 next_index,
                 resolved_timestamp: Default::default(),
+                data_loss_index: 0,
             };
             reader.handle_page(partition, page, false).unwrap();
             assert_eq!(reader.unconfirmed_partitions.is_empty(), is_confirmed);
@@ -424,6 +426,7 @@ mod tests {
             first_intent_index: None,
             next_index: 1,
             resolved_timestamp: Default::default(),
+            data_loss_index: 0,
         };
         reader.handle_page(hot_partition, create_page(50 << 20, 0), false).unwrap();
         let plan_page = |page_index: u16| {

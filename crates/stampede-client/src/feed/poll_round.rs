@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::time::CommitTimestamp;
 
 /// A cursor cannot hold a timestamp for each of thousands of partitions. It holds the minimum over one round.
@@ -18,6 +18,8 @@ pub(super) struct PollRound {
     min_timestamp: CommitTimestamp,
     /// The same for each of those.
     pub backlog_timestamps: BTreeMap<PartitionId, CommitTimestamp>,
+    /// The latest restore or lossy recovery of any partition that has answered.
+    data_loss_index: LogIndex,
     /// When the last batch of polls was sent, since 1970. Another process may continue the cursor.
     last_poll_time: Duration,
     /// Whether that batch has found changes.
@@ -44,6 +46,17 @@ impl PollRound {
         (self.last_poll_time, self.has_found_changes) = (read_unix_time(), false);
         if is_first {
             self.min_timestamp = CommitTimestamp::MAX;
+        }
+    }
+
+    /// Forgets the timestamps if `data_loss_index` is new, because later commits may be below them.
+    pub fn record_data_loss(&mut self, data_loss_index: LogIndex) {
+        if data_loss_index > self.data_loss_index {
+            self.data_loss_index = data_loss_index;
+            (self.resolved_timestamp, self.min_timestamp) = Default::default();
+            self.backlog_timestamps
+                .values_mut()
+                .for_each(|timestamp| *timestamp = CommitTimestamp::ZERO);
         }
     }
 
@@ -95,6 +108,15 @@ mod tests {
                     partition == partitions[1],
                 );
             }
+            assert_eq!(round.resolved_timestamp, CommitTimestamp(expected));
+        }
+        for expected in [0, 5] {
+            round.start_batch(true);
+            round.record_data_loss(1 << 43);
+            partitions
+                .iter()
+                .for_each(|&partition| round.record_response(partition, CommitTimestamp(5)));
+            round.finish_batch(|_| false, true);
             assert_eq!(round.resolved_timestamp, CommitTimestamp(expected));
         }
         round.select_segment(&partitions[..1]);

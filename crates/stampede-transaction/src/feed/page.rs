@@ -114,6 +114,7 @@ impl FeedCursor {
                 .or(first_intent.map(|(index, _)| index)),
             next_index: context.primary.get_next_index(),
             resolved_timestamp,
+            data_loss_index: context.service.feeds.data_loss_index,
         };
         let mut bytes = Vec::with_capacity(changes.bytes.len() + size_of::<ChangePage>());
         encode(&mut bytes, &page);
