@@ -206,7 +206,10 @@ impl CutBarrier {
         while !self.is_open() || self.try_seal(input, notices) {
             let next = self.select_next_cut(input);
             let skipped = self.records.range_mut(..next.unwrap_or(self.exposure_limit));
-            for (&timestamp, record) in skipped.filter(|(_, record)| !record.is_answered) {
+            // Only a `Closed` gets an answer. Answers about a forgotten cut would otherwise multiply without end.
+            let needs_answer =
+                |record: &CutRecord| !record.is_answered && !record.members.is_empty();
+            for (&timestamp, record) in skipped.filter(|(_, record)| needs_answer(record)) {
                 (record.is_answered, record.is_sealed) = (true, true);
                 notices.push(CutNotice { timestamp, step: CutStep::Skipped });
             }
@@ -216,9 +219,10 @@ impl CutBarrier {
         if input.now >= self.activity_end {
             (self.close_deadline, self.status.uncertified_since) = (Timestamp::NEVER, None);
         }
+        let open_cut = self.is_open().then_some(self.last_closed);
         while self.records.len() > MAX_CUT_COUNT
             && let Some(oldest) = self.records.first_entry()
-            && *oldest.key() < self.last_closed
+            && Some(*oldest.key()) != open_cut
         {
             oldest.remove();
         }
@@ -264,7 +268,7 @@ impl CutBarrier {
         let CutInput { member, period, now, .. } = input;
         (self.last_closed, self.exposure_limit) = (timestamp, timestamp);
         self.period = self.period.max(period);
-        // A clock that is ahead of the wall clock stands still. Cuts advance it, but slower than time does.
+        // A clock that is ahead of the wall clock is slow. Cuts advance it, but slower than time does.
         self.close_deadline = now + self.period + self.period / 8;
         self.status.uncertified_since.get_or_insert(now);
         let record = self.records.entry(timestamp).or_default();

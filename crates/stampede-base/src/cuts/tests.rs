@@ -119,6 +119,24 @@ fn silent_server_delays_outputs_by_half_a_period_and_only_for_three_cuts() {
 }
 
 #[test]
+fn late_notice_of_a_forgotten_cut_gets_one_answer_and_the_answer_none() {
+    let mut cluster = Cluster::with_open_cut();
+    let late_notice = cluster.notices[0];
+    for _ in 0..100 {
+        cluster.deliver_among(SERVER_COUNT);
+        cluster.clocks[0] = cluster.clocks[0] + MIN_CUT_PERIOD;
+        cluster.advance_server(0);
+    }
+    cluster.deliver_among(SERVER_COUNT);
+    cluster.notices.push(late_notice);
+    let notice_counts = [(); 3].map(|()| {
+        cluster.deliver_notice(0);
+        cluster.notices.len()
+    });
+    assert_eq!(notice_counts, [2, 1, 0]);
+}
+
+#[test]
 fn cut_is_not_certified_without_a_quorum_of_each_primary() {
     let mut cluster = Cluster::with_open_cut();
     let configuration = Configuration::new([1, 2, 3].map(to_member));

@@ -6,8 +6,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Scan, Transaction};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::{Body, Message, Options, Simulation, Verdict};
 
 use super::{create_read, decode_balances, start_read};
 use crate::support::*;
@@ -100,6 +101,27 @@ fn cuts_continue_without_a_dead_server() {
     let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
     assert!(latencies.transfer < to_millis(10) && latencies.read < to_millis(25), "{latencies:?}");
     assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+}
+
+#[test]
+fn cuts_recover_after_notices_that_are_a_hundred_cuts_late() {
+    let mut simulation = create_accounts(Options::new(9, 3));
+    intercept(&mut simulation, Verdict::Hold, |message| {
+        is_cut_notice(message)
+            && [message.source, message.destination] == [1, 2].map(|id| ServerId(id).into())
+    });
+    run_transfers(&mut simulation, Some(Consistency::Strict));
+    let held_count = simulation.count_held_messages();
+    let notice_count = intercept(&mut simulation, Verdict::Deliver, is_cut_notice);
+    simulation.release_held_messages();
+    assert!(!simulation.run_until(to_millis(1000), |_| notice_count.get() > 10 * held_count));
+    let locking_count = simulation.count_marks("read resorted to locks");
+    run_transfers(&mut simulation, Some(Consistency::Strict));
+    assert_eq!(simulation.count_marks("read resorted to locks"), locking_count);
+}
+
+fn is_cut_notice(message: &Message) -> bool {
+    matches!(message.body, Body::Peer(PeerMessage::Cut(_)))
 }
 
 #[test]
