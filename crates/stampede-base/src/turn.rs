@@ -81,6 +81,19 @@ impl Turn {
         }
     }
 
+    /// Advances the commit clock to the start of a turn at `now`. A clock that is ahead of the wall clock runs
+    /// at half speed, so that commit times keep advancing while the wall clock catches up.
+    #[inline]
+    pub fn advance_commit_clock(&mut self, now: Timestamp) {
+        let (latest, wall_clock) =
+            (self.commit_clock.get_latest(), CommitTimestamp::from_unix_time(self.unix_time));
+        self.commit_clock.raise_to(if latest > wall_clock {
+            latest + (now - self.now) / 2
+        } else {
+            wall_clock
+        });
+    }
+
     /// Returns a timestamp above all that this worker has issued or seen, and above every closed cut (R30).
     #[inline]
     pub fn issue_timestamp(&mut self) -> CommitTimestamp {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use stampede_base::{DiskBatch, Pressure};
 use stampede_protocol::id::ServerId;
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::time::Timestamp;
 
 use super::test_version::append_test_frame;
 use super::{LocalBatch, LocalEvent, Worker};
@@ -94,9 +94,7 @@ impl Worker {
     /// Reports the wall clock as the time since 1970. The driver calls it before each turn.
     #[inline]
     pub fn set_unix_time(&mut self, unix_time: Duration) {
-        let turn = &mut self.environment.turn;
-        turn.unix_time = unix_time;
-        turn.commit_clock.raise_to(CommitTimestamp::from_unix_time(unix_time));
+        self.environment.turn.unix_time = unix_time;
     }
 
     /// Records that the next turn starts late by `duration`, in which the worker's thread did not run.
@@ -135,6 +133,7 @@ impl Worker {
         let queue_delay = self.get_queue_delay();
         self.ingress.queue_delay.advance_period(now);
         let pause = now - self.environment.turn.start_time;
+        self.environment.turn.advance_commit_clock(now);
         (self.environment.turn.start_time, self.environment.turn.now) = (now, now);
         let network_delay = self.get_network_delay().max(pressure.network_delay);
         let unstable_bytes = self.environment.replication.get_unstable_bytes();

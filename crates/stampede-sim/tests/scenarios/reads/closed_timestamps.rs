@@ -170,6 +170,20 @@ fn closed_timestamp_survives_in_a_checkpoint() {
 }
 
 #[test]
+fn commit_times_advance_and_recover_after_a_wall_clock_is_corrected() {
+    let mut simulation = create_lopsided_cluster(create_options(8));
+    simulation.set_wall_clock_offset(FAST_SERVER, 3_000_000);
+    simulation.run_for(to_millis(500));
+    simulation.set_wall_clock_offset(FAST_SERVER, 0);
+    let leads_ms = [(); 4].map(|()| {
+        simulation.run_for(to_millis(2000));
+        let commit = simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        commit.timestamp.to_unix_us().abs_diff(simulation.get_wall_clock_us()) / 1000
+    });
+    assert_eq!(leads_ms.map(|lead_ms| (lead_ms + 250) / 500), [4, 2, 0, 0], "{leads_ms:?}");
+}
+
+#[test]
 fn restart_of_one_server_does_not_move_commit_times_ahead() {
     let mut simulation = create_lopsided_cluster(create_options(6));
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
