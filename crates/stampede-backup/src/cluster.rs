@@ -1,7 +1,9 @@
 //! Requests that several operations of this crate make.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use stampede_client::{CallResponse, Client, Target};
@@ -10,12 +12,14 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
+use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::BackupError;
 use crate::error::{create_response_error, create_unavailable_error};
+use crate::file::get_unix_time;
 
 /// The number of small requests in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 512;
@@ -83,18 +87,47 @@ pub(crate) async fn call_primaries(
         .await
 }
 
-/// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects.
+/// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects. The
+/// UUIDs of the last [`MAX_KEY_CLOCK_SKEW`] stay above the floor, because their requests may be under way.
 pub async fn record_import(client: &Client) -> Result<(), BackupError> {
     let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-    call_primaries(client, partitions, TransactionRequest::RecordImport).await
+    raise_key_floors(client, partitions.collect(), |time| time.saturating_sub(MAX_KEY_CLOCK_SKEW))
+        .await
 }
 
-/// Makes `partitions` expire every idempotency key so far that names no lineage.
+/// Makes `partitions` expire every idempotency key so far that names no lineage. Returns once a new UUID is above
+/// their floors.
 pub async fn record_key_loss(
     client: &Client,
     partitions: impl Iterator<Item = PartitionId>,
 ) -> Result<(), BackupError> {
-    call_primaries(client, partitions, TransactionRequest::RecordKeyLoss).await
+    raise_key_floors(client, partitions.collect(), |time| time + MAX_KEY_CLOCK_SKEW).await?;
+    sleep(MAX_KEY_CLOCK_SKEW).await;
+    Ok(())
+}
+
+/// `compute_floor` gets the median of the primaries' clocks, so that one wrong clock does not change the floor.
+async fn raise_key_floors(
+    client: &Client,
+    partitions: Vec<PartitionId>,
+    compute_floor: fn(Duration) -> Duration,
+) -> Result<(), BackupError> {
+    let routing = client.get_routing().await?;
+    let get_primary = |partition| routing.get_route(partition).and_then(|route| route.primary);
+    let samples = BTreeMap::from_iter(
+        partitions.iter().map(|&partition| (get_primary(partition), partition)),
+    );
+    let queries = samples.into_values().map(|partition| {
+        query_primary::<Duration>(client, partition, TransactionRequest::GetUnixTime)
+    });
+    let mut times = try_join_all(queries).await?;
+    if times.len().is_multiple_of(2) {
+        times.push(get_unix_time());
+    }
+    times.sort_unstable();
+    let floor_ms = compute_floor(times[times.len() / 2]).as_millis() as u64 + 1;
+    call_primaries(client, partitions.into_iter(), TransactionRequest::RaiseKeyFloor(floor_ms))
+        .await
 }
 
 /// Sends a request that is answered with the status of a replica.

@@ -17,7 +17,6 @@ use stampede_protocol::client::{RequestBody, SOURCE_CLUSTERS_GROUP};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
-use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{
     ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
@@ -29,7 +28,7 @@ use self::contents::BackupContents;
 use crate::backup::Loaded;
 use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
-    fetch_client_generation, inspect_replica, query_primary, wait_for_generation,
+    fetch_client_generation, inspect_replica, query_primary, record_key_loss, wait_for_generation,
 };
 use crate::versions::{compute_version_clock_offset, fetch_median_time};
 use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
@@ -142,10 +141,12 @@ pub async fn restore_backup(
         (restored_count, total_row_count) = (restored_count + 1, total_row_count + row_count);
         report("restoring", restored_count, backup_count.into());
     }
-    // Until then, a new UUID is below the key floor.
-    let floor_passed = tokio::time::sleep(MAX_KEY_CLOCK_SKEW);
-    end_uncertain_generations(client).await?;
-    floor_passed.await;
+    let (floors, generations) = tokio::join!(
+        record_key_loss(client, backup.iterate_partitions()),
+        end_uncertain_generations(client)
+    );
+    generations?;
+    floors?;
     Ok(total_row_count)
 }
 

@@ -60,8 +60,7 @@ pub enum TransactionRequest<'a> {
     },
     /// Prepares the addressed partition's share of a direct attempt. Its vote goes to the home (R16).
     Prepare(#[serde(borrow)] DirectPrepare<'a>),
-    /// Raises the key floor above every UUID that a server has accepted so far (R33). Answered by
-    /// [`TransactionResponse::Committed`].
+    /// Only release 0.1 sends this. It is [`Self::RaiseKeyFloor`] by the primary's own clock.
     RecordKeyLoss,
     /// Like [`Self::Reserve`], but its results may be outdated, so the client must validate them.
     /// They are committed, and leave without a replication round if possible (R21).
@@ -71,11 +70,10 @@ pub enum TransactionRequest<'a> {
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
     IsAwaitingRestore,
-    /// Only release 0.1 sends this. Answered by [`TransactionResponse::Committed`] with an encoded `false`.
-    HasCommittedKeys,
-    /// Raises the key floor above the UUIDs that are older than
-    /// [`MAX_KEY_CLOCK_SKEW`](crate::idempotency::MAX_KEY_CLOCK_SKEW), which may have committed in another
-    /// cluster (R33). Answered by [`TransactionResponse::Committed`].
+    /// Asks whether a retained key may have a separate scope (R34). Answered by
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`.
+    HasSeparateScopes,
+    /// Like [`Self::RecordKeyLoss`], but the UUIDs of requests that are under way stay above the floor.
     RecordImport,
     /// Sends the partition's marker to this partition, which logs it unless the message is lost. Answered
     /// like [`Self::LogMarker`].
@@ -83,6 +81,11 @@ pub enum TransactionRequest<'a> {
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
     /// [`KeyStatus`](crate::idempotency::KeyStatus).
     SettleKey(#[serde(borrow)] SettleKey<'a>),
+    /// Expires the absent UUIDs from before this Unix time in ms, and the undated keys so far (R33). Answered by
+    /// [`TransactionResponse::Committed`].
+    RaiseKeyFloor(u64),
+    /// Answered by [`TransactionResponse::Committed`], whose results are the primary's encoded wall clock.
+    GetUnixTime,
 }
 
 /// A transaction to run.

@@ -238,8 +238,20 @@ impl Engine {
                     bulk_requests::hold_value(context, caller, ());
                     Ok(())
                 }
-                TransactionRequest::HasCommittedKeys => {
-                    bulk_requests::hold_value(context, caller, false);
+                TransactionRequest::RaiseKeyFloor(unix_ms) => {
+                    keys::raise_floor(context, unix_ms);
+                    context.finish_entry();
+                    bulk_requests::hold_value(context, caller, ());
+                    Ok(())
+                }
+                TransactionRequest::GetUnixTime => {
+                    bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
+                    Ok(())
+                }
+                TransactionRequest::HasSeparateScopes => {
+                    let has_scopes =
+                        context.get_clock_ms() < context.service.key_floor.scope_expiry_ms;
+                    bulk_requests::hold_value(context, caller, has_scopes);
                     Ok(())
                 }
                 TransactionRequest::RecordImport => {
@@ -460,6 +472,8 @@ fn check_request(
             | TransactionRequest::IsAwaitingRestore
             | TransactionRequest::Feed(_)
             | TransactionRequest::RecordKeyLoss
+            | TransactionRequest::RaiseKeyFloor(_)
+            | TransactionRequest::GetUnixTime
     ) {
         return Ok(());
     }

@@ -169,8 +169,14 @@ pub async fn force_recovery(
     if is_lossy {
         // Without the planner, the uncertain generations end by themselves once it is back.
         end_uncertain_generations(client).await.ok();
-        // Until then, a new UUID is below the key floor.
-        tokio::time::sleep(stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW).await;
+        // Without this, each partition keeps the floor that its primary's clock has set.
+        let recovered = Vec::from_iter(
+            plans
+                .iter()
+                .filter(|plan| plan.continuation.is_some() && plan.partition != PartitionId::SYSTEM)
+                .map(|plan| plan.partition),
+        );
+        crate::record_key_loss(client, recovered.into_iter()).await.ok();
     }
     Ok(())
 }

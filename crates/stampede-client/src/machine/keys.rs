@@ -1,19 +1,18 @@
 //! Generates idempotency keys, and asks a key's partition for its status (R34).
 //!
 //! A name with a separate scope is stored in the scope's partition, so a query that omits the scope finds
-//! nothing. Clients that send such keys therefore keep one row alive, the *scope marker*. A query without a
-//! scope is answered `aborted` only while that row is absent.
+//! nothing. Such a query is answered `aborted` only after a *scope scan*, in which every partition has confirmed
+//! that it retains no key with a separate scope.
 
 use std::time::Duration;
 
 use rand::Rng;
-use stampede_protocol::Transaction;
+use serde::de::DeserializeOwned;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{ClientGeneration, PartitionId};
-use stampede_protocol::idempotency::{GeneratedKey, KEY_TABLE, KeyStatus, SettleKey};
-use stampede_protocol::result::read_get_result;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::idempotency::{GeneratedKey, KeyStatus, SettleKey};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
@@ -25,27 +24,28 @@ use super::{ClientMachine, Reply};
 use crate::key::IdempotencyKey;
 use crate::outcome::{CallResponse, Commit, Failure, Status, Target};
 
-/// The row of the scope marker. No key has an empty partition key.
-const SCOPE_MARKER: (&str, &str, &str) = (KEY_TABLE, "", "separate scopes");
-const SCOPE_MARKER_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
-/// A client renews the marker after this many generations, and so also after a restore.
-const SCOPE_MARKER_GENERATION_COUNT: u32 = 60;
+/// The requests that a scope scan keeps in flight.
+const SCAN_CONCURRENCY: u16 = 256;
+/// Each is repeated after this time, so that a query that joins later ends near its own deadline.
+const SCAN_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// This client's last write of the scope marker.
-#[derive(Clone, Copy, Default)]
-pub(super) enum ScopeMarker {
-    #[default]
-    Unwritten,
-    Writing,
-    Written(ClientGeneration),
+/// One scan runs at a time, and answers all queries that were waiting when it began.
+pub(super) struct ScopeScan<T> {
+    queries: Vec<(T, Box<KeyQuery>)>,
+    later_queries: Vec<(T, Box<KeyQuery>)>,
+    unsent_partitions: Vec<PartitionId>,
+    request_count: u16,
 }
 
-/// The running request of a [`KeyQuery`].
-#[derive(Clone, Copy)]
-enum Step {
-    AwaitRouting,
-    Settle,
-    ReadScopeMarker,
+impl<T> Default for ScopeScan<T> {
+    fn default() -> Self {
+        Self {
+            queries: Vec::new(),
+            later_queries: Vec::new(),
+            unsent_partitions: Vec::new(),
+            request_count: 0,
+        }
+    }
 }
 
 /// A status query by idempotency key.
@@ -56,7 +56,8 @@ pub(super) struct KeyQuery {
     /// An upper bound on the age of the transaction at `started_at`, if known.
     age: Option<Duration>,
     is_scope_certain: bool,
-    step: Step,
+    /// `None` while the running request only waits for the routing table.
+    partition_count: Option<u16>,
 }
 
 impl KeyQuery {
@@ -64,37 +65,9 @@ impl KeyQuery {
         self.age.map(|age| age.saturating_add(now - self.started_at))
     }
 
-    /// Takes the results of the last request. Returns `None` if another one is needed.
-    fn handle_results(
-        &mut self,
-        results: Vec<u8>,
-        now: Timestamp,
-    ) -> Result<Option<Status>, Failure> {
-        match std::mem::replace(&mut self.step, Step::Settle) {
-            Step::AwaitRouting => return Ok(None),
-            Step::ReadScopeMarker => {
-                self.is_scope_certain = read_get_result(&mut results.as_slice())?.is_none();
-                return Ok(
-                    (!self.is_scope_certain).then_some(Status::Expired { covered_period: None })
-                );
-            }
-            Step::Settle => {}
-        }
-        let status = match (CallResponse { frame: results }).decode() {
-            ResponseBody::Transaction(TransactionResponse::Committed { results })
-                if let Ok(status) = decode(results) =>
-            {
-                status
-            }
-            body => {
-                return Err(Error::new(
-                    ErrorCode::OutcomeUnknown,
-                    format!("unexpected response {body:?}"),
-                )
-                .into());
-            }
-        };
-        Ok(Some(match status {
+    /// Returns `None` if `status` needs a scope scan.
+    fn convert_status(&self, status: KeyStatus, now: Timestamp) -> Option<Status> {
+        Some(match status {
             KeyStatus::Committed => Status::Committed,
             // The age that the server saw omits the delay of the query.
             KeyStatus::Aborted { covered_period: covered_period @ Some(_), .. }
@@ -106,11 +79,20 @@ impl KeyQuery {
                 Status::Aborted { error: self.claim.convert_recorded_error(error), covered_period }
             }
             KeyStatus::Expired { covered_period } => Status::Expired { covered_period },
-            KeyStatus::UncertainScope => {
-                self.step = Step::ReadScopeMarker;
-                return Ok(None);
-            }
-        }))
+            KeyStatus::UncertainScope => return None,
+        })
+    }
+}
+
+/// Decodes the results in the response to a call.
+fn decode_answer<V: DeserializeOwned>(result: Result<Commit, Failure>) -> Result<V, Error> {
+    match (CallResponse { frame: result.map_err(|failure| failure.error)?.results }).decode() {
+        ResponseBody::Transaction(TransactionResponse::Committed { results })
+            if let Ok(value) = decode(results) =>
+        {
+            Ok(value)
+        }
+        body => Err(Error::new(ErrorCode::OutcomeUnknown, format!("unexpected response {body:?}"))),
     }
 }
 
@@ -123,36 +105,6 @@ impl<T> ClientMachine<T> {
         let (cluster_tag, scope) =
             (GeneratedKey::get_cluster_tag(cluster), Some(scope).filter(|scope| !scope.is_empty()));
         Some(GeneratedKey { cluster_tag, generation, scope }.format_name(self.rng.random()).into())
-    }
-
-    /// Renews the scope marker if `key` has a separate scope and that is due. No request waits for it.
-    #[inline]
-    pub(super) fn mark_separate_scope(&mut self, key: &IdempotencyKey) {
-        if key.get_scope().is_none_or(<[u8]>::is_empty) || key.is_generated() {
-            return;
-        }
-        let is_due = match self.scope_marker {
-            ScopeMarker::Unwritten => true,
-            ScopeMarker::Writing => false,
-            ScopeMarker::Written(written) => {
-                (self.executor.router.require_generation(self.executor.now)).is_none_or(|current| {
-                    current.0.abs_diff(written.0) > SCOPE_MARKER_GENERATION_COUNT
-                })
-            }
-        };
-        if is_due {
-            self.scope_marker = ScopeMarker::Writing;
-            let mut renewal = Transaction::new();
-            renewal.update(SCOPE_MARKER).set_ttl(SCOPE_MARKER_LIFETIME);
-            let submission = Submission::from_transaction(&renewal, self.create_session(None));
-            self.executor.submit_request(submission, Continuation::ScopeMarker);
-        }
-    }
-
-    pub(super) fn finish_scope_marker(&mut self, result: Result<Commit, Failure>) {
-        let id = result.ok().and_then(|commit| commit.transaction_id);
-        self.scope_marker =
-            id.map_or(ScopeMarker::Unwritten, |id| ScopeMarker::Written(id.generation));
     }
 
     pub(super) fn start_key_query(
@@ -170,7 +122,7 @@ impl<T> ClientMachine<T> {
                     started_at: self.executor.now,
                     age,
                     is_scope_certain: key.get_scope().is_some(),
-                    step: Step::Settle,
+                    partition_count: None,
                 };
                 self.submit_key_query(token, Box::new(query));
             }
@@ -181,52 +133,119 @@ impl<T> ClientMachine<T> {
     pub(super) fn continue_key_query(
         &mut self,
         token: T,
-        mut query: Box<KeyQuery>,
+        query: Box<KeyQuery>,
         result: Result<Commit, Failure>,
     ) {
-        match result
-            .and_then(|answer| query.handle_results(answer.results, self.executor.now))
-            .transpose()
-        {
-            Some(status) => {
-                let status = status.map_err(|failure| create_unsettled_error(failure.error));
-                self.replies.push_back((token, Reply::Status(status)));
+        if query.partition_count.is_none() && result.is_ok() {
+            return self.submit_key_query(token, query);
+        }
+        let status =
+            decode_answer(result).map(|status| query.convert_status(status, self.executor.now));
+        match status.map_err(create_unsettled_error).transpose() {
+            Some(status) => self.replies.push_back((token, Reply::Status(status))),
+            None => {
+                self.scope_scan.later_queries.push((token, query));
+                self.advance_scope_scan();
             }
-            None => self.submit_key_query(token, query),
         }
     }
 
     fn submit_key_query(&mut self, token: T, mut query: Box<KeyQuery>) {
-        let (mut body, mut get) = (Vec::new(), Transaction::new());
-        let submission =
-            match (self.executor.router.require_partition_count(self.executor.now), query.step) {
-                (None, _) => {
-                    query.step = Step::AwaitRouting;
-                    Submission::new(Kind::AwaitReadiness, query.session, &[])
-                }
-                (_, Step::ReadScopeMarker) => {
-                    get.get(SCOPE_MARKER);
-                    Submission::from_transaction(&get, query.session)
-                }
-                (Some(partition_count), _) => {
-                    let (row_key, age) =
-                        (query.claim.get_row_key(), query.get_age(self.executor.now));
-                    let request = SettleKey {
-                        key: row_key.key,
-                        sort_key: row_key.sort_key,
-                        age_ms: age.and_then(|age| age.as_micros().div_ceil(1000).try_into().ok()),
-                        retention_ms: query.claim.get_retention().as_millis() as u64,
-                        is_scope_certain: query.is_scope_certain,
-                    };
-                    encode(
-                        &mut body,
-                        &RequestBody::Transaction(TransactionRequest::SettleKey(request)),
-                    );
-                    let partition = PartitionId::from_key(row_key.key, partition_count);
-                    Submission::new(Kind::Call(Target::Primary(partition)), query.session, &body)
-                        .with_partition(partition)
-                }
-            };
-        self.executor.submit_request(submission, Continuation::KeyQuery(token, query));
+        let (session, partition_count) =
+            (query.session, self.executor.router.require_partition_count(self.executor.now));
+        query.partition_count = partition_count;
+        let Some(partition_count) = partition_count else {
+            let submission = Submission::new(Kind::AwaitReadiness, session, &[]);
+            return self.executor.submit_request(submission, Continuation::KeyQuery(token, query));
+        };
+        let (claim, age) = (query.claim.clone(), query.get_age(self.executor.now));
+        let request = SettleKey {
+            key: claim.get_row_key().key,
+            sort_key: claim.get_row_key().sort_key,
+            age_ms: age.and_then(|age| age.as_micros().div_ceil(1000).try_into().ok()),
+            retention_ms: claim.get_retention().as_millis() as u64,
+            is_scope_certain: query.is_scope_certain,
+        };
+        let partition = PartitionId::from_key(request.key, partition_count);
+        self.call_primary(
+            partition,
+            TransactionRequest::SettleKey(request),
+            session,
+            Continuation::KeyQuery(token, query),
+        );
+    }
+
+    fn call_primary(
+        &mut self,
+        partition: PartitionId,
+        request: TransactionRequest,
+        session: Session,
+        continuation: Continuation<T>,
+    ) {
+        let mut body = Vec::new();
+        encode(&mut body, &RequestBody::Transaction(request));
+        let submission = Submission::new(Kind::Call(Target::Primary(partition)), session, &body);
+        self.executor.submit_request(submission.with_partition(partition), continuation);
+    }
+
+    /// Takes the answer of `partition` to a request of the scope scan that began at `started_at`.
+    pub(super) fn continue_scope_scan(
+        &mut self,
+        partition: PartitionId,
+        started_at: Timestamp,
+        result: Result<Commit, Failure>,
+    ) {
+        let (scan, now) = (&mut self.scope_scan, self.executor.now);
+        scan.request_count -= 1;
+        let (status, is_final) = match decode_answer(result) {
+            Ok(false) => return self.advance_scope_scan(),
+            Ok(true) => (Ok(Status::Expired { covered_period: None }), true),
+            Err(error) => {
+                let is_final = !error.code.is_retryable() || now == started_at;
+                (Err(create_unsettled_error(error)), is_final)
+            }
+        };
+        scan.unsent_partitions.push(partition);
+        for queries in [&mut scan.queries, &mut scan.later_queries] {
+            let ended =
+                queries.extract_if(.., |(_, query)| is_final || query.session.deadline <= now);
+            self.replies.extend(ended.map(|(token, _)| (token, Reply::Status(status.clone()))));
+        }
+        self.advance_scope_scan();
+    }
+
+    /// Sends the next requests of the scan, or ends it and begins another.
+    fn advance_scope_scan(&mut self) {
+        let scan = &mut self.scope_scan;
+        if scan.request_count == 0 && (scan.queries.is_empty() || scan.unsent_partitions.is_empty())
+        {
+            for (token, mut query) in
+                std::mem::replace(&mut scan.queries, std::mem::take(&mut scan.later_queries))
+            {
+                query.is_scope_certain = true;
+                self.submit_key_query(token, query);
+            }
+            let partition_counts =
+                self.scope_scan.queries.iter().map(|(_, query)| query.partition_count);
+            self.scope_scan.unsent_partitions =
+                (0..partition_counts.max().flatten().unwrap_or_default())
+                    .map(PartitionId)
+                    .collect();
+        }
+        let deadlines = self.scope_scan.queries.iter().map(|(_, query)| query.session.deadline);
+        let (Some(deadline), now) = (deadlines.min(), self.executor.now) else { return };
+        let session =
+            self.create_session(Some(SCAN_REQUEST_TIMEOUT.min(deadline - now))).to_settling();
+        while self.scope_scan.request_count < SCAN_CONCURRENCY
+            && let Some(partition) = self.scope_scan.unsent_partitions.pop()
+        {
+            self.scope_scan.request_count += 1;
+            self.call_primary(
+                partition,
+                TransactionRequest::HasSeparateScopes,
+                session,
+                Continuation::ScopeScan(partition, now),
+            );
+        }
     }
 }

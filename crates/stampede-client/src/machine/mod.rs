@@ -56,7 +56,7 @@ use self::executor::{Executor, Submission};
 use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
-use self::keys::ScopeMarker;
+use self::keys::ScopeScan;
 pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
@@ -120,7 +120,7 @@ pub struct ClientMachine<T> {
     has_abandoned_reads: bool,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
-    scope_marker: ScopeMarker,
+    scope_scan: ScopeScan<T>,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
     settings: Settings,
@@ -142,7 +142,7 @@ impl<T> ClientMachine<T> {
             has_abandoned_reads: false,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
-            scope_marker: ScopeMarker::default(),
+            scope_scan: ScopeScan::default(),
             buffer: Transaction::new(),
             settings,
             rng,
@@ -400,14 +400,13 @@ impl<T> ClientMachine<T> {
     /// Starts the session of a transaction under `key` whose call began `delay` ago.
     #[inline]
     fn start_session(
-        &mut self,
+        &self,
         timeout: Option<Duration>,
         key: Option<&IdempotencyKey>,
         delay: Duration,
     ) -> Session {
         let mut timeout = timeout.unwrap_or(self.settings.timeout);
         if let Some(key) = key {
-            self.mark_separate_scope(key);
             timeout = timeout.min(key.get_max_timeout(self.settings.key_retention));
         }
         self.create_session(Some(timeout.saturating_sub(delay)))

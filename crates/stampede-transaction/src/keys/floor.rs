@@ -25,6 +25,11 @@ pub(crate) struct KeyFloor {
     pub is_history_complete: bool,
     /// The Unix time in ms at which the floor was created. Keys of release 0.1 expire without raising it.
     pub created_unix_ms: u64,
+    /// A second floor of UUIDs, which one primary's wall clock has set for a loss. It counts until a command
+    /// states the time, or a clock contradicts it.
+    pub provisional_unix_ms: u64,
+    /// Until this time on the partition's clock, a retained key may have a separate scope.
+    pub scope_expiry_ms: u64,
 }
 
 /// One instant on the wall clock and on the partition's clock.

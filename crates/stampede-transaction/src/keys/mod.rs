@@ -12,8 +12,8 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
-    is_key_group,
+    DEFAULT_KEY_RETENTION, DIGEST_FIELD, GeneratedKey, KEY_GRACE_PERIOD, KeyDate,
+    MAX_KEY_CLOCK_SKEW, is_failure, is_key_group,
 };
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::operation::{iterate_keys, split_group};
@@ -175,7 +175,16 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
             }
             (generation.0.into(), settings.retained_generation_count.into())
         }
-        KeyDate::Uuid(_) => (get_unix_ms(context), MAX_CLOCK_SKEW_MS),
+        KeyDate::Uuid(date_ms) => {
+            let (unix_ms, floor) = (get_unix_ms(context), &mut context.service.key_floor);
+            if floor.provisional_unix_ms > unix_ms + MAX_RETRYABLE_SKEW_MS {
+                floor.provisional_unix_ms = 0;
+            }
+            if date_ms < floor.provisional_unix_ms {
+                return Ok(true);
+            }
+            (unix_ms, MAX_CLOCK_SKEW_MS)
+        }
     };
     let scaled = ScaledDate::new(date, settings.key_retention);
     if scaled.date < select_floor(&mut context.service.key_floor, date).get_date() {
@@ -227,7 +236,18 @@ fn require_generation(context: &Context) -> Result<ClientGeneration, Error> {
 /// Notes that the open entry writes the key `key` with `row` and `expiry_ms`, at once or as an intent.
 pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms: u64) {
     let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
-    if let Some(date) = parse_date(key) {
+    let date = parse_date(key);
+    if !key.sort_key.is_empty()
+        && !matches!(date, Some(KeyDate::Generated(_)))
+        && floor.scope_expiry_ms
+            < clock_ms + floor.retention_ms + KEY_GRACE_PERIOD.as_millis() as u64
+        && row.get_field(DIGEST_FIELD).is_some()
+    {
+        floor.scope_expiry_ms =
+            clock_ms + floor.retention_ms + 2 * KEY_GRACE_PERIOD.as_millis() as u64;
+        write_metadata(&mut context.primary, KEY_FLOOR_GROUP, floor);
+    }
+    if let Some(date) = date {
         let scaled = ScaledDate::new(date, context.messenger.turn.settings.key_retention);
         let floor = select_floor(floor, date);
         if !floor.passes_date_by(scaled.date, expiry_ms) {
@@ -335,9 +355,19 @@ pub(crate) fn record_earlier_loss(context: &mut Context) {
     raise_clock_floors(context, (get_unix_ms(context) + 1).saturating_sub(MAX_CLOCK_SKEW_MS));
 }
 
-fn raise_clock_floors(context: &mut Context, unix_ms: u64) {
+/// Like [`record_loss`], for a command that has `unix_ms` from the clocks of several servers.
+pub(crate) fn raise_floor(context: &mut Context, unix_ms: u64) {
+    record_generation_skip(context);
+    let (max_ms, floor) =
+        (get_unix_ms(context) + DEFAULT_RETENTION_MS, &mut context.service.key_floor);
+    floor.uuid.raise_date(unix_ms.min(max_ms));
+    floor.provisional_unix_ms = 0;
+    raise_clock_floors(context, 0);
+}
+
+fn raise_clock_floors(context: &mut Context, provisional_unix_ms: u64) {
     let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
-    floor.uuid.raise_date(unix_ms);
+    floor.provisional_unix_ms = floor.provisional_unix_ms.max(provisional_unix_ms);
     floor.undated_clock_ms = floor.undated_clock_ms.max(Some(clock_ms));
     write_floor(context);
     // A successor's clock would otherwise start before the loss.

@@ -126,7 +126,8 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
             error: closed.map_or_else(create_cancellation, |closed| closed.error),
             covered_period,
         }
-    } else if is_known {
+    } else if is_known && sent_ms >= Some(context.service.key_floor.created_unix_ms) {
+        // No partition knows whether the keys of release 0.1 had separate scopes.
         KeyStatus::UncertainScope
     } else {
         KeyStatus::Expired { covered_period }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use stampede_backup::recovery::Remedy;
+use stampede_client::machine::Reply;
 use stampede_client::{IdempotencyKey, Status, StatusQuery, Target, TransactionOptions};
 use stampede_protocol::admin::{PlannerRequest, ServerRequest};
-use stampede_protocol::client::RequestBody;
+use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, PartitionId};
@@ -14,7 +15,7 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{Capture, RestoreStream, recover_partition};
-use stampede_sim::{Options, Simulation, Verdict};
+use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use super::delayed_requests::skip_time;
 use crate::support::*;
@@ -121,7 +122,8 @@ fn set_server_clocks(simulation: &mut Simulation, offsets_h: [i64; 3]) {
 
 fn record_import(simulation: &mut Simulation) {
     simulation.run_for(SECOND);
-    let request = RequestBody::Transaction(TransactionRequest::RecordImport);
+    let floor_ms = simulation.get_wall_clock_us() / 1000 - 499;
+    let request = RequestBody::Transaction(TransactionRequest::RaiseKeyFloor(floor_ms));
     simulation.call(Target::Primary(HOME), &request).unwrap();
 }
 
@@ -386,6 +388,48 @@ fn query_that_omits_a_separate_scope_is_never_aborted() {
     assert_eq!(get_status(&mut simulation, &stated_key), "aborted");
     let rescoped_key = generate_key(&mut simulation).with_scope("other");
     assert_eq!(execute_deposit(&mut simulation, &rescoped_key), Err(ErrorCode::InvalidRequest));
+}
+
+#[test]
+fn query_without_a_scope_is_unknown_while_any_partition_is_silent() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(SECOND);
+    let key = IdempotencyKey::new(format_uuid(&simulation, 0));
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        let Body::Request(Request { body: RequestBody::Transaction(request), .. }) = &message.body
+        else {
+            return false;
+        };
+        matches!(request, TransactionRequest::HasSeparateScopes) && message.partition == HOME
+    });
+    let start = simulation.get_time();
+    assert_eq!(get_status(&mut simulation, &key), "unknown");
+    assert!(simulation.get_time() - start < to_millis(5010));
+    simulation.clear_filter();
+    let query = StatusQuery::Key { key, age: None };
+    let tickets = [(); 20].map(|()| {
+        simulation.run_for(SECOND / 10_000);
+        simulation.start_request(2, |machine, token| machine.query_status(&query, None, token))
+    });
+    for ticket in tickets {
+        assert!(matches!(
+            simulation.wait_for_reply(ticket),
+            Reply::Status(Ok(Status::Aborted { .. }))
+        ));
+    }
+}
+
+#[test]
+fn floor_that_one_wrong_clock_has_set_ends_with_its_correction() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    set_server_clocks(&mut simulation, [9000; 3]);
+    let request = RequestBody::Transaction(TransactionRequest::RecordKeyLoss);
+    simulation.call(Target::Primary(HOME), &request).unwrap();
+    let key = create_uuid_key(&mut simulation);
+    assert_expired(&mut simulation, &key);
+    set_server_clocks(&mut simulation, [0; 3]);
+    settle_new_keys(&mut simulation, create_uuid_key);
+    assert_expired(&mut simulation, &key);
 }
 
 #[test]
