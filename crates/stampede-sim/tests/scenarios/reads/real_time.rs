@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use stampede_protocol::commit::{CommitBody, ReadMessage, ReadStep};
 use stampede_protocol::id::ServerId;
+use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Transaction};
 use stampede_sim::{Body, Message, Node, Options, Simulation, Ticket, Verdict};
@@ -58,6 +59,17 @@ fn is_to_slow_group(message: &Message) -> bool {
 
 fn set_fast_clocks(simulation: &mut Simulation) {
     FAST_SERVERS.into_iter().for_each(|server| simulation.set_wall_clock_offset(server, 1_000_000));
+}
+
+/// Commits a deposit to both rows, whose home's clock jumps ahead once the participant has its intent.
+fn commit_far_above_the_vote(simulation: &mut Simulation) {
+    let deposit = create_deposit(simulation, &[HOME, HOME, PARTICIPANT]);
+    let ticket = simulation.start_transaction(1, &deposit);
+    assert!(simulation.run_until(to_millis(10), |simulation| {
+        simulation.count_records(PARTICIPANT, Space::Intents) > 0
+    }));
+    set_fast_clocks(simulation);
+    simulation.wait_for_transaction(ticket).unwrap();
 }
 
 fn wait_for_balances(simulation: &mut Simulation, read: &Transaction, ticket: Ticket) -> Vec<i64> {
@@ -113,8 +125,7 @@ fn read_includes_an_acknowledged_commit_of_a_server_that_missed_the_cut() {
         _ => Verdict::Deliver,
     });
     simulation.run_for(to_millis(30));
-    set_fast_clocks(&mut simulation);
-    simulation.execute(1, &create_deposit(&simulation, &[HOME, HOME, PARTICIPANT])).unwrap();
+    commit_far_above_the_vote(&mut simulation);
     let read = create_read(&simulation, &[PARTICIPANT]);
     let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
     simulation.run_for(to_millis(15));
@@ -146,9 +157,11 @@ fn quiet_read_starts_over_after_a_write_between_its_passes() {
 #[test]
 fn snapshot_includes_an_acknowledged_commit_whose_message_is_late() {
     let mut simulation = create_split_cluster(create_options(12));
-    intercept(&mut simulation, Verdict::Hold, is_to_slow_group);
-    set_fast_clocks(&mut simulation);
-    simulation.execute(1, &create_deposit(&simulation, &[HOME, HOME, PARTICIPANT])).unwrap();
+    intercept(&mut simulation, Verdict::Hold, |message| {
+        is_to_slow_group(message)
+            && !matches!(get_commit_body(message), Some(CommitBody::Prepare(_)))
+    });
+    commit_far_above_the_vote(&mut simulation);
     let read = create_read(&simulation, &[PARTICIPANT]);
     let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
     simulation.run_for(to_millis(5));
