@@ -204,18 +204,17 @@ impl Client {
     /// Fails if the servers are too old for `operation`, which starts the message.
     #[doc(hidden)]
     pub async fn check_server_release(&self, operation: &str) -> Result<(), Error> {
-        // Earlier releases cannot decode this request, which any token may send.
-        match self.call(Target::Primary(PartitionId(0)), &RequestBody::GetSourceClusters).await {
-            Err(error) if error.code == ErrorCode::InvalidRequest => {
-                let message = format!(
-                    "{operation} needs servers of this program's release, but they run an earlier one; \
-                     use the program or client of their release, or upgrade the servers first"
-                );
-                Err(Error::new(ErrorCode::InvalidRequest, message))
-            }
-            // The requests of the operation retry or report any other error.
-            _ => Ok(()),
+        // The requests of the operation retry or report an unreachable cluster.
+        if self.wait_until_ready(None).await.is_err()
+            || !self.access_machine(|machine| machine.has_unversioned_server).await?
+        {
+            return Ok(());
         }
+        let message = format!(
+            "{operation} needs servers of this program's release, but they run an earlier one; \
+             use the program or client of their release, or upgrade the servers first"
+        );
+        Err(Error::new(ErrorCode::InvalidRequest, message))
     }
 
     /// Returns the [`ClusterSnapshot::capacities`] of the planner.

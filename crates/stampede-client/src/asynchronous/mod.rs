@@ -258,7 +258,7 @@ impl Client {
         self.send_command(|machine| machine.reject_requests(error));
     }
 
-    async fn access_machine<R: Send + 'static>(
+    pub(crate) async fn access_machine<R: Send + 'static>(
         &self,
         access: impl FnOnce(&mut Machine) -> R + Send + 'static,
     ) -> Result<R, Error> {

@@ -121,6 +121,8 @@ pub struct ClientMachine<T> {
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
     scope_scan: ScopeScan<T>,
+    /// Whether the last accepted server is of a release before 0.2.0, which reports no versions.
+    pub(crate) has_unversioned_server: bool,
     /// Holds the operations of a request while it is submitted.
     buffer: Transaction,
     settings: Settings,
@@ -143,6 +145,7 @@ impl<T> ClientMachine<T> {
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
             scope_scan: ScopeScan::default(),
+            has_unversioned_server: false,
             buffer: Transaction::new(),
             settings,
             rng,
@@ -310,7 +313,10 @@ impl<T> ClientMachine<T> {
     /// Reports that the handshake on `connection` has succeeded.
     pub fn handle_connected(&mut self, connection: ConnectionId, identity: &ServerIdentity) {
         match self.check_cluster(connection, identity) {
-            Ok(()) => self.executor.handle_connected(connection, identity),
+            Ok(()) => {
+                self.has_unversioned_server = identity.versions == Default::default();
+                self.executor.handle_connected(connection, identity)
+            }
             Err(error) => self.refuse_connection(connection, error),
         }
     }

@@ -20,6 +20,7 @@ async fn serve_connection(
     identity: ServerIdentity,
     routing: RoutingTable,
 ) -> std::io::Result<()> {
+    let identity = ServerIdentity { versions: Default::default(), ..identity };
     let mut reply = Some(encode_frame(PartitionId::NONE, &HelloReply::Ok(identity)));
     loop {
         let mut bytes = vec![0; socket.read_u32_le().await? as usize];
