@@ -822,7 +822,7 @@ mod tests {
     fn requests_to_a_silent_server_do_not_fill_the_total_window() {
         let (mut links, mut now) = (create_links(2), Timestamp(0));
         (0..2).for_each(|index| links.handle_connected(index, now));
-        while !links.pacer.get_total_window().is_limited() {
+        while links.pacer.get_total_window().has_capacity(100) {
             links.send_control(0, PartitionId::NONE, RequestBody::Ping, now);
             now = now + Duration::from_millis(110);
             links.handle_pong(0, now);

@@ -6,10 +6,8 @@ use std::time::Duration;
 use stampede_pacing::{ResponseTimes, SendConditions, SendPolicy, SendSettings, Urgency};
 use stampede_protocol::time::Timestamp;
 
-use super::request_window::RequestWindow;
+use super::request_window::{MIN_MEASURED_COUNT, RequestWindow};
 
-/// The windows of a client with fewer requests in flight need no round trips, unless it is limited.
-const MIN_MEASURED_COUNT: u32 = 32;
 /// The bounds on the pings of a client, and on those of one link, which alone binds a limited link.
 const MIN_TRANSACTIONS_PER_PING: u32 = 8;
 const MIN_PING_INTERVAL: Duration = Duration::from_millis(10);
@@ -66,7 +64,9 @@ impl Pacer {
         now: Timestamp,
     ) -> bool {
         self.transaction_count = self.transaction_count.saturating_add(1);
-        let link = &self.links[index as usize];
+        self.total_window.count_transaction();
+        let link = &mut self.links[index as usize];
+        link.window.count_transaction();
         // A limited link has few transactions, so it would get too few of the client's pings to recover.
         let is_due = link.window.is_limited()
             || (now >= self.next_ping_at
@@ -178,7 +178,7 @@ mod tests {
     fn quiet_link_is_not_limited_for_long_after_a_stall() {
         let (mut pacer, mut now) = (Pacer::default(), Timestamp(0));
         (0..64).for_each(|_| pacer.add_link());
-        while !pacer.get_link_window(0).is_limited() {
+        while pacer.get_link_window(0).has_capacity(MIN_MEASURED_COUNT) {
             pacer.record_ping(0, now);
             now = now + Duration::from_millis(110);
             pacer.record_pong(0, now);

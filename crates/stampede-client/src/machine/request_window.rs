@@ -28,6 +28,8 @@ const QUEUE_REDUCTION_COUNT: u32 = 8;
 const SLACK_FACTOR: u64 = 8;
 /// The fewest pings without a timely pong that start a provisional limit.
 const MIN_PENDING_PING_COUNT: u32 = 3;
+/// Late pongs start no limit on fewer requests in flight, which are an unlikely cause of the delay.
+pub(super) const MIN_MEASURED_COUNT: u32 = 32;
 const MIN_LIMIT: u64 = 8;
 const NO_LIMIT: u64 = u64::MAX;
 
@@ -35,6 +37,7 @@ const NO_LIMIT: u64 = u64::MAX;
 #[derive(Default)]
 struct Round {
     start: Timestamp,
+    sent_count: u64,
     commit_count: u64,
     total_response_us: u64,
     /// The pongs whose pings were sent after the last reduction.
@@ -108,6 +111,12 @@ impl RequestWindow {
         !is_full
     }
 
+    /// Counts a transaction that is sent.
+    #[inline]
+    pub fn count_transaction(&mut self) {
+        self.round.sent_count += 1;
+    }
+
     /// Records the commit of a transaction from `sent_at`.
     #[inline]
     pub fn record_commit(&mut self, sent_at: Timestamp, now: Timestamp) {
@@ -123,10 +132,11 @@ impl RequestWindow {
         }
         self.pending_ping_count = self.pending_ping_count.saturating_add(1);
         if !self.is_limited()
+            && self.may_cause_queue()
             && self.pending_ping_count >= MIN_PENDING_PING_COUNT
             && now.count_us_since(self.first_pending_ping_at) >= 2 * self.target_us
         {
-            (self.limit, self.is_provisional) = (self.outstanding_count.get().max(MIN_LIMIT), true);
+            (self.limit, self.is_provisional) = (self.outstanding_count.get(), true);
         }
     }
 
@@ -164,7 +174,7 @@ impl RequestWindow {
         let was_full = self.was_full.take();
         if !self.is_limited() || std::mem::take(&mut self.is_provisional) {
             // After a stall that has ended, only the first pongs are late.
-            if mean_us.min(last_sample_us) > 2 * target_us {
+            if mean_us.min(last_sample_us) > 2 * target_us && self.may_cause_queue() {
                 // By Little's law, this many requests have the target round trip.
                 let limit = round.commit_count * ROUND_TRIP_COUNT * target_us / duration_us;
                 self.reduce_limit(limit.min(self.limit), now);
@@ -173,10 +183,13 @@ impl RequestWindow {
             self.first_reduced_limit = None;
             let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
             let is_idle = 4 * mean_us <= target_us || self.is_path_delay(mean_us);
-            self.limit += if is_idle { self.limit } else { growth };
-            let mean_outstanding_count = round.total_response_us / duration_us;
+            let needed_count =
+                (round.total_response_us / duration_us).max(self.outstanding_count.get());
+            // Requests that stall in a server send no packets, so their timely pongs show no capacity.
+            let max_growth = if was_full { round.sent_count } else { u64::MAX };
+            self.limit += if is_idle { self.limit } else { growth }.min(max_growth);
             // Removing a limit that defers requests would send the whole backlog at once.
-            if !was_full && self.limit > SLACK_FACTOR * mean_outstanding_count.max(MIN_LIMIT) {
+            if !was_full && self.limit > SLACK_FACTOR * needed_count.max(MIN_LIMIT) {
                 (self.limit, self.remaining_reduction_count) = (NO_LIMIT, 0);
             }
         } else if let Some(first) = self.first_reduced_limit
@@ -191,6 +204,10 @@ impl RequestWindow {
         self.previous_mean_us = mean_us;
         self.previous_outstanding_count = self.outstanding_count.get();
         self.update_target(mean_us);
+    }
+
+    fn may_cause_queue(&self) -> bool {
+        self.outstanding_count.get() >= MIN_MEASURED_COUNT.into()
     }
 
     /// Returns whether the round trip `mean_us` has outlasted the reductions from `first_limit`, and
@@ -262,6 +279,7 @@ mod tests {
                 }
             }
             if window.has_capacity(in_flight.len() as u32) {
+                window.count_transaction();
                 busy_until = now.max(busy_until) + SERVICE_TIME_US;
                 in_flight.push_back(now..busy_until + path_us);
             }
@@ -293,6 +311,26 @@ mod tests {
         for sent_at in (0..600_000).step_by(10_000) {
             assert!(!window.has_capacity(10_000), "no limit at {sent_at} us");
             window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 8000));
+        }
+    }
+
+    #[test]
+    fn limit_does_not_grow_while_its_requests_stall() {
+        let mut window = RequestWindow::default();
+        window.reduce_limit(100, Timestamp(0));
+        for sent_at in (0..600_000).step_by(10_000) {
+            assert!(!window.has_capacity(100), "the limit has grown at {sent_at} us");
+            window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 8000));
+        }
+    }
+
+    #[test]
+    fn late_pongs_start_no_limit_on_few_requests() {
+        let mut window = RequestWindow::default();
+        for sent_at in (0..600_000).step_by(40_000) {
+            assert!(window.has_capacity(MIN_MEASURED_COUNT - 1) && !window.is_limited());
+            window.record_ping(Timestamp(sent_at));
+            window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 150_000));
         }
     }
 
