@@ -23,6 +23,14 @@ pub(super) const REVISITED_PARTITION_COUNT: usize = 64;
 const MAX_FETCH_COUNT: usize = 2 * REVISITED_PARTITION_COUNT;
 /// The polls of a batch share this fraction of a page, because their timeout is shorter than that of a fetch.
 const POLL_PAGE_DIVISOR: u32 = 4;
+/// One round empties a feed, and a second finds it empty.
+const UNPACED_ROUND_COUNT: u8 = 2;
+/// A consumer that keeps up fetches this much of a backlog at a time, or this fraction if that is more. A
+/// worker runs no transaction while it reads or deletes the changes of one fetch.
+const PACED_FETCH_BYTES: u32 = 48 << 10;
+const PACED_FETCH_DIVISOR: u32 = 16;
+/// A consumer that polls less often needs whole pages.
+const MAX_PACED_CALL_INTERVAL: Duration = Duration::from_millis(50);
 /// The size of a page is this much, doubled once for each of its [`ReadState::page_scale`].
 const MIN_PAGE_BYTES: u32 = 32 << 10;
 const INITIAL_PAGE_SCALE: u8 = 3;
@@ -49,7 +57,7 @@ pub(super) struct PageCursor {
     pub receipts: BTreeMap<PartitionId, Receipt>,
     /// Some partitions whose last request has failed. They are polled with every batch.
     pub failed_partitions: Vec<PartitionId>,
-    /// The number of rounds over the partitions that have ended since a fetch left a backlog.
+    /// The number of rounds over the partitions that have ended since a fetch left a large backlog.
     pub round_count: u8,
     #[serde(deserialize_with = "read_trailing_field")]
     pub state: ReadState,
@@ -194,8 +202,15 @@ impl PageCursor {
         Ok(cursor)
     }
 
+    /// Returns whether the consumer keeps up.
+    pub fn is_paced(&self) -> bool {
+        self.round_count >= UNPACED_ROUND_COUNT
+    }
+
     /// Removes the backlogs that the next page fetches, and returns their requests.
     pub fn plan_fetches(&mut self) -> BTreeMap<PartitionId, PartitionRequest> {
+        let is_paced =
+            self.is_paced() && !self.round.compute_delay(MAX_PACED_CALL_INTERVAL).is_zero();
         let ReadState { backlogs, page_scale, .. } = &mut self.state;
         // Only a page with many backlogs needs to exceed the budgeted size.
         let max_page_bytes = ((MIN_PAGE_BYTES << MAX_PAGE_SCALE) / MAX_FETCH_COUNT as u32
@@ -208,7 +223,12 @@ impl PageCursor {
             && let Some(backlog @ &Backlog { partition, first_change_bytes, .. }) = backlogs.front()
         {
             let min_bytes = first_change_bytes.clamp(1, MAX_CHANGE_PAGE_BYTES);
-            let max_bytes = share_bytes.min(backlog.estimate_fetch_bytes()).max(min_bytes);
+            let mut max_bytes = share_bytes.min(backlog.estimate_fetch_bytes());
+            if is_paced {
+                max_bytes =
+                    max_bytes.min(PACED_FETCH_BYTES.max(backlog.total_bytes / PACED_FETCH_DIVISOR));
+            }
+            let max_bytes = max_bytes.max(min_bytes);
             if max_bytes > free_bytes && !requests.is_empty() {
                 break;
             }

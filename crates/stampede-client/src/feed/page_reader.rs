@@ -26,8 +26,11 @@ use crate::{Client, Segment};
 const POLL_TIME_PER_PARTITION: Duration = Duration::from_micros(125);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// One round empties a feed, and a second finds it empty.
-const UNPACED_ROUND_COUNT: u8 = 2;
+/// It polls in this many batches of at least this many partitions, so that no burst lengthens a worker's turn.
+const PACED_BATCH_COUNT: usize = 32;
+const MIN_PACED_BATCH_LENGTH: usize = 16;
+/// A consumer does not keep up if a partition has a larger backlog.
+const MAX_PACED_BACKLOG_BYTES: u64 = 4 << 20;
 
 /// The answer of one partition.
 struct PartitionResponse {
@@ -43,6 +46,8 @@ pub(super) struct PageReader<'a> {
     partitions: Vec<PartitionId>,
     /// The time from one batch of polls to the next, while the consumer keeps up.
     pause: Duration,
+    /// The number of partitions in such a batch.
+    paced_batch_length: usize,
     cursor: PageCursor,
     page: FeedPage,
     /// The partitions that may hold a commit from before this call. Each has the end of its log at its
@@ -77,10 +82,15 @@ impl<'a> PageReader<'a> {
         }
         let interval = (POLL_TIME_PER_PARTITION * partition_count.into())
             .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let paced_batch_length = partitions
+            .len()
+            .div_ceil(PACED_BATCH_COUNT)
+            .clamp(MIN_PACED_BATCH_LENGTH, POLLED_PARTITION_COUNT);
         Ok(Self {
             client,
             name,
-            pause: interval / partitions.len().div_ceil(POLLED_PARTITION_COUNT).max(1) as u32,
+            pause: interval / partitions.len().div_ceil(paced_batch_length).max(1) as u32,
+            paced_batch_length,
             cursor,
             page: FeedPage::default(),
             unconfirmed_partitions: partitions
@@ -112,8 +122,7 @@ impl<'a> PageReader<'a> {
             let mut requests = self.cursor.plan_fetches();
             let fetch_bytes = sum_max_bytes(&requests);
             reserve_bytes(fetch_bytes as usize)?;
-            let is_paced = self.cursor.round_count >= UNPACED_ROUND_COUNT;
-            let delay = self.cursor.round.compute_delay(self.pause * is_paced.into());
+            let delay = self.cursor.round.compute_delay(self.pause * self.cursor.is_paced().into());
             let has_polls =
                 requests.is_empty() || delay.is_zero() && self.may_poll_beside_fetches();
             if has_polls {
@@ -164,13 +173,20 @@ impl<'a> PageReader<'a> {
         stall_duration: Duration,
     ) {
         let cursor = &mut self.cursor;
-        let next_partitions =
-            self.partitions.iter().skip(cursor.next_index).take(POLLED_PARTITION_COUNT);
+        // A consumer that calls less often polls more partitions at a time.
+        let due_count =
+            self.paced_batch_length.saturating_mul(cursor.round.count_due_batches(self.pause));
+        let batch_length = if cursor.is_paced() {
+            due_count.min(POLLED_PARTITION_COUNT)
+        } else {
+            POLLED_PARTITION_COUNT
+        };
+        let next_partitions = self.partitions.iter().skip(cursor.next_index).take(batch_length);
         let poll_count = next_partitions.len() + self.waiting_partitions.len();
         let max_bytes =
             cursor.compute_poll_bytes(sum_max_bytes(requests)) / poll_count.max(1) as u32;
         cursor.round.start_batch(cursor.next_index == 0);
-        cursor.next_index = cursor.next_index.saturating_add(POLLED_PARTITION_COUNT);
+        cursor.next_index = cursor.next_index.saturating_add(batch_length);
         let mut min_timeout = Duration::ZERO;
         if cursor.next_index >= self.partitions.len() {
             (cursor.next_index, cursor.round_count) = (0, cursor.round_count.saturating_add(1));
@@ -308,7 +324,7 @@ impl<'a> PageReader<'a> {
             if !page.has_more {
                 return Ok(());
             }
-            if is_fetch {
+            if page.backlog_bytes > MAX_PACED_BACKLOG_BYTES {
                 *round_count = 0;
             }
         }
@@ -354,6 +370,7 @@ mod tests {
             name: "orders",
             partitions: vec![partition],
             pause: Duration::ZERO,
+            paced_batch_length: 1,
             cursor: PageCursor::default(),
             page: FeedPage::default(),
             unconfirmed_partitions: [(partition, LogIndex::MAX)].into(),

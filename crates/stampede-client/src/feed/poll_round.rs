@@ -41,6 +41,12 @@ impl PollRound {
         interval.saturating_sub(read_unix_time().saturating_sub(self.last_poll_time))
     }
 
+    /// Returns how often `interval` has passed since the last batch of polls, rounded, and at least 1.
+    pub fn count_due_batches(&self, interval: Duration) -> usize {
+        let elapsed = read_unix_time().saturating_sub(self.last_poll_time);
+        (elapsed.div_duration_f32(interval).round() as usize).max(1)
+    }
+
     /// Notes that a batch of polls is sent now.
     pub fn start_batch(&mut self, is_first: bool) {
         (self.last_poll_time, self.has_found_changes) = (read_unix_time(), false);
