@@ -75,6 +75,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [client](client.md) | One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU |
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
+| [feeds-in-timestamp-order](feeds-in-timestamp-order.md) | A row history, and feeds that sort additions instead of delaying them |
 | [change-feed](change-feed.md), [table-scans](table-scans.md) | A queue of changes in the replicated state; scans whose cursor survives a failover |
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
 | [import-erased-fields](import-erased-fields.md) | A CSV import checks the stored rows, and then writes updates |

@@ -36,5 +36,4 @@ The shorter timeout of 500 ms then starved a scan over a round trip of 560 ms, s
 | Wait only until the homes of the pending additions confirm that they still run | It would keep the throughput, but overlapping transactions that depend on each other could still be reversed. It needs a new kind of waiter and of inquiry |
 | Order only the rows that the scan has met | With many busy rows, each repetition of the page meets other ones |
 
-**Open.** Equal additions still share a row. Their rows are right, but they can exchange their `transaction_id`s: `feed_has_the_ids_of_equal_additions_in_their_order`. Write locks for them would fix that.
-A feed on the stock would then limit each row to one checkout per commit time, which at 30 ms is a third of what F1 requires.
+**Replaced.** Equal additions still shared a row, and could exchange their `transaction_id`s. [Commit timestamps](feeds-in-timestamp-order.md) fixed that and the cost above, and R23 was deleted with its first mutation.

@@ -22,3 +22,5 @@ position and a version above all of the source's. With the source's, one positio
 
 **Cost.** With a feed, `backup` and an export of all tables wait for the transactions that are in flight at the cut. Backups of earlier releases have
 no tail, so their changes in flight still get new positions.
+
+**Since [commit timestamps](feeds-in-timestamp-order.md#positions-and-versions),** a position follows from the decision, and the tail gives only versions. An addition in flight keeps its position, and gets a new version.
