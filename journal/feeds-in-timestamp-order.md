@@ -26,6 +26,8 @@ Each feed has its own index. One index per table would be wrong for a feed that 
 
 The retention drops records in the order of application. A late addition below a dropped one would show a row that includes it, so it counts as lost too.
 
+The price is real time. A model tester saw a feed invert two consecutive additions of different clients, twice, with clocks 50 ms or more apart and link delays of 5 to 25 ms, and never without skew. Taking turns had excluded that.
+
 ## Positions and versions
 
 A position is the timestamp, the home and the number of the change in its transaction. So a transaction in flight at a backup's cut keeps its position without help from the backup's tail.
