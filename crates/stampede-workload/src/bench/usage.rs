@@ -15,11 +15,14 @@ use crate::load::cpu::read_process_cpu_time;
 const METRICS_TIMEOUT: Duration = Duration::from_secs(1);
 const METRICS_TIMEOUT_PER_SERVER: Duration = Duration::from_millis(5);
 /// The counters, without `stampede_` and `_total`, whose growth the report lists.
-const REPORTED_COUNTERS: [&str; 8] = [
+const REPORTED_COUNTERS: [&str; 11] = [
     "checkpoints",
+    "cut_reads",
     "device_written_bytes",
     "disk_synced_bytes",
     "disk_syncs",
+    "locking_reads",
+    "repeated_reads",
     "sent_bytes",
     "shed_requests",
     "socket_writes",

@@ -31,7 +31,11 @@ fn create_lopsided_cluster(options: Options) -> Simulation {
 
 /// Reads both partitions while the clock of [`FAST_SERVER`] is an hour ahead. Returns the timestamp.
 fn read_ahead(simulation: &mut Simulation) -> CommitTimestamp {
-    simulation.set_wall_clock_offset(FAST_SERVER, HOUR_US);
+    read_with_offset(simulation, HOUR_US)
+}
+
+fn read_with_offset(simulation: &mut Simulation, offset_us: i64) -> CommitTimestamp {
+    simulation.set_wall_clock_offset(FAST_SERVER, offset_us);
     let read = create_read(simulation, &[HOME, PARTICIPANT]);
     let ticket = start_read(simulation, 0, &read, Consistency::Snapshot);
     let timestamp = simulation.wait_for_transaction(ticket).unwrap().timestamp;
@@ -76,7 +80,7 @@ fn successor_that_missed_the_round_learns_the_clock_from_a_vote() {
             || is_campaign && message.source == Node::Server(SERVERS[1])
     });
     simulation.run_for(to_millis(10));
-    let timestamp = read_ahead(&mut simulation);
+    let timestamp = read_with_offset(&mut simulation, HOUR_US + 1_000_000);
     simulation.kill_server(FAST_SERVER);
     assert_write_follows(&mut simulation, timestamp);
     assert_eq!(simulation.find_primary(PARTICIPANT), Some(SERVERS[2]));
@@ -93,11 +97,14 @@ fn forwarder_that_missed_the_round_learns_the_clock_from_the_attachment() {
     simulation.move_copies(PARTICIPANT, &[SERVERS[2], SERVERS[1], FAST_SERVER]);
     simulation.move_copies(HOME, &[SERVERS[2], FAST_SERVER, home_server]);
     simulation.run_for(to_millis(500));
+    read_ahead(&mut simulation);
+    simulation.run_for(to_millis(100));
     intercept(&mut simulation, Verdict::Drop, move |message| {
         matches!(message.body, Body::Append(_))
             && [FAST_SERVER, home_server].map(Node::Server).contains(&message.source)
+            && message.destination != Node::Server(FAST_SERVER)
     });
-    let timestamp = read_ahead(&mut simulation);
+    let timestamp = read_with_offset(&mut simulation, HOUR_US + 1_000_000);
     [FAST_SERVER, home_server].into_iter().for_each(|server| simulation.kill_server(server));
     assert_write_follows(&mut simulation, timestamp);
 }

@@ -86,7 +86,13 @@ fn read_across_inverted_writes(is_forwarding: bool) -> Vec<Vec<i64>> {
             options.settings.min_forwarding_round_trip = Duration::ZERO;
         }
         let mut simulation = create_split_cluster(options);
+        // A client accepts forwarded responses only after some requests.
+        for _ in 0..20 {
+            simulation.execute(1, &create_read(&simulation, &[HOME])).unwrap();
+        }
         start_cuts(&mut simulation);
+        // The seeds cover the phases of one period.
+        simulation.run_for(Duration::from_micros(500 * seed));
         intercept(&mut simulation, Verdict::Hold, is_to_slow_group);
         let read = create_read(&simulation, &[HOME, PARTICIPANT]);
         let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
@@ -133,6 +139,29 @@ fn read_includes_an_acknowledged_commit_of_a_server_that_missed_the_cut() {
     simulation.release_held_messages();
     assert_eq!(wait_for_balances(&mut simulation, &read, ticket), [1]);
     assert!(simulation.count_marks("read repeated") > 0);
+}
+
+#[test]
+fn read_only_intent_stays_until_the_open_cut_is_sealed() {
+    let mut simulation = create_split_cluster(create_options(13));
+    start_cuts(&mut simulation);
+    let vote_count = intercept(&mut simulation, Verdict::Hold, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
+    });
+    let mut transaction = create_deposit(&simulation, &[HOME]);
+    transaction.append(&create_read(&simulation, &[PARTICIPANT]));
+    let ticket = simulation.start_transaction(1, &transaction);
+    wait_for_count(&mut simulation, &vote_count, 1);
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(message.body, Body::Peer(PeerMessage::Cut(_)))
+    });
+    set_fast_clocks(&mut simulation);
+    simulation.release_held_messages();
+    simulation.run_for(Duration::from_micros(500));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+    simulation.wait_for_transaction(ticket).unwrap();
+    simulation.run_for(Duration::from_micros(500));
+    assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 0);
 }
 
 #[test]
