@@ -42,6 +42,7 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
             Some(1) => Consistency::Snapshot,
             Some(_) => return None,
         },
+        age_ms: if input.is_empty() { 0 } else { read_integer(input)? },
     };
     Some((request_id, execute))
 }
@@ -207,6 +208,7 @@ mod tests {
                 attempt: Some(attempt).filter(|_| number > 127),
                 deadline: number.checked_sub(127).map(Timestamp),
                 min_timestamp: CommitTimestamp(number / 11),
+                age_ms: number as u32,
                 consistency: if number == 128 {
                     Consistency::Snapshot
                 } else {

@@ -18,6 +18,10 @@ use crate::time::{CommitTimestamp, Timestamp};
 /// changes nothing else.
 pub const MARKER_GROUP: &[u8] = b"marker";
 
+/// The [`Execute::reservation`] of a read whose transaction holds a reservation and keeps it. The read gets
+/// the precedence of a holder, and releases nothing.
+pub const KEPT_RESERVATION: u64 = 0;
+
 /// Orders conflicting transactions: the lower value wins. A retry keeps its priority.
 ///
 /// The value is the client's wall clock at the first attempt, in microseconds. A wrong clock
@@ -122,6 +126,10 @@ pub struct Execute<'a> {
     /// The read level, if the transaction cannot write. The message may end before this field.
     #[serde(deserialize_with = "read_trailing_field")]
     pub consistency: Consistency,
+    /// The time since the client drew `priority`, by which a server tells an old transaction from a slow
+    /// clock. The message may end before this field.
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailing_field")]
+    pub age_ms: u32,
 }
 
 impl Execute<'_> {
@@ -129,7 +137,7 @@ impl Execute<'_> {
     pub fn replace_operations(self, operations: &[u8]) -> Execute<'_> {
         let Self { id, priority, timeout_ms, confirmed_sequence, is_resend, reservation, .. } =
             self;
-        let Self { attempt, deadline, consistency, min_timestamp, .. } = self;
+        let Self { attempt, deadline, consistency, min_timestamp, age_ms, .. } = self;
         Execute {
             id,
             priority,
@@ -142,6 +150,7 @@ impl Execute<'_> {
             deadline,
             consistency,
             min_timestamp,
+            age_ms,
         }
     }
 }
@@ -191,6 +200,13 @@ pub struct Reserve<'a> {
     /// reserved. No operations release the reservation.
     #[serde(with = "serde_bytes")]
     pub operations: &'a [u8],
+    /// As [`Execute::age_ms`].
+    #[serde(skip_serializing_if = "is_zero", deserialize_with = "read_trailing_field")]
+    pub age_ms: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// The definite answer to a [`TransactionRequest`].

@@ -6,6 +6,7 @@ use stampede_protocol::Transaction;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
+use stampede_protocol::transaction::KEPT_RESERVATION;
 
 use super::executor::{Answer, Completion, Submission};
 use super::idempotency::{KeyClaim, create_unsettled_error};
@@ -141,7 +142,11 @@ impl<T> ClientMachine<T> {
             {
                 return self.start_reservation(token, transaction, session, reads, None);
             }
-            Step::Fetch(reads) => (reads, Session { reservation: None, ..session }),
+            Step::Fetch(reads) => {
+                let reservation =
+                    (!state.reserved_partitions.is_empty()).then_some(KEPT_RESERVATION);
+                (reads, Session { reservation, ..session })
+            }
             Step::Validate(operations)
                 if operations.can_write() && self.executor.now >= session.cutoff =>
             {

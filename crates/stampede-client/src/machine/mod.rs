@@ -424,6 +424,7 @@ impl<T> ClientMachine<T> {
         let timeout = timeout.unwrap_or(self.settings.timeout);
         Session {
             priority: Priority(now.0.wrapping_add(self.wall_clock_offset_us)),
+            start_time: now,
             cutoff: now + (timeout - compute_settling_margin(timeout)),
             deadline: now + timeout,
             reservation: None,

@@ -78,6 +78,8 @@ pub(super) enum History {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Session {
     pub priority: Priority,
+    /// When `priority` was drawn.
+    pub start_time: Timestamp,
     /// No attempt starts or runs after this time, which leaves a margin to learn its outcome.
     pub cutoff: Timestamp,
     pub deadline: Timestamp,

@@ -2,6 +2,7 @@
 
 mod passive_reads;
 mod recovery;
+mod reservation_deadlocks;
 mod starvation;
 mod unconfirmed_reads;
 

@@ -16,8 +16,13 @@ use crate::sale::*;
 /// Reserves `sku` in partition 0 for a transaction that never continues.
 fn abandon_reservation(simulation: &mut Simulation, sku: &str, priority: Priority) {
     let read = create_read(&[sku]);
-    let reserve =
-        Reserve { reservation: 7, priority, timeout_ms: 100, operations: read.as_bytes() };
+    let reserve = Reserve {
+        age_ms: 0,
+        reservation: 7,
+        priority,
+        timeout_ms: 100,
+        operations: read.as_bytes(),
+    };
     let body = RequestBody::Transaction(TransactionRequest::Reserve(reserve));
     simulation.call(Target::Primary(PartitionId(0)), &body).expect("the row is free");
 }

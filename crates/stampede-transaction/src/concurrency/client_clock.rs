@@ -18,7 +18,7 @@ const MEDIAN_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Estimates the clock of each connection, and their median.
 ///
-/// An *offset* is a priority minus this worker's time, in microseconds. A retry or a delay only lowers
+/// An *offset* is a priority plus its age minus this worker's time, in microseconds. A delay only lowers
 /// it, so the highest one of a connection is closest to its clock.
 #[derive(Default)]
 pub(crate) struct ClientClock {
@@ -37,12 +37,14 @@ impl ClientClock {
         &mut self,
         client: ClientHandle,
         priority: Priority,
+        age_ms: u32,
         now: Timestamp,
     ) -> Priority {
         if now >= self.period_end {
             self.start_period(now);
         }
-        let sample_us = priority.0.wrapping_sub(now.0) as i64;
+        let sample_us =
+            priority.0.wrapping_add(1000 * u64::from(age_ms)).wrapping_sub(now.0) as i64;
         let [current_us, previous_us] = self.offsets_us.entry(client).or_default();
         let old_offset_us = (*current_us).max(*previous_us).unwrap_or(i64::MIN);
         *current_us = (*current_us).max(Some(sample_us));

@@ -29,7 +29,7 @@ use self::holders::Holders;
 pub(crate) use self::holders::{HeldLocks, Holder};
 pub(crate) use self::lock::PendingAdditions;
 use self::lock_table::LockTable;
-pub(crate) use self::rank::{PeriodEstimator, Rank};
+pub(crate) use self::rank::{PeriodEstimator, Rank, compute_holder_order};
 pub(crate) use self::requester::{Requester, Verdict};
 use self::target::{Extent, GroupId};
 use self::wait_queue::WaiterClass;

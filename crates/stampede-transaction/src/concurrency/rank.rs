@@ -6,6 +6,8 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::Priority;
 
+use crate::service::reservations::LEASE;
+
 /// The bounds of the period within which writers precede readers. Commits that take more than half of
 /// the maximum form a convoy: see `journal/slow-rounds-collapse-baskets.md`.
 const MIN_PERIOD_US: u64 = 1 << 12;
@@ -17,6 +19,9 @@ const LIFETIME_SAMPLE_COUNT: u64 = 64;
 const MAX_VOTE_LATENCY_FACTOR: u64 = 8;
 /// That limit is at least this.
 const MIN_PERIOD_LIMIT_US: u64 = 1 << 15;
+/// How much older a transaction may be and still yield its intents to the read of a reservation's holder.
+/// The bound keeps a stream of such reads from starving it.
+const HOLDER_READ_LEAD_US: u64 = LEASE.as_micros() as u64;
 
 /// The position of an attempt in wait queues. The lower rank is the older one, and goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +110,16 @@ impl PeriodEstimator {
             .max(MIN_PERIOD_LIMIT_US);
         (2 * self.lifetime_sum_us / LIFETIME_SAMPLE_COUNT).min(limit_us).next_power_of_two()
     }
+}
+
+/// Returns the position in wait queues of a request whose transaction holds a reservation.
+///
+/// Whoever follows the reservation waits for it, and so for this request. The request must therefore precede
+/// the reservation and all of its ties. A read also wounds older transactions, which spares them the grace
+/// period. A write does not, because it would preempt their reservations.
+pub(crate) fn compute_holder_order(priority: Priority, can_write: bool) -> u64 {
+    let lead_us = if can_write { 1 } else { HOLDER_READ_LEAD_US };
+    encode_order(Priority(priority.0.saturating_sub(lead_us)), true, MIN_PERIOD_US)
 }
 
 /// `period_us` is a power of two.

@@ -278,7 +278,7 @@ impl Coordinator {
         reserve: Reserve,
         freshness: Freshness,
     ) -> Result<(), Error> {
-        let Reserve { reservation, priority, timeout_ms, operations } = reserve;
+        let Reserve { reservation, priority, timeout_ms, operations, age_ms } = reserve;
         let reservation = Some(reservation);
         context.service.release_reservation(context.locks, reservation);
         if operations.is_empty() {
@@ -304,7 +304,7 @@ impl Coordinator {
             is_resend: false,
             reservation,
             operations,
-            attempt: None,
+            age_ms,
             ..Execute::default()
         };
         self.start_task(context, caller, &execute, &mut runs, Phase::Reserving(freshness), None)
@@ -660,12 +660,10 @@ impl Coordinator {
         let mut priority = context.policies.client_clock.convert_priority(
             caller.client,
             execute.priority,
+            execute.age_ms,
             context.now,
         );
-        let order = context
-            .policies
-            .period
-            .compute_order(priority, phase.is_reserving() || runs.has_writes());
+        let order = phase.compute_order(context, priority, reservation, runs.has_writes());
         let mut votes = Votes::new(context.service.issue_attempt_id(), order, reservation);
         votes.transaction_id = execute.id.filter(|_| context.service.feeds.is_some());
         let (home, partition_count) = (context.service.partition, context.get_partition_count());

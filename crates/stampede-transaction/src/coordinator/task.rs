@@ -22,7 +22,7 @@ use super::voter::Vote;
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
-use crate::concurrency::{Rank, Requester, WaiterId};
+use crate::concurrency::{Rank, Requester, WaiterId, compute_holder_order};
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
@@ -62,6 +62,21 @@ impl Phase {
     #[inline]
     pub fn is_reserving(self) -> bool {
         matches!(self, Self::Reserving(_))
+    }
+
+    /// Returns the position in wait queues of a request in this phase that names `reservation`.
+    #[inline]
+    pub fn compute_order(
+        self,
+        context: &Context,
+        priority: Priority,
+        reservation: Option<u64>,
+        can_write: bool,
+    ) -> u64 {
+        if reservation.is_some() && !self.is_reserving() {
+            return compute_holder_order(priority, can_write);
+        }
+        context.policies.period.compute_order(priority, can_write || self.is_reserving())
     }
 }
 
@@ -243,7 +258,10 @@ impl Task {
             (Evaluation::Ready, Phase::Voting | Phase::Deferred) => false,
             (Evaluation::Blocked { is_stalled }, _) => is_stalled,
         };
-        if self.waiter.is_none() && self.votes.get_voters().is_empty() && !is_stalled {
+        // A passive read wounds nobody, so nobody may be waiting for its transaction.
+        let holds_nothing =
+            self.votes.get_voters().is_empty() && self.identity.reservation.is_none();
+        if self.waiter.is_none() && holds_nothing && !is_stalled {
             self.waiter = context.locks.enqueue_passive_read(&execution, requester, job);
             if self.waiter.is_some() {
                 return Progress::Running;
@@ -381,9 +399,10 @@ impl Task {
         if self.phase != Phase::Deferred
             && let Some(priority) = clock.correct_future_priority(self.priority, context.now)
         {
-            let can_write = self.identity.id.is_some() || self.phase.is_reserving();
+            let Identity { id, reservation, .. } = self.identity;
             self.priority = priority;
-            self.votes.order = context.policies.period.compute_order(priority, can_write);
+            self.votes.order =
+                self.phase.compute_order(context, priority, reservation, id.is_some());
             // An attempt has one rank in all queues.
             if !self.votes.get_voters().is_empty() {
                 return self.restart_attempt(context, results);

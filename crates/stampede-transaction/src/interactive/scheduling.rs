@@ -27,7 +27,7 @@ pub(super) fn handle_schedule(
     caller: Caller,
     schedule: Reserve,
 ) -> Result<(), Error> {
-    let Reserve { reservation, priority, timeout_ms, operations } = schedule;
+    let Reserve { reservation, priority, timeout_ms, operations, age_ms } = schedule;
     let now = context.now;
     let mut rows = RowHashes::new();
     if !operations.is_empty() {
@@ -47,7 +47,8 @@ pub(super) fn handle_schedule(
     if rows.is_empty() {
         scheduler.granted_callers.push(caller);
     } else {
-        let priority = context.policies.client_clock.convert_priority(caller.client, priority, now);
+        let priority =
+            context.policies.client_clock.convert_priority(caller.client, priority, age_ms, now);
         // The other half is for the answer, by which the client tells a queue from an outage.
         let deadline = now + Duration::from_millis(timeout_ms.into()) / 2;
         let turn = &mut *context.messenger.turn;

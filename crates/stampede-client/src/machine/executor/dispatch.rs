@@ -251,11 +251,14 @@ impl<C> Executor<C> {
         let (session, operations) = (request.session, request.body.as_slice());
         let remaining_ms = (session.cutoff - self.now).as_millis();
         let timeout_ms = u32::try_from(remaining_ms).unwrap_or(u32::MAX).max(1);
+        let age_ms =
+            u32::try_from(self.now.count_us_since(session.start_time) / 1000).unwrap_or(u32::MAX);
         let create_reserve = || Reserve {
             reservation: session.reservation.unwrap_or_default(),
             priority: session.priority,
             timeout_ms,
             operations,
+            age_ms,
         };
         let body = match (request.kind, request.id) {
             (Kind::Call(_), _) => {
@@ -290,6 +293,7 @@ impl<C> Executor<C> {
                     }),
                     min_timestamp: self.max_timestamp,
                     consistency: session.consistency,
+                    age_ms,
                 };
                 // A later copy repeats the attempt, so that another primary frees its intents at once.
                 // A read needs no intents, unless it validates the reads of an interactive transaction.

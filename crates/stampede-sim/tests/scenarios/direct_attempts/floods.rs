@@ -21,8 +21,13 @@ fn send_schedule(
     reads: &Transaction,
 ) -> Ticket {
     let priority = Priority(simulation.get_wall_clock_us() + reservation);
-    let reserve =
-        Reserve { reservation, priority, timeout_ms: 60_000, operations: reads.as_bytes() };
+    let reserve = Reserve {
+        age_ms: 0,
+        reservation,
+        priority,
+        timeout_ms: 60_000,
+        operations: reads.as_bytes(),
+    };
     send_request(simulation, Target::Primary(partition), TransactionRequest::Schedule(reserve))
 }
 

@@ -126,8 +126,13 @@ fn queued_reservations_of_a_frozen_client_delay_others_for_one_lease() {
     let read = create_account_reads(&simulation, &[HOME]);
     let priority = Priority(simulation.get_wall_clock_us());
     for reservation in 0..20 {
-        let reserve =
-            Reserve { reservation, priority, timeout_ms: 5000, operations: read.as_bytes() };
+        let reserve = Reserve {
+            age_ms: 0,
+            reservation,
+            priority,
+            timeout_ms: 5000,
+            operations: read.as_bytes(),
+        };
         let body = RequestBody::Transaction(TransactionRequest::Reserve(reserve));
         simulation.start_request(2, |machine, token| {
             machine.call(Target::Primary(HOME), &body, None, token);

@@ -21,6 +21,7 @@ fn create_read(simulation: &Simulation) -> Transaction {
 fn start_reservation(simulation: &mut Simulation, reservation: u64) -> Ticket {
     let read = create_read(simulation);
     let reserve = Reserve {
+        age_ms: 0,
         reservation,
         priority: Priority(0),
         timeout_ms: 1000,
