@@ -3,6 +3,8 @@
 mod closed_timestamps;
 mod hot_rows;
 mod real_time;
+mod snapshots;
+mod timestamp_order;
 
 use stampede_client::Commit;
 use stampede_protocol::id::PartitionId;

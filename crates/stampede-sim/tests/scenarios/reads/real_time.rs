@@ -18,14 +18,14 @@ use crate::support::*;
 const FAST_SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
 const SLOW_SERVERS: [ServerId; 3] = [ServerId(4), ServerId(5), ServerId(6)];
 
-fn create_options(seed: u64) -> Options {
+pub(super) fn create_options(seed: u64) -> Options {
     let mut options = Options { partition_count: 2, client_count: 4, ..Options::new(seed, 6) };
     (options.network.latency, options.network.jitter) = (Duration::from_micros(20), Duration::ZERO);
     options.max_sync_latency = Duration::from_micros(50);
     options
 }
 
-fn create_split_cluster(options: Options) -> Simulation {
+pub(super) fn create_split_cluster(options: Options) -> Simulation {
     let mut simulation = create_cluster(options);
     simulation.move_copies(HOME, &FAST_SERVERS);
     simulation.move_copies(PARTICIPANT, &SLOW_SERVERS);
@@ -52,12 +52,12 @@ fn start_cuts(simulation: &mut Simulation) {
     simulation.run_for(to_millis(80));
 }
 
-fn is_to_slow_group(message: &Message) -> bool {
+pub(super) fn is_to_slow_group(message: &Message) -> bool {
     FAST_SERVERS.map(Node::Server).contains(&message.source)
         && SLOW_SERVERS.map(Node::Server).contains(&message.destination)
 }
 
-fn set_fast_clocks(simulation: &mut Simulation) {
+pub(super) fn set_fast_clocks(simulation: &mut Simulation) {
     FAST_SERVERS.into_iter().for_each(|server| simulation.set_wall_clock_offset(server, 1_000_000));
 }
 
