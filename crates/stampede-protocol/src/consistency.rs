@@ -8,7 +8,7 @@ use crate::error::{Error, ErrorCode};
 use crate::time::CommitTimestamp;
 
 /// How far a client's timestamp may raise the commit clock above the wall clock.
-const MAX_CLIENT_LEAD: Duration = Duration::from_secs(5);
+pub const MAX_CLIENT_LEAD: Duration = Duration::from_secs(5);
 const FUTURE_TIMESTAMP_PREFIX: &str = "min_timestamp is ";
 
 /// What a transaction that cannot write is promised to see.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stampede_protocol::consistency::MAX_CLIENT_LEAD;
 use stampede_protocol::cut::{Cut, CutNotice, CutStep, MemberDigest};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
@@ -191,6 +192,10 @@ impl CutBarrier {
                 }
                 if now < record.deadline || notice.timestamp >= self.exposure_limit {
                     self.missed_counts.remove(&sender.server);
+                }
+                // The sender may be refusing this server's timestamps from clients. A cut raises its clocks.
+                if notice.timestamp + MAX_CLIENT_LEAD / 2 < self.exposure_limit {
+                    self.request_cut(now);
                 }
                 if has_demand {
                     self.extend_demand(now + PEER_DEMAND_PERIOD_COUNT * self.period, now);

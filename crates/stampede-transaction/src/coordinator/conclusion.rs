@@ -40,7 +40,8 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
     Err(Error::new(ErrorCode::Timeout, message))
 }
 
-/// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead.
+/// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead. Then a cut
+/// fetches the clocks of the other servers, so that a retry succeeds if one of them has issued it.
 #[inline]
 pub(super) fn adopt_min_timestamp(
     context: &mut Context,
@@ -49,11 +50,8 @@ pub(super) fn adopt_min_timestamp(
     let turn = &mut *context.messenger.turn;
     let latest = turn.commit_clock.get_latest();
     if min_timestamp > latest {
-        check_min_timestamp(
-            min_timestamp,
-            latest,
-            CommitTimestamp::from_unix_time(turn.unix_time),
-        )?;
+        check_min_timestamp(min_timestamp, latest, CommitTimestamp::from_unix_time(turn.unix_time))
+            .inspect_err(|_| turn.cuts.update(|barrier| barrier.request_cut(turn.now)))?;
         turn.commit_clock.raise_to(min_timestamp);
     }
     Ok(())
