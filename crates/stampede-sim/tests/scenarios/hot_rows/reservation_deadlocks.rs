@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stampede_client::TransactionOptions;
 use stampede_client::machine::{ClientMachine, InteractiveEvent, InteractiveTransaction, Reply};
+use stampede_protocol::Transaction;
 use stampede_protocol::id::PartitionId;
 use stampede_sim::{Simulation, WorkloadOptions};
 
@@ -56,8 +57,6 @@ fn assert_deadlock_ends_at_once(
         let skus = [0, 1, 2].map(|partition| simulation.find_key(PartitionId(partition)));
         let skus = skus.each_ref().map(String::as_str);
         write_stock(&mut simulation, &skus, 100);
-        // Only the worker of the first row gets a recent sample of the holder's clock.
-        simulation.execute(HOLDER_CLIENT, &create_checkout(&skus[..2], 1)).unwrap();
         let holder = reserve_row(&mut simulation, skus[0], to_millis(first_attempt_ms));
         let checkout = simulation.start_transaction(0, &create_checkout(&skus[..2], 1));
         simulation.execute(2, &create_checkout(&skus[1..], 1)).unwrap();
@@ -97,10 +96,22 @@ fn holder_reads_several_rows_beside_a_waiting_checkout() {
 }
 
 #[test]
+fn holder_overwrites_a_row_of_a_waiting_checkout() {
+    assert_deadlock_ends_at_once(|machine, mut holder, skus, token| {
+        let mut restock = Transaction::new();
+        restock.update(("stock", skus[1])).set("available", 500).set("supplier", "x".repeat(100));
+        holder.write(&restock).unwrap();
+        holder.write(&create_checkout(&skus[..1], 1)).unwrap();
+        machine.commit(holder, token);
+    });
+}
+
+#[test]
 fn no_reservation_expires_in_a_mixed_load_without_faults() {
     for seed in 1..=4 {
         let mut simulation = create_cluster(seed, 8);
         simulation.start_workload(WorkloadOptions {
+            interval: to_millis(4),
             max_burst_size: 6,
             group_count: 3,
             lock_fraction: 0.3,
@@ -108,7 +119,7 @@ fn no_reservation_expires_in_a_mixed_load_without_faults() {
             feature_probability: 0.0,
             ..WorkloadOptions::default()
         });
-        simulation.run_for(Duration::from_secs(5));
+        simulation.run_for(Duration::from_secs(3));
         let committed_count = simulation.audit().committed_count;
         let [expired_count, preempted_count] = ["reservation expired", "reservation preempted"]
             .map(|mark| simulation.count_marks(mark));

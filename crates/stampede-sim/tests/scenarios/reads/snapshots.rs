@@ -17,13 +17,28 @@ use crate::support::*;
 
 const LEASE_TABLE: &str = "leases";
 
+/// Returns a read of the account of [`HOME`]. A further operation, the largest, makes that its home.
+fn create_home_read(
+    simulation: &Simulation,
+    append_read: impl FnOnce(&mut Transaction),
+) -> Transaction {
+    let mut read = create_read(simulation, &[HOME]);
+    append_read(&mut read);
+    read.get((TABLE, &simulation.find_key(HOME), &[0; 100]));
+    read
+}
+
 /// Starts a snapshot `read` whose home is [`HOME`], and holds its second request to [`PARTICIPANT`].
 fn start_delayed_snapshot(simulation: &mut Simulation, read: &Transaction) -> Ticket {
     let count = intercept(simulation, Verdict::Hold, |message| {
-        matches!(
-            get_commit_body(message),
-            Some(CommitBody::Read(ReadMessage::Request { step: ReadStep::ReadSnapshot(..), .. }))
-        )
+        message.partition == PARTICIPANT
+            && matches!(
+                get_commit_body(message),
+                Some(CommitBody::Read(ReadMessage::Request {
+                    step: ReadStep::ReadSnapshot(..),
+                    ..
+                }))
+            )
     });
     let ticket = start_read(simulation, 0, read, Consistency::Snapshot);
     wait_for_count(simulation, &count, 1);
@@ -80,8 +95,8 @@ fn snapshot_excludes_a_later_addition_and_fails_its_version_check() {
 fn range_keeps_a_deleted_row_and_omits_an_inserted_one() {
     let mut simulation = create_split_cluster(create_options(2));
     let key = simulation.find_key(PARTICIPANT);
-    let (mut read, mut replacement) = (create_read(&simulation, &[HOME]), Transaction::new());
-    read.scan(TABLE, &key, &Scan::new());
+    let read = create_home_read(&simulation, |read| read.scan(TABLE, &key, &Scan::new()));
+    let mut replacement = Transaction::new();
     replacement.delete((TABLE, &key));
     replacement.insert((TABLE, &key, "new"), &Row::new());
     let ticket = start_delayed_snapshot(&mut simulation, &read);
@@ -135,6 +150,7 @@ fn snapshot_that_sees_an_expiry_sees_the_writes_that_preceded_it() {
     let ticket = start_delayed_snapshot(&mut simulation, &read);
     simulation.execute(1, &deposit).unwrap();
     simulation.run_for(to_millis(7));
+    assert_eq!(simulation.read_row((LEASE_TABLE, &key)), None);
     let results = finish_read(&mut simulation, &read, ticket);
     assert_eq!((get_balance(&results[0]), results[1].get_row()), (1, None));
 }

@@ -126,7 +126,7 @@ fn clock_that_is_an_hour_ahead_fails_no_write() {
             let result = simulation.execute(1, &create_deposit(&simulation, &[partition]));
             let latency = simulation.get_time() - start;
             assert!(
-                result.is_ok() && latency < to_millis(1000),
+                result.is_ok() && latency < to_millis(100),
                 "server {server} is ahead: {result:?} after {latency:?}"
             );
             simulation.run_for(Duration::from_secs(4));
