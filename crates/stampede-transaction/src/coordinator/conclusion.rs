@@ -48,8 +48,8 @@ pub(super) fn adopt_min_timestamp(
     min_timestamp: CommitTimestamp,
 ) -> Result<(), Error> {
     let turn = &mut *context.messenger.turn;
-    let latest = turn.commit_clock.get_latest();
-    if min_timestamp > latest {
+    if min_timestamp > turn.commit_clock.get_latest() {
+        let latest = turn.issue_timestamp();
         check_min_timestamp(min_timestamp, latest, CommitTimestamp::from_unix_time(turn.unix_time))
             .inspect_err(|_| turn.cuts.update(|barrier| barrier.request_cut(turn.now)))?;
         turn.commit_clock.raise_to(min_timestamp);
