@@ -36,7 +36,17 @@ fn assert_timestamps_ascend(
     second_client_index: usize,
     second: &Transaction,
 ) {
-    let first = simulation.execute(1, first).unwrap().get_exact_timestamp().unwrap();
+    let (ticket, fast_server) =
+        (simulation.start_transaction(1, first), simulation.find_primary(HOME).unwrap());
+    // The fast clock keeps jumping, so no earlier message of the commit carries its timestamp.
+    let mut offset_us = 1_000_000;
+    while !simulation
+        .run_until(Duration::from_micros(10), |simulation| simulation.has_reply(ticket))
+    {
+        offset_us += 10_000;
+        simulation.set_wall_clock_offset(fast_server, offset_us);
+    }
+    let first = simulation.wait_for_transaction(ticket).unwrap().get_exact_timestamp().unwrap();
     let second =
         simulation.execute(second_client_index, second).unwrap().get_exact_timestamp().unwrap();
     assert!(
