@@ -17,6 +17,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [contention-collapse](contention-collapse.md) | Why contended baskets collapsed after a short fault: status messages, not wounds |
 | [recovery-from-backup-logs](recovery-from-backup-logs.md) | Intents and decisions are replicated state, so recovery is ordinary retransmission |
 | [idempotency-keys](idempotency-keys.md) | `aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy |
+| [commit-timestamps](commit-timestamps.md) | One hybrid logical clock gives the serial order and the commit time |
+| [strict-reads-at-cuts](strict-reads-at-cuts.md) | Strict reads of contended rows share one closed timestamp per period, and take no locks |
 | [row-lifetimes](row-lifetimes.md) | A partition's clock survives failovers without a wall clock |
 
 ## Replication and placement

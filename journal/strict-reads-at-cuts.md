@@ -1,0 +1,47 @@
+# Strict reads without locks
+
+## Problem
+
+A read of a cart and its stock rows took shared locks on hot rows, so checkouts queued behind it. A read at a timestamp needs no locks, but
+is strictly serializable only if no excluded commit was reported before an included one began. Skewed clocks do not give that.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each read closes its timestamp at its participants and their writers' homes, then validates | Not built: by calculation it delays votes and responses for 4 to 5 hops, and needs messages in proportion to rows times homes |
+| A sequencer | Not built: a round trip for every write |
+| **Two passes over rows without pending writers** | Chosen for uncontended rows |
+| **Cuts: all servers close one timestamp per period, shared by all reads** | Chosen for contended rows. Cuts run only while a read needs them |
+
+At a cut, a read needs one message and one answer per participant. The shortest period is 4.2 ms, and it grows with the round trip and the
+number of servers. [concurrency.md](../docs/concurrency.md#reads) has the protocol.
+
+The argument: take the instant at which the last member closed the cut. Every included write was decided before it, no excluded write was
+reported before it, and the read waits for a cut that its server closes after the read arrived. The read serializes at that instant.
+
+## Measurements
+
+The p99 in the simulator, in milliseconds. The affected server holds none of the rows.
+
+| Condition | Transfers | Reads |
+|---|---:|---:|
+| No fault | 3.3 | 8.7 |
+| One server paused | 4.2 | 9.1 |
+| One server delayed by 1 ms | 3.7 | 8.5 |
+| One server delayed by 5 ms | 5.5 | 17.3 |
+| One server delayed by 50 ms | 4.3 | 8.8 |
+
+On 64 simulated servers with a round trip of about 4 ms, cuts raised the p99 of transfers from 19.6 to 21.8 ms. That of reads was 55.5 ms.
+
+## What went wrong
+
+The first version answered every notice about a forgotten cut with `Skipped`, which is itself a notice. After a one-way packet loss of 0.5 s
+the notices multiplied until the cluster stopped serving. The random simulations found it, but the change was merged before they had finished.
+
+Two of the first tests also passed without the clause that they were written for. The mutations showed that.
+
+## Limits
+
+Reads that are large, check versions, come from an earlier client or find no certified cut in time still take locks.
+Clusters of more than 128 servers run no cuts, so R20, which lets a read pass equal additions, stays.
