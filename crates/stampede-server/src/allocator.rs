@@ -1,4 +1,4 @@
-//! Decides when mimalloc returns free memory to the operating system, and when it gets small pages.
+//! Decides when mimalloc returns free memory to the operating system.
 //!
 //! By default it does so every second, on whichever thread frees something. A worker then stalls
 //! twice, for the system call and for the page faults of the next burst, and each stall causes
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 use tokio::time::{sleep, timeout};
 
 use crate::memory::read_resident_bytes;
@@ -68,23 +67,6 @@ pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
             // SAFETY: any thread may collect at any time.
             unsafe { mi_collect(true) };
         }
-    }
-}
-
-/// Gives the process small pages while its workers retain ever more entries for a failed server.
-///
-/// That memory is new, and the fault of a huge page stalls a worker for several milliseconds where a
-/// hypervisor must first supply it (see `journal/log-for-a-failed-server.md`). Existing pages stay.
-pub(crate) async fn avoid_huge_pages_for_retention(state: Arc<ServerState>) {
-    let signal = &state.disk.retention_signal;
-    let was_disabled = transparent_huge_pages_are_disabled().unwrap_or(false);
-    loop {
-        signal.notified().await;
-        disable_transparent_huge_pages(true).ok();
-        while timeout(CHECK_INTERVAL, signal.notified()).await.is_ok() {
-            sleep(CHECK_INTERVAL).await;
-        }
-        disable_transparent_huge_pages(was_disabled).ok();
     }
 }
 

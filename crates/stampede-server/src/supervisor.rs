@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::allocator::{avoid_huge_pages_for_retention, purge_free_memory};
+use crate::allocator::purge_free_memory;
 use crate::compaction::compact_stores;
 use crate::disk::{HEALTH_CHECK_INTERVAL, monitor_disk_space};
 use crate::error::ServerError;
@@ -48,7 +48,6 @@ impl Supervisor {
         let ServerSignals { shutdown: mut signals, reload } = signals;
         tokio::spawn(reload_credentials(state.credentials.clone(), reload));
         spawn_permanent_task(&state, purge_free_memory);
-        spawn_permanent_task(&state, avoid_huge_pages_for_retention);
         spawn_permanent_task(&state, monitor_memory);
         spawn_permanent_task(&state, compact_stores);
         spawn_permanent_task(&state, monitor_reachability);

@@ -12,11 +12,6 @@ impl Worker {
         self.environment.replication.get_log_bytes()
     }
 
-    /// Returns whether a server that shares a partition with this worker is unresponsive.
-    pub fn has_suspected_peer(&self) -> bool {
-        self.environment.peers.iterate_suspected(self.environment.turn.now).next().is_some()
-    }
-
     /// Reports the sum of [`Self::get_log_bytes`] over the other workers of the server.
     #[inline]
     pub fn set_other_log_bytes(&mut self, byte_count: u64) {

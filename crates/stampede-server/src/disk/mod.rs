@@ -98,8 +98,6 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     max_stored_bytes: AtomicU64,
     /// The size of the log entries that all workers hold in memory.
     pub retained_bytes: AtomicU64,
-    /// Notified when those entries grow on a worker that suspects a peer.
-    pub retention_signal: tokio::sync::Notify,
 }
 
 impl<F: FileSystem> DiskQueue<F> {
@@ -121,7 +119,6 @@ impl<F: FileSystem> DiskQueue<F> {
             stored_bytes: AtomicU64::new(0),
             max_stored_bytes: AtomicU64::new(u64::MAX),
             retained_bytes: AtomicU64::new(0),
-            retention_signal: tokio::sync::Notify::new(),
         }
     }
 

@@ -87,9 +87,6 @@ impl WorkerDisk {
         if self.retained_bytes != old_bytes {
             total_bytes.fetch_add(self.retained_bytes.wrapping_sub(old_bytes), Ordering::Relaxed);
         }
-        if self.retained_bytes > old_bytes && core.has_suspected_peer() {
-            self.state.disk.retention_signal.notify_one();
-        }
         core.set_other_log_bytes(total_bytes.load(Ordering::Relaxed) - self.retained_bytes);
     }
 
