@@ -19,6 +19,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [idempotency-keys](idempotency-keys.md) | `aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy |
 | [commit-timestamps](commit-timestamps.md) | One hybrid logical clock gives the serial order and the commit time |
 | [strict-reads-at-cuts](strict-reads-at-cuts.md) | Strict reads of contended rows share one closed timestamp per period, and take no locks |
+| [dated-keys](dated-keys.md) | A key holds its cluster, time and scope, and the server decides by one floor. With absolute deadlines, that ended seven wrong answers |
 | [row-lifetimes](row-lifetimes.md) | A partition's clock survives failovers without a wall clock |
 
 ## Replication and placement
