@@ -149,7 +149,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [interrupted-checkpoints-fill-the-log](interrupted-checkpoints-fill-the-log.md), [io-uring-enter-errors](io-uring-enter-errors.md),
   [missing-open-segment](missing-open-segment.md), [overload-fills-the-disk](overload-fills-the-disk.md),
   [repairable-damage-prevented-a-start](repairable-damage-prevented-a-start.md), [replay-keeps-removed-copies](replay-keeps-removed-copies.md),
-  [retained-log-fills-memory](retained-log-fills-memory.md), [slow-disk-delays-commits](slow-disk-delays-commits.md),
+  [catch-up-memory](catch-up-memory.md), [log-for-a-failed-server](log-for-a-failed-server.md), [retained-log-fills-memory](retained-log-fills-memory.md), [slow-disk-delays-commits](slow-disk-delays-commits.md),
   [unreadable-watermark-prevented-start](unreadable-watermark-prevented-start.md)
 - **Overload:** [intents-of-large-rows-outrun-replication](intents-of-large-rows-outrun-replication.md), [interactive-goodput-collapse](interactive-goodput-collapse.md),
   [network-overload-collapse](network-overload-collapse.md), [refusals-outlast-an-overload](refusals-outlast-an-overload.md),

@@ -1,0 +1,33 @@
+# A returning server exceeded its memory limit
+
+**Found by** a model tester. Three servers held 1.31 GB each, under a limit of 1.9 GB. One missed 600 MB of log and restarted under 20,000 tx/s. It peaked at 2.6 to 2.7 GB, and 18,000 to 27,000
+requests failed with `out_of_memory`.
+
+**Causes.** Each worker fetched four images beside their outdated copies, and faster than it freed those. The server's limit then made every primary refuse growth, although it counted toward no quorum.
+
+| Option | Result |
+|---|---|
+| Free 64 times as many records per turn (the tester's experiment) | Peaks of 2.0 to 2.3 GB, and a checkout p99 of up to 1.2 s |
+| Start a fetch only if it fits beside the running ones and the unfreed copies | Kept. It cannot suffice: a partition of 437 MB never fits in 430 MB |
+| Delete the outdated copy first | A power cut before the image ends then needs `recover --trust-disks`, as the mutation `unloaded-copy-leaves-the-disk` shows |
+| Unload it from memory only | Kept. The replica votes as a tombstone meanwhile, and its checkpoint waits, so the disk keeps the copy |
+
+A copy is unloaded only if the primary says that the other members commit without it, and its log ends before the primary's begins. An image that a quorum needs, or a move's, runs alone instead.
+A primary ignores the limit of a member that has restarted or needs an image. Such a member fetches no image that would take it 256 MiB above its limit.
+
+**A wrong guess.** The freed rows were expected to serve the next image. With 192 partitions the server still crept up to 1,914 MB. Freeing starts a compaction, which takes memory before it returns any. A sixteenth
+of the limit is now left to it, and a fetch without room waits for its end. Those two changes were measured only together.
+
+One run each, on a busy machine with the logs on tmpfs:
+
+| Partitions | Peak before, MB | Peak now, MB | Failed requests now | Ready after, s |
+|--:|--:|--:|--:|--:|
+| 3 | 2,696 | 1,918 | 0 | 9.8 |
+| 12 | 2,709 | 1,781 | 0 | 15.4 |
+| 192 | 2,585 | 1,821 | 0 | 9.2 |
+
+In each run the highest sample was at the end of the replay, which has no memory budget. The checkout p99 of a second reached 8 to 30 ms during the fetches.
+
+**Tests.** `catch_up::memory`, and a fault point in the random runs. With that point forced, 1,000 new seeds passed, and 238 of them unloaded a copy.
+
+**Cost.** With memory durability, or a log without space, an unloaded copy is gone. If all servers stop before its image ends, that partition needs `recover --trust-disks`.
