@@ -40,6 +40,9 @@ const STALL_THRESHOLD: Duration = Duration::from_millis(20);
 const MIN_SLEEP_DURATION: Duration = Duration::from_micros(20);
 /// The period of the load measurement.
 const LOAD_INTERVAL: Duration = Duration::from_millis(50);
+/// An idle thread wakes up to this late, because a poll rounds its timeout up to a millisecond. Counted
+/// as descheduling, that would make the send policy hold output, whose timers cause more such wakeups.
+const MAX_TIMER_OVERSHOOT: Duration = Duration::from_millis(2);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What other threads send to a worker.
@@ -147,7 +150,7 @@ impl WorkerLoop {
             let result = self.poll.poll(&mut self.events, Some(remaining));
             self.io.mailbox.finish_sleep();
             let now = self.state.read_clock();
-            self.io.load.record_idle_time((now - start).min(timeout));
+            self.io.load.record_idle_time((now - start).min(timeout + MAX_TIMER_OVERSHOOT));
             for event in self.events.iter().filter(|event| event.token() != WAKER_TOKEN) {
                 self.io.network.connections.handle_event(event, now);
             }
