@@ -1,13 +1,14 @@
 //! Admission control: bounds the requests that a worker has in flight, and queues the rest fairly.
 //!
 //! Work that is admitted finishes in a few round trips, however much is offered. The excess waits
-//! here, where it holds no lock and no timer, and is shed if it waits too long. See
-//! `journal/overload.md`.
+//! here, where it holds no lock and no timer, and a request is refused on arrival if its expected wait
+//! is too long for its timeout. See `journal/overload.md` and `journal/shedding-by-expected-wait.md`.
 
 pub(super) mod access;
 mod limit;
 pub(super) mod metadata;
 mod turn_budget;
+mod wait_estimate;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -27,22 +28,22 @@ use stampede_transport::RequestSource;
 use self::limit::InFlightLimit;
 use self::metadata::MetadataQueue;
 use self::turn_budget::TurnBudget;
+use self::wait_estimate::WaitEstimate;
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
 
 /// The time in a socket from which the worker reads instead of admitting.
 const MAX_READ_DELAY: Duration = Duration::from_millis(20);
-/// During an overload, a request is shed after this time in the queue, or a quarter of its timeout.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
-/// A queue up to this length may stem from a disturbance that will pass, so its requests wait as long
-/// as their timeouts permit. A longer one, or the first request that is shed, shows an overload.
-const MAX_BACKLOG_COUNT: usize = 4096;
+/// A queue with a shorter delay may be a burst. A request needs this time to finish once it starts.
+const BURST_DELAY: Duration = Duration::from_millis(200);
+/// A request queues if its expected wait is at most the rest of its timeout divided by this.
+const TIMEOUT_DIVISOR: u32 = 3;
 /// An overload counts as lasting for this long after a request was shed. Slow rounds admit in bursts.
 const SHEDDING_PERIOD: Duration = Duration::from_millis(750);
-/// Once requests are shed, the queue holds this multiple of the limit, and a flow above its share of
-/// that is refused on arrival.
+/// A lasting overload shortens the queue to this multiple of the limit. A flow within its share of
+/// that is not refused.
 const SHEDDING_QUEUE_FACTOR: usize = 2;
-/// Refusals on arrival end once the queue has been empty for this long.
+/// Earlier refusals stop counting once the queue has been empty for this long.
 const DRAINED_PERIOD: Duration = Duration::from_millis(20);
 const MIN_FLOW_SHARE: usize = 4 * QUANTUM;
 const MAX_QUEUED_BYTES: usize = 64 << 20;
@@ -78,16 +79,19 @@ struct QueuedRequest {
     partition: PartitionId,
     arrival_time: Timestamp,
     timeout_ms: u32,
+    /// Such a request expects a short wait, and is slower once it starts.
+    arrived_in_overload: bool,
 }
 
 impl QueuedRequest {
-    fn is_overdue(&self, is_overloaded: bool, now: Timestamp) -> bool {
+    /// Returns whether it is too late to start the request, which may then take `run_time`.
+    fn is_overdue(&self, run_time: Duration, now: Timestamp) -> bool {
         let delay = now - self.arrival_time;
         let timeout = Duration::from_millis(self.timeout_ms.into());
-        if is_overloaded {
-            delay >= MAX_QUEUE_DELAY.min(timeout / 4)
+        if self.arrived_in_overload {
+            delay >= timeout / 4
         } else {
-            delay >= MAX_QUEUE_DELAY && delay + MAX_QUEUE_DELAY >= timeout * 7 / 8
+            delay >= BURST_DELAY && delay + run_time >= timeout * 7 / 8
         }
     }
 }
@@ -100,8 +104,9 @@ pub(super) struct AdmissionQueue {
     last_shed: Option<Timestamp>,
     /// When a request last left the queue to start.
     last_dequeued_at: Timestamp,
-    /// The end of the last [`DRAINED_PERIOD`] in which the queue was empty.
-    drained_at: Timestamp,
+    wait_estimate: WaitEstimate,
+    /// The requests refused in the current overload.
+    refused_count: usize,
     flows: BTreeMap<Flow, ByteQueue<QueuedRequest>>,
     last_served_flow: Option<Flow>,
     queued_count: usize,
@@ -129,7 +134,8 @@ impl Default for AdmissionQueue {
             turn_budget: TurnBudget::default(),
             last_shed: None,
             last_dequeued_at: Timestamp::default(),
-            drained_at: Timestamp::default(),
+            wait_estimate: WaitEstimate::default(),
+            refused_count: 0,
             flows: BTreeMap::new(),
             last_served_flow: None,
             queued_count: 0,
@@ -178,6 +184,7 @@ impl AdmissionQueue {
             self.free_count -= 1;
             self.turn_budget.count_request();
             self.limit.admitted_count += 1;
+            self.wait_estimate.started_count += 1;
             return true;
         }
         let Ok(request) = frame.decode() else { return true };
@@ -196,31 +203,48 @@ impl AdmissionQueue {
     ) {
         let RequestSource { client, arrival_time } = source;
         let (request_id, timeout_ms) = (request.request_id, get_timeout_ms(request));
-        let request =
-            QueuedRequest { request_id, partition: frame.partition, arrival_time, timeout_ms };
-        self.limit.record_timeout(Duration::from_millis(timeout_ms.into()));
+        let (now, timeout) = (environment.turn.now, Duration::from_millis(timeout_ms.into()));
+        self.limit.record_timeout(timeout);
         let is_hot = class == Class::Ordinary && self.count_request(frame.partition);
         let flow = Flow { client, class: if is_hot { Class::Hot } else { class } };
-        let is_shedding = self.is_shedding(environment.turn.now);
-        if self.queued_bytes == 0 && environment.turn.now - self.last_dequeued_at >= DRAINED_PERIOD
-        {
-            self.drained_at = environment.turn.now;
+        if self.queued_bytes == 0 {
+            (self.queue_delay, self.wait_estimate.backlog_start) = (now - arrival_time, now);
         }
+        let is_drained = self.queued_bytes == 0 && now - self.last_dequeued_at >= DRAINED_PERIOD;
         // Otherwise each burst would be refused, and so extend an overload that has ended.
-        let has_standing_queue = is_shedding && self.last_shed >= Some(self.drained_at);
+        if is_drained || !self.is_shedding(now) {
+            self.refused_count = 0;
+        }
+        let request = QueuedRequest {
+            request_id,
+            partition: frame.partition,
+            arrival_time,
+            timeout_ms,
+            arrived_in_overload: self.refused_count > self.queued_count,
+        };
+        let run_time = BURST_DELAY + self.limit.get_replication_time();
+        let max_wait = timeout.saturating_sub(run_time) / TIMEOUT_DIVISOR;
+        // The rate before a burst was that of the load, and shows nothing about the capacity.
+        let is_burst = self.refused_count == 0 && self.queue_delay < BURST_DELAY.min(max_wait);
         let flow_count = self.flows.len().max(1);
         let queue = self.flows.entry(flow).or_default();
         let exceeds_share =
             queue.get_byte_count() + frame.bytes.len() > MAX_QUEUED_BYTES / flow_count;
-        let max_length =
-            (SHEDDING_QUEUE_FACTOR * self.limit.get_count() / flow_count).max(MIN_FLOW_SHARE);
-        let is_excess = request.is_overdue(is_shedding, environment.turn.now)
-            || (has_standing_queue && queue.get_length() >= max_length);
+        let mut preceding_count = self.queued_count.min(queue.get_length() * flow_count);
+        // Refusals shorten the queue of a lasting overload, at up to twice the rate of its excess.
+        if preceding_count >= SHEDDING_QUEUE_FACTOR * self.limit.get_count() {
+            preceding_count += self.refused_count / 2;
+        }
+        let is_excess = request.is_overdue(run_time, now)
+            || (!is_burst
+                && queue.get_length() >= MIN_FLOW_SHARE
+                && self.wait_estimate.exceeds_wait(preceding_count, max_wait));
         if (is_excess && class != Class::Settlement)
             || (self.queued_bytes >= MAX_QUEUED_BYTES && exceeds_share)
         {
             self.shed_count += 1;
-            self.last_shed = Some(environment.turn.now);
+            self.refused_count += 1;
+            self.last_shed = Some(now);
             return send_refusal(&mut self.refusal, client, request, environment);
         }
         queue.push(request, |buffer| buffer.extend_from_slice(frame.bytes));
@@ -248,6 +272,7 @@ impl AdmissionQueue {
     #[inline]
     pub fn update_limit(&mut self, in_flight_count: usize, environment: &Environment) {
         let turn = &environment.turn;
+        self.wait_estimate.update_rates(in_flight_count, turn.now);
         self.limit.update_count(in_flight_count, self.is_shedding(turn.now), turn);
         // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
         let limit =
@@ -263,15 +288,16 @@ impl AdmissionQueue {
         let mut admitted = std::mem::take(&mut self.spare_buffer);
         let now = environment.turn.now;
         self.throttle.resume_requests(&mut admitted, now);
-        let is_overloaded = self.is_shedding(now) || self.queued_count > MAX_BACKLOG_COUNT;
+        let run_time = BURST_DELAY + self.limit.get_replication_time();
         self.flows.retain(|flow, queue| {
             queue.drain_while(
-                |request| flow.class != Class::Settlement && request.is_overdue(is_overloaded, now),
+                |request| flow.class != Class::Settlement && request.is_overdue(run_time, now),
                 |request, bytes| {
                     self.queued_count -= 1;
                     self.queued_bytes -= bytes.len();
                     self.shed_count += 1;
-                    self.last_shed = Some(environment.turn.now);
+                    self.refused_count += 1;
+                    self.last_shed = Some(now);
                     send_refusal(&mut self.refusal, flow.client, request, environment);
                 },
             );
@@ -297,6 +323,7 @@ impl AdmissionQueue {
                     self.free_count -= 1;
                     self.turn_budget.count_request();
                     self.limit.admitted_count += 1;
+                    self.wait_estimate.started_count += 1;
                     self.queued_count -= 1;
                     self.queued_bytes -= bytes.len();
                     // Another worker may have read the request after this turn began.

@@ -24,7 +24,7 @@ const IDLE_LIMIT: usize = 4096;
 const TIMEOUT_DIVISOR: u32 = 8;
 const MIN_ROUND_TARGET: Duration = Duration::from_millis(60);
 /// How much longer than the previous round one may be at the start of an overload.
-const ROUND_GROWTH_FACTOR: u32 = 3;
+const ROUND_GROWTH_FACTOR: u32 = 4;
 
 /// How long all responses up to `time` have waited for replication.
 #[derive(Clone, Copy, Default)]
@@ -53,6 +53,8 @@ pub(super) struct InFlightLimit {
     round_limit: f32,
     /// The most requests in flight since `round_limit` was updated.
     peak_count: usize,
+    /// The same for the update before, which is when the rounds of the next sample began.
+    previous_peak_count: usize,
     rounds: RoundTotals,
     /// The moving average of the latency of rounds.
     round_latency: Duration,
@@ -74,6 +76,7 @@ impl Default for InFlightLimit {
             cpu_limit: IDLE_LIMIT,
             round_limit: f32::INFINITY,
             peak_count: 0,
+            previous_peak_count: 0,
             admitted_count: 0,
             mean_admitted_count: 0,
             rounds: RoundTotals::default(),
@@ -102,6 +105,11 @@ impl InFlightLimit {
         ((self.get_count() as f32 * share) as usize)
             .max(MIN_LIMIT)
             .saturating_sub(self.admitted_count)
+    }
+
+    /// Returns how long a request may currently wait for replication.
+    pub fn get_replication_time(&self) -> Duration {
+        ROUND_TRIP_COUNT * self.round_latency
     }
 
     /// Records the timeout of a request that has to queue.
@@ -156,15 +164,19 @@ impl InFlightLimit {
         let target = MIN_ROUND_TARGET.max(self.timeout / TIMEOUT_DIVISOR);
         self.round_latency = (self.round_latency * 7 + latency.min(target)) / 8;
         let peak_count = std::mem::take(&mut self.peak_count);
-        // The next sample may come too late, so the limit applies before the target is reached.
-        if latency > target / ROUND_GROWTH_FACTOR {
-            let headroom = target.div_duration_f32(latency).max(1.0);
-            self.round_limit = self.round_limit.min(peak_count as f32 * headroom);
-        }
+        let previous_count = std::mem::replace(&mut self.previous_peak_count, peak_count);
         // A change shows only one `latency` later, so half of the correction takes that long.
-        let latency = latency.max(target / 4);
+        let latency = latency.max(target / ROUND_GROWTH_FACTOR);
         let gain = sampled_time.div_duration_f32(latency).min(1.0) / 2.0;
-        let factor = target.div_duration_f32(latency).powf(gain);
-        self.round_limit = (self.round_limit * factor).max(MIN_LIMIT as f32);
+        let headroom = target.div_duration_f32(latency);
+        let factor = headroom.powf(gain);
+        self.round_limit *= factor;
+        // The next sample may come too late, so the limit applies before the target is reached, and
+        // does not exceed the count that would reach it.
+        if latency > target / ROUND_GROWTH_FACTOR {
+            let target_count = previous_count.min(peak_count) as f32 * headroom;
+            self.round_limit = self.round_limit.min(target_count.max(peak_count as f32 * factor));
+        }
+        self.round_limit = self.round_limit.max(MIN_LIMIT as f32);
     }
 }
