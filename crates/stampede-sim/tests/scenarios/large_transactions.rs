@@ -235,7 +235,7 @@ fn expensive_transactions_do_not_starve_small_ones() {
 }
 
 #[test]
-#[should_panic(expected = "small transactions wait")]
+#[should_panic(expected = "small transactions starve")]
 fn transactions_of_40_ms_do_not_starve_small_ones() {
     assert_small_transactions_commit(to_millis(40));
 }
@@ -267,8 +267,8 @@ fn assert_small_transactions_commit(cpu_time: std::time::Duration) {
         simulation.run_for(to_millis(1));
     }
     let backlog = tickets.iter().filter(|&&ticket| !simulation.has_reply(ticket)).count();
-    assert!(backlog < 500, "{backlog} small transactions wait");
+    assert!(backlog < 500, "small transactions starve: {backlog} wait");
     for ticket in tickets {
-        simulation.wait_for_transaction(ticket).unwrap();
+        simulation.wait_for_transaction(ticket).expect("small transactions starve");
     }
 }
