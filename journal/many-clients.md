@@ -23,6 +23,45 @@ more than an eighth of the profile, and nothing here was changed for speed.
 - A client keeps its connections to the seeds beside those to the servers: 2,400 clients held 4,360 on each server, and the generator ran out of descriptors. `bench` now checks that limit.
   Closing the seeds early would nearly halve the connections, and is not built.
 
+## The production sale's 320 clients
+
+`production-sale` saturated at 50 us per transaction, against 29 us with 8 clients. **No option below showed a gain, so none was adopted.**
+
+These are single runs of 3 s at `480a548c`, with three servers of two workers on an otherwise idle virtual machine. They cannot show a gain of a few percent.
+A cell has the checkout p50 and p99 in ms. `perf` was attached for a second of each run at 125,000 tx/s.
+
+| Variant | 80,000 tx/s | 100,000 | 125,000 | CPU at 125,000, us |
+|---|---|---|---|--:|
+| Default | 4.5, 11.3 | 4.8, 12.6 | 11.3, 39 | 46.9 |
+| `--no-direct-attempts` | 3.7, 8.6 | 4.9, 15.1 | 11.6, 41 | 47.4 |
+| The send policy delays nothing (a temporary switch) | 3.7, 11.5 | 4.7, 10.7 | 25, 218 | 47.0 |
+| `--min-turn-us 300` | 4.9, 8.9 | 5.6, 11.2 | 14.1, 29 | 47.2 |
+| For comparison: no feeds | 3.1, 7.4 | 3.5, 10.0 | 5.8, 14.7 | 46.6 |
+| For comparison: memory durability | 1.5, 5.0 | 2.0, 13.8 | 4.6, 17.8 | 44.6 |
+
+- **There are few spare system calls.** At 125,000 tx/s a transaction takes 1.23 reads and 1.10 writes, those between servers included. Without direct attempts it takes 1.09 reads.
+  A short read already ends a connection's turn without an `EAGAIN`, and only a sweep twice a second visits every connection.
+- **The CPU time per transaction is just the cores divided by the rate**, since workers fill spare time with shorter turns. The count of turns shows the headroom better:
+  one worker made 741 a second and had no idle time, while the others made 1,400 to 1,900. It probably has the hottest row, which was not checked.
+- The kernel has 34% of the profile. `memmove` had 8% in that overloaded run, and 4% on a shared machine. There no caller of it exceeded 0.4%, and the copies around rustls were about 1% together.
+  AES-GCM takes about 2%. So neither the unbuffered API of rustls nor AES-128 was built.
+- With disk durability the p99 of a stock read exceeded that of a checkout in every run. The cause is unknown.
+
+**io_uring is no faster.** A throwaway echo server without TLS answered 25,000 requests a second on 162 loopback connections. It made random memory accesses for 400 us between turns,
+so a turn had about 12 requests and cold caches. Three interleaved runs of 1.5 s on a shared machine with Linux 7.3:
+
+| CPU per request, us | Receive, with the poll | Send |
+|---|---|---|
+| **epoll, and a system call for each read and write** | 1.65, 1.66, 1.71 | 6.2, 6.8, 6.5 |
+| epoll, one submission for a turn's reads and one for its writes | 1.59, 1.69, 2.02 | 6.0, 6.6, 7.3 |
+| Multishot receives with deferred task work, and one submission for the writes | 2.41, 2.37, 2.38 | 7.8, 8.0, 8.1 |
+
+The last row returns its buffers with `ProvideBuffers` entries, which count as sending; a buffer ring was not tried. The wrong guess was that entering the kernel is the cost.
+It is the TCP path of each packet. On loopback, about two thirds of a server's send is the receiver's TCP processing and its epoll callback, which run on the sender's core.
+
+So a request in its own packets costs about 8 us in the kernel, which explains under half of the gap. What remains untried is fewer packets, through a proxy that joins the clients of one host,
+and moving connections from a server's busiest worker to the others. The second needs a `ClientHandle` that does not name the worker of its socket.
+
 ## The largest gap was memory
 
 An outcome takes about a bit only if its client has many in one partition and minute. With thousands of clients nearly every write makes a record, which stays for an hour.
