@@ -14,6 +14,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [data-model](data-model.md) | Operations and rows are encoded once and read in place |
 | [hot-rows](hot-rows.md) | Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms |
 | [interactive-scheduling](interactive-scheduling.md) | One scheduler grants a retry all of its rows or none. Queues per row had saturated at 2,700 checkouts a second |
+| [reservation-deadlocks](reservation-deadlocks.md) | A holder's requests precede its reservation. A mixed load took 2.6 times as many steps, and no reservation expired |
+| [timestamp-model](timestamp-model.md) | A model of cuts and snapshots, and a checker for each read level. What each clause is needed for |
 | [contention-collapse](contention-collapse.md) | Why contended baskets collapsed after a short fault: status messages, not wounds |
 | [recovery-from-backup-logs](recovery-from-backup-logs.md) | Intents and decisions are replicated state, so recovery is ordinary retransmission |
 | [idempotency-keys](idempotency-keys.md) | `aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy |
