@@ -22,6 +22,14 @@ reported before it, and the read waits for a cut that its server closes after th
 
 ## Measurements
 
+`production-sale` at 100,000 transactions a second on one machine, with three servers of two workers and 8 clients. The p99 in milliseconds,
+as the range of three alternating runs of 4 s. "Locks" is the same build with the new read path disabled. CPU time was about equal.
+
+| Round trip | Checkouts, locks | Checkouts, cuts | Reads, locks | Reads, cuts |
+|---|---:|---:|---:|---:|
+| Loopback | 10.7 to 11.6 | 6.6 to 9.6 | 16.5 to 18.9 | 10.6 to 15.5 |
+| 1 ms | 20.0 to 21.5 | 12.8 to 14.0 | 37.4 to 41.2 | 18.7 to 19.6 |
+
 The p99 in the simulator, in milliseconds. The affected server holds none of the rows.
 
 | Condition | Transfers | Reads |
