@@ -233,7 +233,9 @@ impl Coordinator {
         runs: &mut Runs,
         needs_cuts: bool,
     ) -> Result<bool, Error> {
-        if !can_read_without_locks(execute) {
+        if !can_read_without_locks(execute)
+            || !self.attempts.window.has_read_capacity(self.reads.get_part_count())
+        {
             return Ok(false);
         }
         check_queue(context, false)?;

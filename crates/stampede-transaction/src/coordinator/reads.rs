@@ -119,6 +119,8 @@ impl LockingRead {
 #[derive(Default)]
 pub(super) struct Reads {
     slots: Slots<Read>,
+    /// The parts of all reads in `slots`.
+    part_count: usize,
     /// The reads that wait for a cut above each timestamp, which ascend.
     cut_waiters: VecDeque<(CommitTimestamp, Job)>,
     /// The newest certified cut at the start of the turn.
@@ -132,6 +134,11 @@ impl Reads {
     #[inline]
     pub fn get_read_count(&self) -> usize {
         self.slots.get_item_count()
+    }
+
+    #[inline]
+    pub fn get_part_count(&self) -> usize {
+        self.part_count
     }
 
     #[inline]
@@ -203,6 +210,7 @@ impl Reads {
             trace,
         };
         context.service.load.add_request(execute.operations.len());
+        self.part_count += read.parts.len();
         self.slots.insert_item(context.service.partition, read);
         if uses_cut {
             self.await_cut(context, slot);
@@ -413,6 +421,7 @@ impl Reads {
 
     fn remove_read(&mut self, service: &mut PartitionService, slot: Slot) -> Read {
         let read = self.slots.take_item(slot);
+        self.part_count -= read.parts.len();
         service.load.remove_request(read.plan.get_request_length());
         read
     }

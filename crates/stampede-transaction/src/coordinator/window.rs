@@ -140,6 +140,13 @@ impl PrepareWindow {
         self.is_full() || self.deferred_jobs.get_job_count() > 0
     }
 
+    /// Returns whether a saturated worker may add a read without locks to those with `part_count` parts.
+    /// More would time out in the queues and repeat their work.
+    #[inline]
+    pub fn has_read_capacity(&self, part_count: usize) -> bool {
+        part_count < self.contended_limit
+    }
+
     /// Records that the backlog is an overload.
     pub fn record_refusal(&mut self, now: Timestamp) {
         self.shedding_deadline = now + CONTENTION_PERIOD;
