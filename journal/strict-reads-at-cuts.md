@@ -53,3 +53,10 @@ Two of the first tests also passed without the clause that they were written for
 
 Reads that are large, check versions, come from an earlier client or find no certified cut in time still take locks.
 Clusters of more than 128 servers run no cuts, so R20, which lets a read pass equal additions, stays.
+
+## Reads in a long overload
+
+Reads without locks first bypassed the window of `Prepare`s. In `goodput_of_contended_transactions_is_level_during_a_long_overload`, the goodput of one seed then fell from 12,619 to 3,617 a second:
+in its last 250 ms, 735 commits came with 3,881 repeated passes and 1,660 reads that timed out into locks. A saturated worker now applies its limit of contended `Prepare`s to the parts of its reads too, and
+the excess waits in that window. Over 12 simulated runs of 8 s, every second then had 6,258 to 9,460 commits. So the peak is lower, because a deferred read takes locks.
+Deferring it without locks was not tried.
