@@ -94,3 +94,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Feed {{ $labels.feed }} awaits `stampede feed resume` after a restore or a lossy recovery."
+      - alert: StampedeCertificateExpiring
+        expr: stampede_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace it and send SIGHUP."

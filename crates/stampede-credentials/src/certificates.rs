@@ -21,6 +21,8 @@ use crate::{
 /// The content of the three PEM files.
 #[derive(Debug)]
 pub(crate) struct Certificates {
+    /// The earliest `notAfter` of the chain.
+    expiry_unix_seconds: u64,
     certified_key: Arc<CertifiedKey>,
     server_verifier: Arc<WebPkiServerVerifier>,
     client_verifier: Arc<dyn ClientCertVerifier>,
@@ -37,15 +39,18 @@ impl Certificates {
             WebPkiServerVerifier::builder_with_provider(Arc::clone(&roots), create_provider());
         let client_verifier = WebPkiClientVerifier::builder_with_provider(roots, create_provider());
         let convert_error = |_| CredentialsError::InvalidPem(CA_FILE);
-        Ok(Self {
+        let certificates = Self {
+            expiry_unix_seconds: parse_earliest_expiry(&chain)?,
             certified_key: Arc::new(CertifiedKey::from_der(chain, key, &create_provider())?),
             server_verifier: server_verifier.build().map_err(convert_error)?,
             client_verifier: client_verifier.build().map_err(convert_error)?,
-        })
+        };
+        certificates.verify_own_chain()?;
+        Ok(certificates)
     }
 
     /// Checks that peers and clients with the same authorities would accept this server.
-    pub fn verify_own_chain(&self) -> Result<(), CredentialsError> {
+    fn verify_own_chain(&self) -> Result<(), CredentialsError> {
         let chain = &self.certified_key.cert;
         let (name, now) = (get_tls_server_name(), UnixTime::now());
         (self.client_verifier.verify_client_cert(&chain[0], &chain[1..], now))
@@ -55,6 +60,14 @@ impl Certificates {
             .map(drop)
             .map_err(CredentialsError::UntrustedCertificate)
     }
+}
+
+fn parse_earliest_expiry(chain: &[CertificateDer<'_>]) -> Result<u64, CredentialsError> {
+    chain.iter().try_fold(u64::MAX, |earliest, der| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(der)
+            .map_err(|_| CredentialsError::InvalidPem(CERTIFICATE_FILE))?;
+        Ok(earliest.min(certificate.validity().not_after.timestamp().try_into().unwrap_or(0)))
+    })
 }
 
 /// Delegates each step of a handshake to the current [`Certificates`].
@@ -68,6 +81,18 @@ impl CertificateStore {
 
     pub fn replace_certificates(&self, certificates: Certificates) {
         self.0.store(Arc::new(certificates));
+    }
+
+    pub fn get_expiry_unix_seconds(&self) -> u64 {
+        self.0.load().expiry_unix_seconds
+    }
+
+    pub fn check_expiry(&self) -> Result<(), CredentialsError> {
+        if UnixTime::now().as_secs() <= self.get_expiry_unix_seconds() {
+            return Ok(());
+        }
+        // The expired certificate may be an intermediate that the verified path does not use.
+        self.0.load().verify_own_chain()
     }
 
     fn get_certified_key(&self) -> Arc<CertifiedKey> {

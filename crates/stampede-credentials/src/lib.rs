@@ -100,12 +100,21 @@ impl Credentials {
     /// Reads the directory again. After an error, the previous content stays in effect.
     pub fn reload_files(&self) -> Result<(), CredentialsError> {
         let certificates = Certificates::load(&self.directory)?;
-        certificates.verify_own_chain()?;
         let mut tokens = Tokens::load(&self.directory)?;
         tokens.inherit_grants(&self.tokens.load());
         self.certificates.replace_certificates(certificates);
         self.tokens.store(Arc::new(tokens));
         Ok(())
+    }
+
+    /// Returns the earliest expiry time of the certificates in [`CERTIFICATE_FILE`].
+    pub fn get_expiry_unix_seconds(&self) -> u64 {
+        self.certificates.get_expiry_unix_seconds()
+    }
+
+    /// Fails if the loaded certificate chain has expired, so that peers and clients refuse it.
+    pub fn check_expiry(&self) -> Result<(), CredentialsError> {
+        self.certificates.check_expiry()
     }
 
     /// Grants the lowest access level that lists `token`. Comparisons take constant time.

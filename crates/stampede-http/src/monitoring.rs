@@ -22,6 +22,8 @@ pub trait Monitor: Send + Sync {
     fn render_metrics(&self) -> MonitorFuture<'_, String>;
     /// Succeeds if the server can route requests.
     fn check_serving(&self) -> MonitorFuture<'_, Result<(), String>>;
+    /// Returns whether a graceful stop has begun.
+    fn is_stopping(&self) -> bool;
     /// Succeeds if any one server of the cluster may be stopped.
     fn check_readiness(&self) -> MonitorFuture<'_, Result<(), String>>;
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::response::IntoResponse;
 use hyper::Request;
 use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -26,7 +27,7 @@ use crate::connections::Registration;
 use crate::response::ApiError;
 use crate::routes::Dispatcher;
 use crate::socket::watch_input_end;
-use crate::{EventLoop, Gateway, HttpOptions};
+use crate::{EventLoop, Gateway, HttpOptions, Monitor};
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the headers of a request, and the input and output that a connection buffers.
@@ -75,6 +76,7 @@ impl GatewayThread {
 struct ConnectionService {
     tls: Option<TlsAcceptor>,
     dispatcher: Dispatcher,
+    monitor: Arc<dyn Monitor>,
     budget: Arc<MemoryBudget>,
 }
 
@@ -93,7 +95,12 @@ impl ConnectionService {
             monitor: Arc::clone(&options.monitor),
         };
         let tls = credentials.as_ref().map(|credentials| credentials.get_http_tls_config().into());
-        Ok(Self { tls, dispatcher: Dispatcher::new(gateway), budget })
+        Ok(Self {
+            tls,
+            dispatcher: Dispatcher::new(gateway),
+            monitor: Arc::clone(&options.monitor),
+            budget,
+        })
     }
 
     async fn serve_sockets(self, mut sockets: mpsc::UnboundedReceiver<AcceptedSocket>) {
@@ -108,7 +115,13 @@ impl ConnectionService {
         let AcceptedSocket { socket, refusal, registration, descriptor } = accepted;
         let connection = &registration.connection;
         let account = Account { budget: self.budget, connection: Arc::clone(connection) };
-        let session = Session { dispatcher: self.dispatcher, account, refusal, watcher };
+        let session = Session {
+            dispatcher: self.dispatcher,
+            monitor: self.monitor,
+            account,
+            refusal,
+            watcher,
+        };
         tokio::select! {
             biased;
             result = session.serve_socket(socket, self.tls) => if let Err(error) = result {
@@ -123,6 +136,7 @@ impl ConnectionService {
 /// The requests of one connection.
 struct Session {
     dispatcher: Dispatcher,
+    monitor: Arc<dyn Monitor>,
     account: Account,
     refusal: Option<Error>,
     watcher: Watcher,
@@ -154,15 +168,19 @@ impl Session {
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
-        let Self { dispatcher, account, refusal, watcher } = self;
-        let (dispatcher, account, refusal) = (&dispatcher, &account, &refusal);
+        let Self { dispatcher, monitor, account, refusal, watcher } = self;
+        let (dispatcher, monitor, account, refusal) = (&dispatcher, &monitor, &account, &refusal);
         let handle_request = move |request: Request<Incoming>| async move {
             if let Some(error) = refusal {
                 let error = ApiError::from(error.clone()).with_path(request.uri().path());
                 return Ok::<_, Infallible>(error.into_response());
             }
             account.connection.end_wait();
-            let response = dispatcher.handle_request(request, account).await;
+            let mut response = dispatcher.handle_request(request, account).await;
+            // Closing an idle connection later would race with the client's next request.
+            if monitor.is_stopping() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             account.connection.begin_wait();
             Ok(response)
         };

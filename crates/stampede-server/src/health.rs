@@ -26,6 +26,8 @@ pub(crate) struct ServerMonitor {
     /// Set once the workers run.
     pub state: OnceLock<Arc<ServerState>>,
     pub is_log_loaded: AtomicBool,
+    /// Whether `/servingz` has ever answered 200.
+    pub has_reported_serving: AtomicBool,
 }
 
 impl ServerMonitor {
@@ -51,7 +53,11 @@ impl ServerMonitor {
         &self,
         check: fn(&ServerState) -> Result<(), NotReady>,
     ) -> Result<(), String> {
-        self.refresh_state().await.and_then(check).map_err(|reason| reason.to_string())
+        let state = self.refresh_state().await.map_err(|reason| reason.to_string())?;
+        if let Some(credentials) = &state.credentials {
+            credentials.check_expiry().map_err(|error| error.to_string())?;
+        }
+        check(state).map_err(|reason| reason.to_string())
     }
 }
 
@@ -59,13 +65,21 @@ impl Monitor for ServerMonitor {
     fn render_metrics(&self) -> MonitorFuture<'_, String> {
         Box::pin(async {
             // The last status of a stalled worker is still worth reporting.
-            let is_ready = self.refresh_state().await.and_then(check_readiness).is_ok();
+            let is_ready = self.run_check(check_readiness).await.is_ok();
             render_metrics(self.state.get().cloned(), is_ready)
         })
     }
 
     fn check_serving(&self) -> MonitorFuture<'_, Result<(), String>> {
-        Box::pin(self.run_check(|state| check_workers(state, |status| status.serving)))
+        Box::pin(async {
+            self.run_check(|state| check_workers(state, |status| status.serving)).await?;
+            self.has_reported_serving.store(true, Ordering::Relaxed);
+            Ok(())
+        })
+    }
+
+    fn is_stopping(&self) -> bool {
+        self.state.get().is_some_and(|state| state.is_stopping.load(Ordering::Relaxed))
     }
 
     fn check_readiness(&self) -> MonitorFuture<'_, Result<(), String>> {

@@ -117,6 +117,13 @@ fn write_server(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
     let is_out_of_memory = u32::from(state.is_out_of_memory.load(Relaxed));
     let refused_count = state.refused_handshake_count.load(Relaxed);
     let resident_bytes = read_resident_bytes().unwrap_or(0);
+    if let Some(credentials) = &state.credentials {
+        writer.write_value(
+            "certificate_expiry_timestamp_seconds",
+            "Unix time of the earliest expiry in server.pem",
+            credentials.get_expiry_unix_seconds(),
+        )?;
+    }
     writer.write_series("clients", "worker", "Client connections", counts.enumerate())?;
     writer.write_value(
         "uptime_seconds",

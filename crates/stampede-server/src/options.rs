@@ -47,6 +47,8 @@ pub struct ServerOptions {
     pub credentials_directory: Option<PathBuf>,
     /// Whether the server may listen beyond loopback without credentials.
     pub is_insecure: bool,
+    /// How long a graceful stop accepts HTTP requests after `/servingz` begins to fail.
+    pub shutdown_delay: Duration,
     /// The longest time that a graceful stop waits for other servers to take over.
     pub shutdown_timeout: Duration,
     /// The time after which a failing or stalled disk stops the server.

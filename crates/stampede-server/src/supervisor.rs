@@ -67,10 +67,17 @@ impl Supervisor {
             drain_timeout = drain_timeout.min(FAILURE_DRAIN_TIMEOUT);
         }
 
-        tracing::info!("handing the primaries over");
+        // A load balancer sends requests from its first successful probe until it sees a failed one.
+        let needs_delay =
+            result.is_ok() && http.monitor.has_reported_serving.load(Ordering::Relaxed);
+        let http_close_delay =
+            if needs_delay { state.options.shutdown_delay } else { Duration::ZERO };
+
+        tracing::info!(?http_close_delay, "handing the primaries over");
         state.is_stopping.store(true, Ordering::Relaxed);
         state.broadcast_message(|| Message::BeginShutdown);
         let drain = async {
+            sleep(http_close_delay).await;
             http.stop().await;
             while !state.workers.iter().all(|worker| worker.lock_status().is_drained) {
                 state.request_status(DRAIN_POLL_INTERVAL);
@@ -80,7 +87,7 @@ impl Supervisor {
         tokio::select! {
             () = drain => {}
             () = signals.wait_for_interrupt() => tracing::warn!("handover ended by another signal"),
-            () = sleep(drain_timeout) => {
+            () = sleep(http_close_delay + drain_timeout) => {
                 tracing::warn!(?drain_timeout, "some partitions lack two other current members, or HTTP requests still run");
             }
         }

@@ -1,6 +1,7 @@
 //! TLS, tokens and peer certificates.
 
 mod callbacks;
+mod expiry;
 mod readers;
 mod reload;
 
@@ -101,7 +102,9 @@ async fn binary_port_refuses_a_peer_without_the_cluster_certificate() {
     let directory = tempfile::tempdir().unwrap();
     generate_credentials(directory.path(), &[]).unwrap();
     let ca_path = cluster.get_options().get_credentials_directory().join("ca.pem");
-    std::fs::copy(ca_path, directory.path().join("ca.pem")).unwrap();
+    let own_ca_path = directory.path().join("ca.pem");
+    let authorities = [&ca_path, &own_ca_path].map(|path| std::fs::read(path).unwrap());
+    std::fs::write(own_ca_path, authorities.concat()).unwrap();
     let config = Credentials::load(directory.path()).unwrap().get_peer_tls_config();
     assert_eq!(exchange_bytes(address, config, &hello).await, [0_u8; 0]);
 }

@@ -96,6 +96,10 @@ pub struct Arguments {
     /// How long after its creation a dated idempotency key is accepted and kept.
     #[arg(long, env = "STAMPEDE_KEY_RETENTION_MS", value_name = "MS", value_parser = clap::value_parser!(u64).range(1000..=7 * 86_400_000), default_value_t = Settings::default().key_retention.as_millis() as u64)]
     key_retention_ms: u64,
+    /// How long a graceful stop accepts HTTP requests after /servingz begins to fail. Skipped if
+    /// that probe has never answered 200.
+    #[arg(long, env = "STAMPEDE_SHUTDOWN_DELAY_MS", value_name = "MS", default_value_t = 7_000)]
+    shutdown_delay_ms: u64,
     /// The longest time that a graceful stop waits for other servers to take over.
     #[arg(long, env = "STAMPEDE_SHUTDOWN_TIMEOUT_MS", value_name = "MS", default_value_t = 10_000)]
     shutdown_timeout_ms: u64,
@@ -176,6 +180,7 @@ impl Arguments {
             max_client_count: self.max_clients,
             credentials_directory: self.credentials,
             is_insecure: self.insecure,
+            shutdown_delay: Duration::from_millis(self.shutdown_delay_ms),
             shutdown_timeout: Duration::from_millis(self.shutdown_timeout_ms),
             disk_timeout: Duration::from_millis(self.disk_timeout_ms),
             min_turn_duration: self.min_turn_us.map(Duration::from_micros),
