@@ -76,6 +76,7 @@ One entry per design decision, with the problem, the options with their numbers,
 |---|---|
 | [overload](overload.md) | Admission limits the requests in flight, and queues the rest fairly |
 | [limits](limits.md) | Bounds on growth, and on the work of one transaction |
+| [shutdown-delay](shutdown-delay.md) | A stop keeps HTTP open until load balancers have seen the probe fail |
 | [readiness-and-signals](readiness-and-signals.md) | Ready means that the next server may be stopped |
 | [client](client.md) | One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU |
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
