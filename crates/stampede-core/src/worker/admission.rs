@@ -25,7 +25,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_transport::RequestSource;
 
-use self::limit::InFlightLimit;
+use self::limit::{InFlightLimit, MIN_LIMIT};
 use self::metadata::MetadataQueue;
 use self::turn_budget::TurnBudget;
 use self::wait_estimate::WaitEstimate;
@@ -275,8 +275,12 @@ impl AdmissionQueue {
         self.wait_estimate.update_rates(in_flight_count, turn.now);
         self.limit.update_count(in_flight_count, self.is_shedding(turn.now), turn);
         // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
-        let limit =
-            if self.limit.last_backlog == Some(turn.now) { 1 } else { self.limit.get_count() };
+        // But a worker that only read would commit nothing, and late pongs make the clients send less.
+        let limit = if self.limit.last_backlog == Some(turn.now) {
+            MIN_LIMIT
+        } else {
+            self.limit.get_count()
+        };
         self.free_count = limit.saturating_sub(in_flight_count);
         if self.is_shedding(turn.now) {
             self.free_count = self.free_count.min(self.limit.get_paced_count());

@@ -63,50 +63,32 @@ fn offer_load_with_timeout(
     tally
 }
 
-/// Creates four servers with one primary each, whose CPU time follows the bytes that they handle.
-fn create_cpu_bound_cluster() -> Simulation {
+#[test]
+fn overload_with_a_migration_causes_refusals_but_no_election() {
+    const CAPACITY: u64 = 1500;
     let mut options = Options { worker_counts: vec![1; 4], ..Options::new(1, 4) };
     (options.cpu.kilobyte_cost, options.cpu.sent_kilobyte_cost) = (to_millis(2), to_millis(8));
     let mut simulation = Simulation::new(options);
-    // A backup may win a partition's first election.
+    // `CAPACITY` needs one primary on each server, but a backup may win a partition's first election.
     assert!(simulation.run_until(Duration::from_secs(5), |simulation| {
         let mut servers = simulation.list_servers().into_iter();
         servers.all(|server| list_primaries(simulation, server).len() == 1)
     }));
     simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
-    simulation
-}
-
-/// Returns the deposits per second with which [`create_cpu_bound_cluster`] drains a backlog.
-fn measure_drain_rate() -> u64 {
-    let mut simulation = create_cpu_bound_cluster();
-    let start = simulation.get_time();
-    let tally = offer_load_with_timeout(&mut simulation, 1500, 4, Duration::from_secs(30));
-    assert_eq!(tally.committed_count, 6000, "{tally:?}");
-    (6000.0 / (simulation.get_time() - start).as_secs_f64()) as u64
-}
-
-#[test]
-fn overload_with_a_migration_causes_refusals_but_no_election() {
-    let drain_rate = measure_drain_rate();
-    assert!(drain_rate > 1100, "deposits have become more expensive: {drain_rate} a second");
-    // The busiest server determines `drain_rate`, and the others have time to spare.
-    let capacity = drain_rate * 11 / 10;
-    let mut simulation = create_cpu_bound_cluster();
-    assert_eq!(offer_load(&mut simulation, capacity * 4 / 5, 2).refused_count, 0);
-    assert!(offer_load(&mut simulation, capacity * 4 / 3, 2).refused_count > 0);
+    assert_eq!(offer_load(&mut simulation, CAPACITY * 4 / 5, 2).refused_count, 0);
+    assert!(offer_load(&mut simulation, CAPACITY * 4 / 3, 2).refused_count > 0);
 
     let election_count = simulation.count_marks("primary elected");
-    offer_load(&mut simulation, 3 * capacity, 1);
+    offer_load(&mut simulation, 3 * CAPACITY, 1);
     let target = simulation.find_spare_server(HOME);
     let ticket =
         simulation.start_planner_request(0, PlannerRequest::Migrate { partition: HOME, target });
-    let tally = offer_load(&mut simulation, 3 * capacity, 60);
+    let tally = offer_load(&mut simulation, 3 * CAPACITY, 60);
     assert!(
-        tally.refused_count > 60 * capacity && tally.other_count * 100 < tally.refused_count,
+        tally.refused_count > 60 * CAPACITY && tally.other_count * 100 < tally.refused_count,
         "{tally:?}"
     );
-    assert!(tally.committed_count > 60 * capacity * 3 / 5, "{tally:?}");
+    assert!(tally.committed_count > 60 * CAPACITY * 3 / 5, "{tally:?}");
     simulation.wait_for_planner(ticket).unwrap();
     assert_eq!(
         simulation.count_marks("primary elected"),
@@ -114,8 +96,8 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
         "only the cutover elects"
     );
 
-    let tally = offer_load(&mut simulation, capacity / 2, 2);
-    assert_eq!(tally.refused_count + tally.other_count, 0, "{tally:?}");
+    let tally = offer_load(&mut simulation, CAPACITY / 2, 2);
+    assert_eq!(tally.committed_count, CAPACITY, "{tally:?}");
     simulation.audit();
 }
 

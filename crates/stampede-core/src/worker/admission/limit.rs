@@ -16,7 +16,7 @@ const BUSY_FRACTION: f32 = 0.8;
 /// A request waits for this many round trips at most. A lower limit would not shorten them, so the
 /// target latency grows by their delay, each counted up to [`TARGET_LATENCY`].
 const ROUND_TRIP_COUNT: u32 = 3;
-const MIN_LIMIT: usize = 32;
+pub(super) const MIN_LIMIT: usize = 32;
 /// A worker with CPU time to spare waits for disks or peers, and raises its limit up to this.
 const IDLE_LIMIT: usize = 4096;
 /// A replication round may take the requests' timeout divided by this, and at least the minimum. A
