@@ -74,6 +74,7 @@ One entry per design decision, with the problem, the options with their numbers,
 
 | Entry | Decision, and what it gained |
 |---|---|
+| [shedding-by-expected-wait](shedding-by-expected-wait.md) | A request is refused on arrival if its expected wait is too long for its timeout |
 | [overload](overload.md) | Admission limits the requests in flight, and queues the rest fairly |
 | [limits](limits.md) | Bounds on growth, and on the work of one transaction |
 | [shutdown-delay](shutdown-delay.md) | A stop keeps HTTP open until load balancers have seen the probe fail |
@@ -154,7 +155,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
   [repairable-damage-prevented-a-start](repairable-damage-prevented-a-start.md), [replay-keeps-removed-copies](replay-keeps-removed-copies.md),
   [catch-up-memory](catch-up-memory.md), [log-for-a-failed-server](log-for-a-failed-server.md), [retained-log-fills-memory](retained-log-fills-memory.md), [slow-disk-delays-commits](slow-disk-delays-commits.md),
   [unreadable-watermark-prevented-start](unreadable-watermark-prevented-start.md)
-- **Overload:** [intents-of-large-rows-outrun-replication](intents-of-large-rows-outrun-replication.md), [interactive-goodput-collapse](interactive-goodput-collapse.md),
+- **Overload:** [held-output-sustained-itself](held-output-sustained-itself.md), [intents-of-large-rows-outrun-replication](intents-of-large-rows-outrun-replication.md), [interactive-goodput-collapse](interactive-goodput-collapse.md),
   [network-overload-collapse](network-overload-collapse.md), [refusals-outlast-an-overload](refusals-outlast-an-overload.md),
   [saturated-disk-causes-timeouts](saturated-disk-causes-timeouts.md), [slow-rounds-collapse-baskets](slow-rounds-collapse-baskets.md),
   [stalled-partition-blocks-worker](stalled-partition-blocks-worker.md)
