@@ -1,4 +1,4 @@
-# The production sale: its baseline and its roofline
+# The production sale: its baseline, results and roofline
 
 ## Problem
 
@@ -30,6 +30,43 @@ throughput.** A cell lists every run.
 So the consumers are untested at that rate.
 
 One search of `hot-reads` found a capacity of 23,000 tx/s. At 70% of it nothing failed, the checkout p99 was 14 ms and the read p99 19 ms. At 8,000 it met its bound.
+
+## Results
+
+`f59f60aa` ("new") alternated with the baseline, three runs each, on the same kind of machine. [Performance](../docs/performance.md#this-release) has the commands.
+Later commits are unmeasured here, among them `20334797`, which changes admission. A cell lists every run in order. Every audit passed,
+and the virtual CPUs waited at most 3.2 s for the host in a series of 97 to 139 s.
+
+| Load; no request failed | Within the bound | Checkout p50, ms | p99 | p99.9 | Cart view p99 | CPU, us |
+|---|---|---|---|---|---|---|
+| Baseline, `production-sale`, 50,000 tx/s, 60 s | no, no, no | 2.9, 2.8, 2.7 | 8.8, 8.3, 10.6 | 15, 14, 47 | 11.9, 11.4, 13.5 | 108, 107, 104 |
+| New, 65,000, 60 s | yes, yes, yes | 3.4, 3.1, 2.6 | 7.6, 6.9, 5.9 | 10.2, 9.6, 8.3 | 12.0, 11.3, 9.1 | 86, 85, 81 |
+| New, 90,000, 5 s | no, no, no | 4.4, 4.4, 4.0 | 10.05, 10.2, 10.6 | 12, 14, 14 | 15.2, 15.6, 15.9 | 63, 63, 62 |
+| New, `--clients 8`, 120,000, 5 s | no, yes, no | 5.1, 4.1, 4.2 | 12.2, 9.5, 10.05 | 15, 12, 13 | 19.5, 14.5, 16.1 | 47, 44, 45 |
+| New, `hot-reads`, 16,000, 5 s | yes, yes, yes | 2.8, 2.1, 2.8 | 4.0, 3.1, 4.3 | 5.4, 3.4, 5.4 | 9.5, 7.8, 9.7 | 218, 207, 226 |
+| New, interactive `hot-rows`, 25,000, 5 s | no, no, no | 5.5, 4.4, 5.9 | 18.3, 14.0, 18.4 | 25, 19, 24 | | 86, 83, 86 |
+
+The feed lag p99 was 1.09 s in each run of the baseline, and 0.53 to 0.54 s in the new ones. The counter `checkpoints` grew by 0, 2 and 3 in the new runs of 60 s, and by 0 in the baseline's.
+The rates were chosen, not searched, so the highest rate within the bound is unknown: none between 65,000 and 90,000 was tried. 65,000 is a sixth of the [roofline](#roofline).
+The interactive p99 was 14.6 to 15.6 ms in [an earlier series](figures.md), which did not alternate with this one.
+
+| `flash-sale` mix | Measure | Baseline | New |
+|---|---|---|---|
+| 1,000,000 tx/s offered, 4 s | Committed, thousand tx/s | 650, 880, 971 | 696 (void: the generator lagged), 668, 667 |
+| | CPU, us | 8.9, 6.6, 5.9 | 8.3, 8.8, 8.6 |
+| | Failed, % | 31, 9.2, 4.2 | 34, 31, 36 |
+| | Checkout p50, ms | 62, 29, 25 | 51, 684, 207 |
+| | Checkout p99, ms | 930, 705, 375 | 2,032, 2,212, 1,614 |
+| A kill at 300,000 tx/s; none failed | Longest gap, ms | 107, 81, 67 | 115, 84, 69 |
+| | Settled, ms | 257, 155, 115 | 203, 213, 141 |
+| | Back within the bound, ms | 400, 200, 200 | 500, 300, 200 |
+| | CPU, us | 10.9, 10.0, 9.5 | 9.8, 10.6, 9.9 |
+| `sale-start` at 280,000 tx/s, 3 s | Failed, % | 4.0, 0, 0 | 0, 0.03, 0 |
+| | Checkout p99, ms | 334, 299, 142 | 148, 909, 49 |
+| | Back within the bound, s | 2.2, 2.4, not within the run | twice not within the run, 2.1 |
+
+**Saturated `flash-sale` is worse**: its median rate is 0.76 of the baseline's, though inside the baseline's wide range, and its p99 is higher in every run. These runs do not show the cause.
+A regression of failover was suspected, but the ranges overlap.
 
 ## Choices
 
