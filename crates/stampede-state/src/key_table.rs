@@ -5,7 +5,7 @@
 //! without a version or an entry in the expiry index. Undo records and images hold it as a *packed
 //! record*, whose sort key is the fingerprint.
 //!
-//! Release 0.1 gave a cancellation the same form once its row had expired. Those are never deleted.
+//! A cancellation that no key floor covers takes the same form once its row has expired, and is never deleted.
 
 use std::collections::BTreeMap;
 use std::hash::Hasher;
@@ -102,6 +102,14 @@ impl PackedKey {
         value[..DIGEST_BYTES].copy_from_slice(digest);
         value[DIGEST_BYTES..].copy_from_slice(&expiry_seconds.to_le_bytes());
         Some(Self { fingerprint, value })
+    }
+
+    /// Returns the packed cancellation of `key`, or `None` if that is no row of `$keys`.
+    pub fn from_cancelled_key(key: Key) -> Option<Self> {
+        Some(Self {
+            fingerprint: Fingerprint::from_key(key)?.to_bytes(),
+            value: CANCELLATION_VALUE,
+        })
     }
 
     /// Returns a record that no transaction finds. It shows until `expiry_ms` that `key` may have committed.

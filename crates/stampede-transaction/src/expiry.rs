@@ -16,7 +16,7 @@ use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::execution::Access;
-use crate::keys::{apply_due_steps, record_key, watch_undated_floor};
+use crate::keys::{apply_due_steps, delete_overdue_key, record_key, watch_undated_floor};
 use crate::records::{delete_record, write_metadata};
 use crate::service::Timer;
 use crate::service::clock::CLOCK_GROUP;
@@ -199,7 +199,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
 pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
     if is_key_group(key.group) {
         apply_due_steps(context);
-        delete_record(&mut context.primary, Space::Rows, key);
+        delete_overdue_key(context, key);
     } else if context.primary.get_state().get_store(Space::Rows).get(key).is_some() {
         context.statistics.counters.expired_row_count += 1;
         write_expiry(context, key);

@@ -23,12 +23,13 @@ use stampede_store::{Key, Record};
 
 use self::floor::{ClockPair, DateFloor, FloorStep};
 pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
+use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, settle_key};
 use crate::context::Context;
 use crate::execution::Execution;
 use crate::expiry::{log_clock, watch_expiry};
 use crate::outcomes::MAX_RESTORED_GENERATION;
-use crate::records::{read_metadata, write_metadata};
+use crate::records::{delete_record, read_metadata, write_metadata};
 
 /// The group of the metadata record with a client generation, up to which every skip is recorded.
 const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
@@ -260,13 +261,33 @@ pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms
         && let Some(tombstone) = PackedKey::create_tombstone(key, clock_ms + floor.retention_ms)
     {
         // The key can be used again after its own retention, but a query must still learn of the commit.
-        let Record { key: Key { group, sort_key }, value, .. } = tombstone.to_record();
-        let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
-        context.primary.open_entry().write_mutation(mutation);
+        write_packed_key(context, tombstone);
+        let floor = &mut context.service.key_floor;
         if floor.tombstone_clock_ms <= Some(clock_ms) {
             floor.tombstone_clock_ms = Some(clock_ms + 1000);
             write_floor(context);
         }
+    }
+}
+
+fn write_packed_key(context: &mut Context, key: PackedKey) {
+    let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
+    let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
+    context.primary.open_entry().write_mutation(mutation);
+}
+
+/// Adds the deletion of the overdue key row `key` to the open entry. A cancellation that the floor does not
+/// cover is packed instead, because its request may have any retention (R34).
+pub(crate) fn delete_overdue_key(context: &mut Context, key: Key) {
+    let retention = context.messenger.turn.settings.key_retention;
+    let is_below_floor = parse_date(key).is_some_and(|date| {
+        ScaledDate::new(date, retention).date
+            < select_floor(&mut context.service.key_floor, date).get_date()
+    });
+    let must_stay_closed = !is_below_floor && is_cancelled(context.primary.get_state(), key);
+    delete_record(&mut context.primary, Space::Rows, key);
+    if must_stay_closed && let Some(cancellation) = PackedKey::from_cancelled_key(key) {
+        write_packed_key(context, cancellation);
     }
 }
 

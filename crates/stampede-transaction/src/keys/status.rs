@@ -40,7 +40,7 @@ struct ClosedKey {
     is_from_request: bool,
     /// The stored answer: nothing that was sent since this Unix time in ms has committed under the key.
     period_start_ms: Option<u64>,
-    /// `None` for a permanent cancellation of release 0.1.
+    /// `None` for a packed cancellation, which is permanent.
     expiry_ms: Option<u64>,
 }
 
@@ -215,6 +215,12 @@ fn find_record<'a>(
     buffer: &'a mut Vec<u8>,
 ) -> Option<Record<'a>> {
     state.get_store(Space::Rows).get(key).or_else(|| state.get_keys().find_row(key, buffer))
+}
+
+/// Returns whether a status query has cancelled `key`.
+pub(super) fn is_cancelled(state: &PartitionState, key: Key) -> bool {
+    let closed = find_record(state, key, &mut Vec::new()).and_then(read_closed_key);
+    closed.is_some_and(|closed| closed.error.code == ErrorCode::Cancelled)
 }
 
 /// Returns `None` for the record of a commit.

@@ -58,23 +58,51 @@ fn many_short_retentions_expire_no_recent_key() {
 }
 
 #[test]
-fn undated_key_stays_closed_for_the_stated_retention_and_after_each_query() {
+fn cancellation_outlasts_a_retention_that_the_query_omitted() {
     let mut simulation = create_cluster(Options::new(1, 3));
+    let status = query_key(&mut simulation, "order", Duration::ZERO);
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    skip_time(&mut simulation, 25 * HOUR);
+    for _ in 0..2 {
+        let failure = execute_deposit(&mut simulation, "order", 48 * HOUR).unwrap_err();
+        assert_eq!(failure.error.code, ErrorCode::Cancelled);
+        assert_ne!(query_key(&mut simulation, "order", 25 * HOUR), Status::Committed);
+    }
+}
+
+#[test]
+fn cancellations_are_packed_after_their_retention() {
+    const KEY_COUNT: usize = 1000;
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let create_name = |index| format!("{index:01000}");
     let key = create_key(&simulation, "stated").with_retention(48 * HOUR);
     simulation.query_status(2, &StatusQuery::Key { key, age: None }).unwrap();
-    for name in ["renewed", "deleted"] {
-        query_key(&mut simulation, name, Duration::ZERO);
+    for index in 0..KEY_COUNT {
+        query_key(&mut simulation, &create_name(index), Duration::ZERO);
     }
     skip_time(&mut simulation, 23 * HOUR);
-    assert_eq!(simulation.count_records(HOME, Space::Rows), 3);
-    query_key(&mut simulation, "renewed", Duration::ZERO);
+    assert_eq!(simulation.count_records(HOME, Space::Rows), KEY_COUNT + 1);
+    // This query renews the oldest cancellation.
+    query_key(&mut simulation, &create_name(0), Duration::ZERO);
     skip_time(&mut simulation, 2 * HOUR);
     assert_eq!(simulation.count_records(HOME, Space::Rows), 2);
     simulation.kill_server(simulation.get_members(HOME)[0]);
-    for name in ["stated", "renewed"] {
+    let status = query_key(&mut simulation, &create_name(1), Duration::ZERO);
+    assert!(matches!(status, Status::Aborted { .. }), "{status:?}");
+    for name in ["stated", &create_name(0), &create_name(1), &create_name(KEY_COUNT - 1)] {
         let failure = execute_deposit(&mut simulation, name, 48 * HOUR).unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::Cancelled);
     }
+}
+
+#[test]
+fn cancelled_key_never_commits_however_many_follow() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let names = Vec::from_iter((0..1000).map(|index| format!("{index:01000}")));
+    names.iter().for_each(|name| _ = query_key(&mut simulation, name, Duration::ZERO));
+    skip_time(&mut simulation, 25 * HOUR);
+    let result = execute_deposit(&mut simulation, &names[0], 48 * HOUR);
+    assert!(result.is_err(), "the cancelled key has committed");
 }
 
 #[test]
