@@ -25,6 +25,7 @@ pub(crate) const WALL_CLOCK_ORIGIN_US: u64 = 1 << 50;
 /// One request about the transaction with the given index.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct WorkloadRequest {
+    pub opened_at: Timestamp,
     pub transaction_index: TransactionIndex,
     pub client_index: usize,
 }

@@ -154,7 +154,8 @@ impl Simulation {
     /// Starts random transactions from all clients. [`Self::audit`] stops and checks them.
     pub fn start_workload(&mut self, options: WorkloadOptions) {
         assert!(self.workload.is_none(), "a workload is running already");
-        self.workload = Some(Workload::new(options, &mut self.io));
+        self.workload =
+            Some(Workload::new(options, self.options.max_wall_clock_skew, &mut self.io));
     }
 
     /// Suspends the start of the workload's transactions, or resumes it.

@@ -1,15 +1,27 @@
 //! Records the replies to the workload's requests, and checks that they never contradict each other.
 
+use std::time::Duration;
+
 use rand::Rng;
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use stampede_client::{Commit, Failure, Status};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::time::Timestamp;
 use stampede_workload::history::{MicroOperation, Outcome, TransactionIndex};
 
 use super::record::Program;
 use super::{Clients, LONG_TIMEOUT, Workload, WorkloadRequest, relocation};
 
+/// Covers the rounding of a covered period, and its allowance for different clock rates.
+const COVERED_PERIOD_TOLERANCE: Duration = Duration::from_millis(100);
+
 impl Workload {
+    /// Returns whether the age of an undated key, plus the delay of its `query`, can exceed that of the cluster.
+    fn may_predate_cluster(&self, query: WorkloadRequest, now: Timestamp) -> bool {
+        self.records[query.transaction_index].created_at
+            <= self.creation_uncertain_until + (now - query.opened_at) + COVERED_PERIOD_TOLERANCE
+    }
+
     pub fn handle_reply(&mut self, request: WorkloadRequest, reply: Reply, clients: &mut Clients) {
         let (index, time_us) = (request.transaction_index, clients.io.scheduler.now.0);
         let result = match reply {
@@ -27,8 +39,11 @@ impl Workload {
             Reply::Status(status) => {
                 tracing::debug!(transaction_index = index, ?status, "status");
                 match status {
-                    // An undated key is queried without an age, and no run forgets a commit.
-                    Ok(Status::Expired { covered_period: None }) => {
+                    // No run forgets a commit, so a valid `expired` counts as uncommitted.
+                    Ok(Status::Expired { covered_period })
+                        if covered_period.is_none()
+                            || !self.may_predate_cluster(request, clients.io.scheduler.now) =>
+                    {
                         panic!("transaction {index} is reported as expired")
                     }
                     Ok(status) => self.record_verdict(index, status == Status::Committed),

@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use rand::Rng;
 use stampede_client::machine::InteractiveTransaction;
+use stampede_client::{IdempotencyKey, StatusQuery};
 use stampede_protocol::limits::MAX_CONDITION_COUNT;
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Comparison, Consistency, OperationResult, Row, Transaction};
 use stampede_workload::history::{
     DataType, History, MicroOperation, TransactionGenerator, TransactionIndex, encode_transaction,
@@ -139,6 +141,8 @@ pub(crate) struct Workload {
     /// No transaction starts while this is set.
     pub is_paused: bool,
     options: WorkloadOptions,
+    /// Until this time, a server whose clock is behind can date a request before the creation of the cluster.
+    creation_uncertain_until: Timestamp,
     records: Vec<Record>,
     lists: TransactionGenerator,
     counters: TransactionGenerator,
@@ -151,13 +155,14 @@ pub(crate) struct Workload {
 }
 
 impl Workload {
-    pub fn new(options: WorkloadOptions, io: &mut Io) -> Self {
+    pub fn new(options: WorkloadOptions, max_wall_clock_skew: Duration, io: &mut Io) -> Self {
         let mut timer = Timer::new(Event::WorkloadBurst);
         timer.set_deadline(io.scheduler.now, &mut io.scheduler);
         Self {
             history: History::default(),
             is_paused: false,
             options,
+            creation_uncertain_until: io.scheduler.now + 2 * max_wall_clock_skew,
             records: Vec::new(),
             lists: TransactionGenerator::new(DataType::List, options.group_count, 0),
             counters: TransactionGenerator::new(DataType::Counter, options.group_count, 0),
@@ -229,7 +234,7 @@ impl Workload {
         operations: Vec<MicroOperation>,
         clients: &Clients,
     ) -> TransactionIndex {
-        self.records.push(record);
+        self.records.push(Record { created_at: clients.io.scheduler.now, ..record });
         self.history.record_invocation(operations, clients.io.scheduler.now.0)
     }
 
@@ -310,14 +315,14 @@ impl Workload {
     }
 
     /// Returns undated keys and generated ones, with and without a scope, in turn.
-    fn create_key(&self, clients: &mut Clients) -> stampede_client::IdempotencyKey {
+    fn create_key(&self, clients: &mut Clients) -> IdempotencyKey {
         let index = self.records.len();
         let (name, client_index) = (format!("key-{index}"), index / 3 % clients.clients.len());
         let scope = [None, Some(""), Some(&name)][index % 3];
         let generate_key = |scope: &str| {
             clients.clients[client_index].access_machine(clients.io).generate_key(scope.as_bytes())
         };
-        scope.and_then(generate_key).unwrap_or_else(|| name.into())
+        scope.and_then(generate_key).unwrap_or_else(|| IdempotencyKey::new(name).with_scope(""))
     }
 
     /// Assigns a request about the transaction to a random client.
@@ -329,7 +334,7 @@ impl Workload {
         self.request_count += 1;
         self.records[transaction_index].request_count += 1;
         let client_index = clients.io.scheduler.rng.random_range(0..clients.clients.len());
-        WorkloadRequest { transaction_index, client_index }
+        WorkloadRequest { transaction_index, client_index, opened_at: clients.io.scheduler.now }
     }
 
     fn start_transaction(&mut self, transaction_index: TransactionIndex, clients: &mut Clients) {
@@ -397,7 +402,11 @@ impl Workload {
 
     /// Asks a random client to settle the transaction, if it has a key or a known id.
     fn query_status(&mut self, transaction_index: TransactionIndex, clients: &mut Clients) {
-        if let Some(query) = self.records[transaction_index].get_status_query() {
+        let record = &self.records[transaction_index];
+        if let Some(mut query) = record.get_status_query() {
+            if let StatusQuery::Key { age, .. } = &mut query {
+                *age = Some(clients.io.scheduler.now - record.created_at);
+            }
             let request = self.open_request(transaction_index, clients);
             clients.send(request, |machine, token| machine.query_status(&query, None, token));
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::TransactionId;
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::{OperationResult, Transaction};
 use stampede_workload::history::MicroOperation;
 
@@ -21,6 +22,7 @@ pub enum Program {
 /// The state of one transaction. Its index is the same in the history.
 pub struct Record {
     pub program: Program,
+    pub created_at: Timestamp,
     pub is_interactive: bool,
     /// Whether the application aborts the interactive transaction after its last step.
     pub is_rolled_back: bool,
@@ -48,6 +50,7 @@ impl Record {
             is_interactive: matches!(program, Program::Relocation(_)),
             is_rolled_back: false,
             program,
+            created_at: Timestamp(0),
             timeout,
             idempotency_key: None,
             id: None,

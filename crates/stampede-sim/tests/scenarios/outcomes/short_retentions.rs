@@ -102,6 +102,8 @@ fn resend_that_waits_until_its_key_has_expired_does_not_commit_again() {
         simulation.run_for(3 * SECOND);
         let result =
             execute_deposit_during_outage(&mut simulation, key, is_interactive, outage_s * SECOND);
+        // A retryable error states that the resend does not commit later either.
+        simulation.run_for(RETENTION);
         assert_eq!(read_balances(&mut simulation)[0], 1, "{result:?}");
         assert!(result.map_or_else(
             |failure| failure.is_outcome_unknown() || failure.is_retryable(),
@@ -139,6 +141,23 @@ fn resend_whose_function_outlasts_its_key_is_a_replay() {
         });
         assert!(wait_for_result(&mut simulation, ticket).unwrap().is_replay);
         assert_eq!(read_balances(&mut simulation)[0], 1);
+    }
+}
+
+#[test]
+fn function_that_outlasts_the_retention_of_an_undated_key_does_not_commit_again() {
+    let key = &"payment".into();
+    for is_concurrent in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let concurrent = is_concurrent.then(|| begin_deposit(&mut simulation, key));
+        execute_deposit(&mut simulation, key, true);
+        let transaction = concurrent.unwrap_or_else(|| begin_deposit(&mut simulation, key));
+        simulation.run_for(2 * RETENTION);
+        let ticket =
+            simulation.start_request(2, |machine, token| machine.commit(transaction, token));
+        let result = wait_for_result(&mut simulation, ticket);
+        simulation.run_for(RETENTION);
+        assert_eq!(read_balances(&mut simulation)[0], 1, "{result:?}");
     }
 }
 
