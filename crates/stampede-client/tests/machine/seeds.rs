@@ -124,3 +124,19 @@ fn client_follows_servers_whose_names_still_resolve_to_their_former_addresses() 
         harness.run_for(Duration::from_secs(3));
     }
 }
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "expected a request, got Some(((), Transaction(Err(")]
+fn idle_client_follows_servers_whose_names_still_resolve_to_their_former_addresses() {
+    let mut harness = create_harness(&[1, 2, 3]);
+    let request = harness.execute(&create_write());
+    harness.commit(&request, &[]);
+    harness.take_outcome().unwrap();
+    for server in [3, 2, 1] {
+        harness.socket_addresses.insert(ServerId(server), format!("0{server}"));
+        harness.reset_connections(server);
+        harness.run_for(Duration::from_secs(3));
+    }
+    assert_eq!(harness.execute(&create_write()).server, 1);
+}

@@ -390,6 +390,39 @@ fn query_that_omits_a_separate_scope_is_never_aborted() {
     assert_eq!(execute_deposit(&mut simulation, &rescoped_key), Err(ErrorCode::InvalidRequest));
 }
 
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the key committed after its status was aborted")]
+fn query_that_omits_the_scope_of_a_delayed_request_is_never_aborted() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(SECOND);
+    let (key, deposit) = (create_uuid_key(&mut simulation), create_deposit(&simulation, &[HOME]));
+    intercept(&mut simulation, Verdict::Hold, |message| {
+        let Body::Request(Request { body, .. }) = &message.body else { return false };
+        matches!(body, RequestBody::Transaction(TransactionRequest::Execute(_)))
+    });
+    let options = TransactionOptions::default().with_idempotency_key(key.clone());
+    let ticket =
+        simulation.start_request(1, |machine, token| machine.execute(&deposit, &options, token));
+    let status = get_status(&mut simulation, &key.get_name().into());
+    simulation.clear_filter();
+    simulation.release_held_messages();
+    let is_committed = simulation.wait_for_transaction(ticket).is_ok();
+    assert!(!is_committed || status != "aborted", "the key committed after its status was aborted");
+}
+
+#[test]
+fn floor_replaces_the_overdue_cancellation_of_a_dated_key() {
+    for create_key in KEY_FACTORIES {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        simulation.run_for(SECOND);
+        let key = create_key(&mut simulation);
+        assert_eq!(get_status(&mut simulation, &key), "aborted");
+        skip_time(&mut simulation, 26 * HOUR);
+        assert_expired(&mut simulation, &key);
+    }
+}
+
 #[test]
 fn query_without_a_scope_is_unknown_while_any_partition_is_silent() {
     let mut simulation = create_cluster(Options::new(1, 3));
