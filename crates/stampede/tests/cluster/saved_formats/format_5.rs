@@ -66,8 +66,10 @@ pub async fn audit_keys(cluster: &TestCluster) {
             _ => panic!("unknown outcome in {line:?}"),
         };
         assert_eq!(resend_payment(&client, key.clone(), is_interactive).await, expected, "{line}");
-        let status = client.get_status(StatusQuery::Key { key, age: None }).await.unwrap();
+        let status =
+            client.get_status(StatusQuery::Key { key: key.clone(), age: None }).await.unwrap();
         assert_eq!(status == Status::Committed, expected.is_ok(), "{line}: {status:?}");
+        assert_eq!(resend_payment(&client, key, is_interactive).await, expected, "{line}");
     }
     let payments = export_lines(cluster, &["--table", "payments"]).await;
     assert_eq!(payments.len(), 20);
