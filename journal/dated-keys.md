@@ -41,6 +41,8 @@ The last one cannot see a request that is still under way while the cluster reta
 
 - **An undated key with a short retention was counted as forgotten at once**, in order to delete the tombstones. Two existing scenarios then got `aborted` for a commit, from a query that stated an old age late. Such a key now writes its
   tombstone with the commit, for the servers' retention. That also ended the limit of 64 short retentions for undated keys.
+- **Every cancellation expired after 24 hours**, because a floor replaces it. An undated key has no floor: with a longer retention it committed after `aborted`, also if the last release had cancelled it for good.
+  A cancellation that no floor covers is [packed](cancellation-expired-before-the-request.md) again.
 - **Each primary dated an import by its own clock.** With one server 30 s behind, 4 of 30 imported UUIDs committed again. With one an hour ahead, 23 to 40% of new UUIDs were refused after its clock was corrected. Commands now send the
   median. What a primary sets by itself after a restore is provisional.
 - **Generations pause while the cluster does.** After a simulated pause of a day, the floor was ahead of new keys. A primary now raises the generation to its floor.
