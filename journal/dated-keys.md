@@ -60,3 +60,9 @@ A generated key also adds 160 network bytes to 3,031. The old mechanism, and a k
 
 Every import now needs all partitions and a second, unless it has `--keep-keys`, because no form of a file proves its origin. The redesign was expected to delete about 1,800 lines.
 It removed 2,238 lines of source and added 2,074: undated keys, separate scopes and the last release's clients still need their rules, which moved to the server.
+
+## A scoped key before the upgrade
+
+`scripts/audit --old-binary` found 35 transactions that had committed twice. The new client had generated scoped keys for servers of 4d95198, and stored each in its scope's partition.
+Their HTTP gateway knows no scope in a name, so a resend through it used another row. A client now refuses to generate a scoped key for those servers.
+The same happens if an earlier client is handed such a key, which the upgrade steps exclude. Servers could refuse a key's row in the wrong partition, but do not yet.

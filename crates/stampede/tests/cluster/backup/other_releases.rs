@@ -77,6 +77,10 @@ async fn commands_report_servers_of_an_earlier_release() {
         let message = String::from_utf8_lossy(&output.stderr);
         assert!(message.contains("upgrade the servers"), "{arguments:?}: {message}");
     }
+    let client = stampede_client::Client::connect(options).await.unwrap();
+    let error = client.generate_key("ann").await.unwrap_err();
+    assert!(error.message.contains("upgrade the servers"), "{error}");
+    client.generate_key("").await.unwrap();
 }
 
 #[tokio::test]
