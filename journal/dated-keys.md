@@ -66,3 +66,5 @@ It removed 2,238 lines of source and added 2,074: undated keys, separate scopes 
 `scripts/audit --old-binary` found 35 transactions that had committed twice. The new client had generated scoped keys for servers of 4d95198, and stored each in its scope's partition.
 Their HTTP gateway knows no scope in a name, so a resend through it used another row. A client now refuses to generate a scoped key for those servers.
 The same happens if an earlier client is handed such a key, which the upgrade steps exclude. Servers could refuse a key's row in the wrong partition, but do not yet.
+
+A shorter audit with that refusal had no second commit. It still fails: 168 uncommitted undated keys from before the upgrade's end were `expired` instead of `aborted`. That cause is not traced.

@@ -125,3 +125,15 @@ These are estimates of the work that any design with three copies has, at the ra
 
 So with 320 clients the two system calls are three quarters of the roofline. The baseline is at an eighth of it, and with 8 clients at a twenty-fifth.
 Its CPU time per transaction falls as the rate rises, because workers fill spare time with small turns: it uses 4.6 of 6 cores at 30,000 tx/s.
+
+## A second series
+
+These are three runs each at `76d177bd`, after a change to admission. The saturated ones alternated with `4d95198`.
+
+| Load | Result |
+|---|---|
+| `flash-sale`, 1,000,000 offered | 752 (void), 705 and 758 thousand committed, against 848, 910 and 881. The mix has 5.5% more instructions, which explains only part. The longer admission queue is an untested suspect |
+| `production-sale --round-trip-us 1000`, 30,000 tx/s | Checkout p99 8.6, 10.7 and 7.9 ms. The round trip had a median of 1.25 ms and a p99 of 2.1 to 3.5 |
+| Valkey 9.1.0, six shards, the production mix at 20,000 tx/s | Checkout p99 16.2, 14.9 and 16.8 ms, so its rate within the bound is still unknown |
+| `rolling-restart --mix production`, 25,000 tx/s | All void, as the generator lagged. No request failed, and the longest gaps were 23 to 24 ms |
+| `failover --fault pause`, 300,000 tx/s | No request failed. Gaps of 276, 295 and 302 ms; back within the bound after 800, 1,600 and 500 ms |
