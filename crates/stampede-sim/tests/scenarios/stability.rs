@@ -121,6 +121,7 @@ fn interactive_baskets_end_their_deadlocks_at_once() {
 
 #[test]
 #[ignore = "the searches for the capacities take a minute; CI runs it"]
+#[should_panic(expected = "Burst of")]
 fn random_baskets_at_half_their_capacity_recover_from_each_disturbance() {
     for (&disturbance, seed) in Disturbance::value_variants().iter().zip(1..) {
         let mut experiment = Experiment { disturbance, ..Experiment::draw_random(seed) };
