@@ -119,17 +119,29 @@ fn interactive_baskets_end_their_deadlocks_at_once() {
     assert!(report.has_recovered(), "{report}");
 }
 
-#[test]
-#[ignore = "the searches for the capacities take a minute; CI runs it"]
-#[should_panic(expected = "Burst of")]
-fn random_baskets_at_half_their_capacity_recover_from_each_disturbance() {
-    for (&disturbance, seed) in Disturbance::value_variants().iter().zip(1..) {
+fn check_recovery_of_random_baskets(is_selected: impl Fn(Disturbance) -> bool) {
+    let cases = Disturbance::value_variants().iter().copied().zip(1..);
+    for (disturbance, seed) in cases.filter(|&(disturbance, _)| is_selected(disturbance)) {
         let mut experiment = Experiment { disturbance, ..Experiment::draw_random(seed) };
         // Smaller transactions reach rates that take minutes to simulate.
         experiment.mix.max_size = 200;
         let report = experiment.run_at_rate(experiment.find_capacity() / 2.0);
         assert!(report.has_recovered(), "{disturbance:?} of {:?}\n{report}", experiment.mix);
     }
+}
+
+#[test]
+#[ignore = "the searches for the capacities take a minute; CI runs it"]
+fn random_baskets_at_half_their_capacity_recover_from_each_fault() {
+    check_recovery_of_random_baskets(|disturbance| !matches!(disturbance, Disturbance::Burst));
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[ignore = "the search for the capacity is slow; CI runs it"]
+#[should_panic(expected = "Burst of")]
+fn random_baskets_at_half_their_capacity_recover_from_a_burst() {
+    check_recovery_of_random_baskets(|disturbance| matches!(disturbance, Disturbance::Burst));
 }
 
 #[test]
