@@ -1,4 +1,4 @@
-//! Measures the CPU time that the state machines spend on `flash-sale`, without sockets or threads.
+//! Measures the CPU time that the state machines spend on a sale, without sockets or threads.
 //!
 //! Three one-worker servers and a client take turns in one thread, in virtual time. The defaults
 //! give each worker the partitions, the rows and the batch of one of 21 workers at peak load.
@@ -27,9 +27,12 @@ use stampede_protocol::routing::{ClusterInfo, ServerInfo};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_wal::{DiskBatch, SyncReport};
-use stampede_workload::sale::rows::{RequestEncoder, RowBuilder, Tables, format_item_key};
+use stampede_workload::sale::rows::{
+    RequestEncoder, RowBuilder, Tables, format_item_key, format_shopper_key,
+};
 use stampede_workload::sale::{
-    OrderLog, Population, RequestSource, SaleMix, SaleRequest, UNLIMITED_STOCK,
+    Feature, OrderLog, Population, RequestSource, SaleFeatures, SaleMix, SaleRequest,
+    UNLIMITED_STOCK,
 };
 
 #[global_allocator]
@@ -37,6 +40,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SERVER_COUNT: usize = 3;
 const TURN_DURATION: Duration = Duration::from_micros(500);
+/// The Unix time at which the virtual time starts.
+const START_UNIX_US: u64 = 1_800_000_000_000_000;
 const FEED_NAME: &str = "orders";
 const FEED_POLL_INTERVAL_US: u64 = 250_000;
 const CLIENT: Origin =
@@ -68,18 +73,23 @@ struct Arguments {
     /// Also keep a change feed of the orders, and read each partition's four times a second
     #[arg(long)]
     feed: bool,
+    /// The production mix has one feed for both of its tables, and no TLS.
+    #[command(flatten)]
+    features: SaleFeatures,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum TransactionType {
     Read,
+    View,
     Cart,
     Checkout,
 }
 
 fn get_type(request: &SaleRequest) -> TransactionType {
     match request {
-        SaleRequest::ReadStock(_) | SaleRequest::ViewCart(..) => TransactionType::Read,
+        SaleRequest::ReadStock(_) => TransactionType::Read,
+        SaleRequest::ViewCart(..) => TransactionType::View,
         SaleRequest::WriteCart(_) => TransactionType::Cart,
         SaleRequest::Checkout(..) | SaleRequest::Restock(_) => TransactionType::Checkout,
     }
@@ -203,7 +213,7 @@ impl Cluster {
             write_frame(&mut input[SERVER_COUNT], PartitionId::NONE, &request);
         }
         let (addresses, settings) = (vec!["0".to_owned()], Default::default());
-        let options = MachineOptions { addresses, seed: 1, wall_clock_us: 0, settings };
+        let options = MachineOptions { addresses, seed: 1, wall_clock_us: START_UNIX_US, settings };
         Self {
             now: Timestamp(0),
             workers,
@@ -268,8 +278,8 @@ impl Cluster {
         );
     }
 
-    fn create_feed(&mut self, table: &str, partition_count: u16) {
-        let (name, tables) = (FEED_NAME.to_owned(), vec![table.to_owned()]);
+    fn create_feed(&mut self, tables: Vec<String>, partition_count: u16) {
+        let name = FEED_NAME.to_owned();
         let request = FeedRequest::Create(
             FeedDefinition { name, tables, max_bytes: u64::MAX },
             Default::default(),
@@ -299,6 +309,7 @@ impl Cluster {
             cost: &mut self.cost,
             synced_sequence: None,
         };
+        worker.set_unix_time(Duration::from_micros(START_UNIX_US + self.now.0));
         worker.run_turn(self.now, &mut io);
         if let Some(sequence) = io.synced_sequence {
             worker.handle_synced(SyncReport { sequence, ..SyncReport::default() });
@@ -348,8 +359,18 @@ fn decode_receipt(response: &CallResponse) -> Option<Receipt> {
 }
 
 fn main() {
-    let Arguments { partitions, rows, batch, transactions, idempotency_keys, only, disk, feed } =
-        Arguments::parse();
+    let Arguments {
+        partitions,
+        rows,
+        batch,
+        transactions,
+        idempotency_keys,
+        only,
+        disk,
+        feed,
+        features,
+    } = Arguments::parse();
+    let idempotency_keys = idempotency_keys || features.has_feature(Feature::Keys);
     let durability = if disk { Durability::Disk } else { Durability::Memory };
     let (mut cluster, mut options) =
         (Cluster::new(partitions, durability), TransactionOptions::default());
@@ -360,20 +381,33 @@ fn main() {
         put.put((tables.stock.as_str(), &key), builder.build_stock(item, UNLIMITED_STOCK));
         client.execute(&put, &options, 0);
     });
-    if feed {
-        cluster.create_feed(&tables.orders, partitions);
+    let has_order_feed = feed || features.has_feature(Feature::OrderFeed);
+    let mut feed_tables = Vec::from_iter(has_order_feed.then(|| tables.orders.clone()));
+    feed_tables.extend(features.has_feature(Feature::StockFeed).then(|| tables.stock.clone()));
+    if !feed_tables.is_empty() {
+        cluster.create_feed(feed_tables, partitions);
     }
     let mut mix = SaleMix::new(Population::First(rows), 0.99, Population::First(rows));
-    let (mut encoder, mut orders) = (RequestEncoder::new(tables), OrderLog::from_seed(1));
+    mix.features = features.clone();
+    let mut encoder = RequestEncoder::with_features(tables, &features);
+    let mut orders = OrderLog::from_seed(1);
     let mut rng = SmallRng::seed_from_u64(1);
     let mut send = |only: Option<TransactionType>, client: &mut ClientMachine<u16>| {
         let is_selected = |request: &SaleRequest| only.is_none_or(|only| get_type(request) == only);
         let request = std::iter::repeat_with(|| mix.draw_request(&mut rng)).find(is_selected);
         let request = request.expect("the iterator is endless");
         let order_id = orders.issue_id();
-        let is_keyed = idempotency_keys && matches!(request, SaleRequest::Checkout(..));
-        options.idempotency_key =
-            is_keyed.then(|| client.generate_key(&[]).expect("the client has loaded rows"));
+        options.idempotency_key = match request {
+            SaleRequest::Checkout(cart, _) if idempotency_keys => {
+                let scope = features.is_production().then(|| format_shopper_key(cart.shopper));
+                Some(
+                    client
+                        .generate_key(&scope.unwrap_or_default())
+                        .expect("the client has loaded rows"),
+                )
+            }
+            _ => None,
+        };
         client.execute(encoder.encode_request(&request, order_id), &options, 0);
     };
     cluster.run_transactions(transactions / 2, batch, |_, client| send(None, client));
