@@ -94,10 +94,10 @@ impl Turn {
         });
     }
 
-    /// Returns a timestamp above all that this worker has issued or seen, and above every closed cut (R30).
+    /// Returns a timestamp above all that this worker has issued or seen, and above the server's floor (R30, R39).
     #[inline]
     pub fn issue_timestamp(&mut self) -> CommitTimestamp {
-        self.commit_clock.raise_to(self.cuts.get_last_closed());
+        self.commit_clock.raise_to(self.cuts.get_clock_floor());
         self.commit_clock.issue_timestamp()
     }
 

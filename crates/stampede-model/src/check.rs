@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cluster::{Cluster, PARTITION_COUNT};
 use crate::replication::{Entry, EntryKind};
-use crate::transaction::{Path, State, Transaction};
+use crate::transaction::{Path, ROW_COUNT, State, Transaction};
 
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,8 @@ pub enum Violation {
     ClientOrder,
     /// An after-image of a feed differs from that of timestamp order.
     Feed,
+    /// A feed inverts two consecutive writes of one row.
+    FeedOrder,
     /// A commit follows a resolved position, but not its timestamp.
     Resolved,
     /// A write that checks the version of a read would erase a change that the read excluded.
@@ -68,6 +70,10 @@ impl Cluster {
             second.path == Path::SnapshotRead
                 && second.iterate_operations().any(|(row, _)| first.writes_row(row))
         });
+        let has_inverted_row = inversions.clone().any(|(first, second)| {
+            second.path == Path::Write
+                && (0..ROW_COUNT).any(|row| first.writes_row(row) && second.writes_row(row))
+        });
         let is_reordered = inversions.any(|(first, second)| {
             first.client == second.client && matches!(second.path, Path::Write | Path::SnapshotRead)
         });
@@ -80,6 +86,7 @@ impl Cluster {
             (Violation::Freshness, is_stale),
             (Violation::ClientOrder, is_reordered),
             (Violation::Feed, has_wrong_image),
+            (Violation::FeedOrder, self.orders_additions && has_inverted_row),
             (Violation::Resolved, self.has_late_commit()),
             (Violation::Overdue, history.iter().any(|read| self.has_overdue_result(read))),
         ];

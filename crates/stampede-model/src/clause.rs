@@ -101,6 +101,10 @@ pub enum Clause {
     QuietReadFindsNoChange,
     /// R31: it runs in the epoch of the probe.
     QuietReadKeepsEpoch,
+    /// R39: a response waits for the clocks of the participants with additions.
+    ReportAwaitsClocks,
+    /// R39: an addition does not share its row with a recovered one.
+    RecoveredAdditionIsExclusive,
     /// Stale reads, which the servers lack: a copy serves one only if it holds the resolved index.
     CopyHoldsIndex,
     /// Stale reads: one of several partitions is at the lowest of their resolved timestamps.

@@ -12,7 +12,7 @@ use crate::parameters::Parameters;
 use crate::replication::{Configuration, Entry, EntryKind, Replica};
 use crate::scheduler::{Scheduler, Time};
 use crate::transaction::{ROW_COUNT, State, Transaction, TransactionId};
-use crate::{Clause, Violation};
+use crate::{Clause, FIRST_ORDERED_SEED, Violation};
 
 pub const PARTITION_COUNT: usize = 3;
 pub const WORKER_COUNT: usize = 2;
@@ -68,6 +68,8 @@ pub struct Primary {
     pub is_active: bool,
     /// Each pending transaction with its vote.
     pub intents: Vec<(TransactionId, Timestamp)>,
+    /// The transactions that were pending when it began to serve.
+    pub recovered_intents: Vec<TransactionId>,
     /// The first log index whose change the row history can undo.
     pub history_start: usize,
     /// The lowest timestamp at which the row history can be read.
@@ -80,6 +82,8 @@ pub struct Cluster {
     pub scheduler: Scheduler,
     pub servers: Vec<Server>,
     pub power_cut_count: u32,
+    /// Whether R39 applies.
+    pub orders_additions: bool,
     /// By partition and server.
     pub replicas: [Vec<Replica>; PARTITION_COUNT],
     /// In the order of their creation.
@@ -118,6 +122,7 @@ impl Cluster {
             parameters,
             scheduler: Scheduler::default(),
             power_cut_count: 0,
+            orders_additions: seed >= FIRST_ORDERED_SEED,
             replicas: std::array::from_fn(|_| vec![Replica::default(); server_count]),
             primaries: Vec::new(),
             initial_state: State::default(),

@@ -1,4 +1,4 @@
-//! An abstract model of the timestamp rules, R24 to R31, which runs random schedules.
+//! An abstract model of the timestamp rules, R24 to R31 and R39, which runs random schedules.
 //!
 //! It shares no code with the servers. A schedule has a few transactions on six rows, so the checker can
 //! search all serial orders, and one core runs thousands of schedules a second. Any [`Clause`] can be
@@ -28,6 +28,9 @@ pub use transaction::Path;
 
 use crate::cluster::Cluster;
 use crate::transaction::Transaction;
+
+/// From this seed on, schedules apply R39, as the tables of a feed do.
+pub const FIRST_ORDERED_SEED: u64 = 1_000_000_000;
 
 /// What one schedule did.
 pub struct Report {

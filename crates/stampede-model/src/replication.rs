@@ -113,6 +113,7 @@ impl Cluster {
             epoch: *epoch,
             is_active: true,
             intents: intents.clone(),
+            recovered_intents: intents.iter().map(|&(id, _)| id).collect(),
             history_start: log.len(),
             history_floor: 0,
         });

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::cluster::{PARTITION_COUNT, Partition, PrimaryId, Timestamp};
+use crate::cluster::{PARTITION_COUNT, Partition, PrimaryId, ServerId, Timestamp};
 use crate::scheduler::Time;
 
 /// Row `r` belongs to partition `r % PARTITION_COUNT`.
@@ -89,6 +89,7 @@ pub struct Transaction {
     pub results: State,
     pub home: PrimaryId,
     pub votes: [Option<Timestamp>; PARTITION_COUNT],
+    pub voting_servers: [ServerId; PARTITION_COUNT],
     pub is_decided: bool,
 }
 

@@ -1,5 +1,8 @@
 //! Two-phase commit with locks and escrow, for writes and for reads that fall back to locks (R24, R25).
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use rand::Rng;
 
 use crate::Clause;
@@ -58,10 +61,15 @@ impl Cluster {
         for (row, operation) in self.iterate_share(primary, id) {
             let intents = self.primaries[primary].intents.iter();
             let (mut min_change, mut max_change) = (0, 0);
-            for pending in
-                intents.filter_map(|&(holder, _)| self.transactions[holder].operations[row])
-            {
+            for (holder, _) in intents {
+                let Some(pending) = self.transactions[*holder].operations[row] else { continue };
+                let is_exclusive = self.orders_additions
+                    && self.has_clause(Clause::RecoveredAdditionIsExclusive)
+                    && self.primaries[primary].recovered_intents.contains(holder);
                 match (operation, pending) {
+                    (Operation::Add(_), Operation::Add(_)) if is_exclusive => {
+                        return Admission::Waiting;
+                    }
                     (Operation::Add(_), Operation::Add(delta @ ..0)) => min_change += delta,
                     (Operation::Add(_), Operation::Add(delta)) => max_change += delta,
                     _ if operation.is_write() || pending.is_write() => return Admission::Waiting,
@@ -112,7 +120,9 @@ impl Cluster {
             let partition = cluster.primaries[primary].partition;
             cluster.hold_output(primary, move |cluster| {
                 cluster.send_message(move |cluster| {
-                    cluster.transactions[id].votes[partition] = Some(vote)
+                    cluster.transactions[id].votes[partition] = Some(vote);
+                    cluster.transactions[id].voting_servers[partition] =
+                        cluster.primaries[primary].server;
                 });
             });
         });
@@ -148,12 +158,47 @@ impl Cluster {
             });
         }
         let commit = Resolution::Commit(timestamp, Some(self.primaries[home].server));
+        let can_report = self.raise_participant_clocks(id, timestamp);
         self.hold_output(home, move |cluster| {
             writers
                 .into_iter()
                 .for_each(|partition| cluster.send_resolution(partition, id, commit));
-            cluster.send_response(id);
+            match can_report(cluster) {
+                true => cluster.send_response(id),
+                false => {
+                    cluster.wait_until(home, can_report, move |cluster| cluster.send_response(id))
+                }
+            }
         });
+    }
+
+    /// Asks the servers that have voted for additions to pass `timestamp`. Returns a test of whether all have
+    /// confirmed that (R39).
+    fn raise_participant_clocks(
+        &mut self,
+        id: TransactionId,
+        timestamp: Timestamp,
+    ) -> impl Fn(&Self) -> bool + use<> {
+        let awaited_count = Rc::new(Cell::new(0));
+        for partition in self.list_participants(id) {
+            let mut share = self.transactions[id].iterate_share(partition);
+            if self.orders_additions
+                && self.has_clause(Clause::ReportAwaitsClocks)
+                && share.any(|(_, operation)| matches!(operation, Operation::Add(_)))
+            {
+                awaited_count.update(|count| count + 1);
+                let (server, awaited_count) =
+                    (self.transactions[id].voting_servers[partition], awaited_count.clone());
+                self.send_message(move |cluster| {
+                    cluster.servers[server]
+                        .workers
+                        .iter_mut()
+                        .for_each(|worker| worker.clock.raise_to(timestamp));
+                    cluster.send_message(move |_| awaited_count.update(|count| count - 1));
+                });
+            }
+        }
+        move |_| awaited_count.get() == 0
     }
 
     fn send_resolution(&mut self, partition: Partition, id: TransactionId, resolution: Resolution) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use clap::ValueEnum;
-use stampede_model::{Clause, Path, run_schedule};
+use stampede_model::{Clause, FIRST_ORDERED_SEED, Path, run_schedule};
 
 const SEED_COUNT: u64 = 50_000;
 
@@ -56,6 +56,8 @@ fn get_counterexample_seed(clause: Clause) -> Option<u64> {
         Clause::QuietReadFindsNoIntent => 29_368,
         Clause::QuietReadFindsNoChange => 1_630,
         Clause::QuietReadKeepsEpoch => 150_560,
+        Clause::ReportAwaitsClocks => FIRST_ORDERED_SEED + 2_297,
+        Clause::RecoveredAdditionIsExclusive => FIRST_ORDERED_SEED + 83_895,
         Clause::CopyHoldsIndex => 424,
         Clause::CutUsesMinimum => 615,
         // See `journal/timestamp-model.md`.
@@ -69,7 +71,7 @@ fn get_counterexample_seed(clause: Clause) -> Option<u64> {
 #[test]
 fn rules_keep_their_promises_on_every_path() {
     let mut path_counts = BTreeMap::<Path, u64>::new();
-    for seed in 0..SEED_COUNT {
+    for seed in (0..SEED_COUNT).chain(FIRST_ORDERED_SEED..FIRST_ORDERED_SEED + SEED_COUNT / 2) {
         let report = run_schedule(seed, None);
         assert!(report.violations.is_empty(), "seed {seed}: {report}");
         report.iterate_paths().for_each(|path| *path_counts.entry(path).or_default() += 1);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::commit::{COMMIT_MESSAGE_TAG, CommitMessage};
+use crate::commit::{COMMIT_MESSAGE_TAG, ClockFloor, CommitMessage};
 use crate::control::{AgentMessage, PlannerMessage};
 use crate::cut::CutNotice;
 use crate::frame::{Frame, FrameBody, FrameError, encode};
@@ -47,6 +47,10 @@ pub enum PeerMessage<'a> {
     RelayedAgent(Relay, ServerId, AgentMessage),
     /// For any worker of the server.
     Cut(CutNotice),
+    /// Asks for a [`Self::ClockRaised`] with the same content.
+    RaiseClock(ClockFloor),
+    /// All workers of the sender issue only higher timestamps from now on.
+    ClockRaised(ClockFloor),
     /// For the primary of the addressed data partition. It has its own encoding.
     #[serde(skip)]
     Commit(Relay, CommitMessage<'a>),

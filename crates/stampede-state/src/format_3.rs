@@ -50,8 +50,13 @@ pub(crate) fn apply_keyed_item(
         let (issuer, number) = decode(mutation.group).ok()?;
         let attempt = AttemptId { issuer, number };
         if let Some(value) = mutation.value {
-            Decision { attempt, timestamp: CommitTimestamp::UNDATED, intents: decode(value).ok()? }
-                .write(&mut payload);
+            Decision {
+                attempt,
+                timestamp: CommitTimestamp::UNDATED,
+                intents: decode(value).ok()?,
+                report_condition: None,
+            }
+            .write(&mut payload);
         }
         table.iterate().find(|(_, other)| {
             Decision::decode(other).is_some_and(|other| other.attempt == attempt)

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
-use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::time::CommitTimestamp;
@@ -21,6 +22,8 @@ const VOTE_FLAG: u8 = 0x80;
 /// Takes the position of a participant in a decision, and precedes its timestamp. Formats without
 /// timestamps lack both.
 const TIMESTAMP_MARK: PartitionId = PartitionId::NONE;
+/// Likewise precedes a [`ReportCondition`].
+const REPORT_MARK: PartitionId = PartitionId::SYSTEM;
 
 /// The locks and the pending writes of one attempt in one participant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -154,6 +157,28 @@ pub struct Decision {
     pub timestamp: CommitTimestamp,
     /// The intents that commit.
     pub intents: IntentList,
+    /// Present if the commit may be reported only once participants have passed `timestamp` (R39).
+    pub report_condition: Option<ReportCondition>,
+}
+
+/// The names under which a client can ask for a commit whose report waits (R39).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReportCondition {
+    /// The transaction.
+    pub id: TransactionId,
+    /// Where its idempotency key is.
+    pub key: KeyLocation,
+}
+
+/// The partition in which a transaction inserts its idempotency key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyLocation {
+    /// It has no key.
+    None,
+    /// The intent of this participant holds the key.
+    Participant(PartitionId),
+    /// The home has inserted the row with this group and this sort key.
+    Home(Box<(Vec<u8>, Vec<u8>)>),
 }
 
 impl Decision {
@@ -163,6 +188,10 @@ impl Decision {
         write_attempt(output, self.attempt);
         output.extend_from_slice(&TIMESTAMP_MARK.0.to_le_bytes());
         output.extend_from_slice(&self.timestamp.0.to_le_bytes());
+        if let Some(condition) = &self.report_condition {
+            output.extend_from_slice(&REPORT_MARK.0.to_le_bytes());
+            encode(output, condition);
+        }
         for &(participant, intent_index) in &self.intents {
             output.extend_from_slice(&participant.0.to_le_bytes());
             write_varint(output, intent_index);
@@ -177,7 +206,12 @@ impl Decision {
             (number, bytes) = U64::read_from_prefix(remainder).ok()?;
             timestamp = CommitTimestamp(number.get());
         }
-        let mut decision = Self { attempt, timestamp, intents: IntentList::new() };
+        let mut decision =
+            Self { attempt, timestamp, intents: IntentList::new(), report_condition: None };
+        if let Some(remainder) = bytes.strip_prefix(&REPORT_MARK.0.to_le_bytes()) {
+            bytes = remainder;
+            decision.report_condition = Some(decode_next(&mut bytes).ok()?);
+        }
         while let Some((participant, remainder)) = bytes.split_first_chunk() {
             bytes = remainder;
             let participant = PartitionId(u16::from_le_bytes(*participant));

@@ -13,7 +13,12 @@ fn decision_without_timestamp_is_undated() {
     let intents = [(PartitionId(3), 9)].into_iter().collect();
     assert_eq!(
         decision,
-        Decision { attempt: ATTEMPT, timestamp: CommitTimestamp::UNDATED, intents }
+        Decision {
+            attempt: ATTEMPT,
+            timestamp: CommitTimestamp::UNDATED,
+            intents,
+            report_condition: None
+        }
     );
 
     let (dated, mut bytes) = (Decision { timestamp: CommitTimestamp(8), ..decision }, Vec::new());

@@ -116,7 +116,12 @@ impl Primary {
                     writer.write_outcome(id, Outcome::Committed);
                     writer.write_accesses(|output| output.extend(&accesses), |_, _, _| ());
                     let intents = [(PartitionId(1), index)].into_iter().collect();
-                    writer.write_decision(&Decision { attempt, timestamp, intents });
+                    writer.write_decision(&Decision {
+                        attempt,
+                        timestamp,
+                        intents,
+                        report_condition: None,
+                    });
                 }
                 _ => {
                     let header = IntentHeader {

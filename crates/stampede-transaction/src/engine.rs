@@ -7,13 +7,13 @@ use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
 use stampede_protocol::handshake::AccessLevel;
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
-use stampede_protocol::time::Timestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_transport::FailureDetector;
+use stampede_transport::{FailureDetector, Outbox};
 
 use crate::caller::Caller;
 use crate::concurrency::LockManager;
@@ -79,6 +79,17 @@ impl Engine {
     #[inline]
     pub fn follow_cuts(&mut self, turn: &Turn) {
         self.coordinator.follow_cuts(turn);
+    }
+
+    /// Asks the servers of participants to pass the timestamps of this turn's commits (R39).
+    #[inline]
+    pub fn request_clock_floors(&mut self, turn: &Turn, outbox: &mut Outbox) {
+        self.coordinator.attempts.peer_clocks.send_requests(turn.worker_index, outbox);
+    }
+
+    /// Records that `server` issues only timestamps above `floor`.
+    pub fn handle_clock_floor(&mut self, server: ServerId, floor: CommitTimestamp) {
+        self.coordinator.attempts.record_clock_floor(server, floor);
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
@@ -156,6 +167,7 @@ impl Engine {
             .raise_to(context.primary.get_state().get_max_timestamp());
         context.service.attach_timestamp = context.issue_timestamp();
         participant.recover_intents(&mut context);
+        feed::FeedSlot::end_sharing(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
     }
@@ -375,6 +387,7 @@ impl Engine {
             JobKind::StartAttempt
             | JobKind::ResumeAttempt
             | JobKind::CheckAttempt
+            | JobKind::ReportCommit
             | JobKind::ResumeRead => coordinator.run_job(&mut context, job),
             _ => participant.run_job(&mut context, job),
         }

@@ -21,6 +21,8 @@ pub(crate) enum JobKind {
     ResumeAttempt,
     /// Enforces the timeouts of a task, or repeats a decision.
     CheckAttempt,
+    /// Sends the outputs of a decision that have waited for the clocks of its participants.
+    ReportCommit,
     /// Continues a read that takes no locks, or enforces its timeout.
     ResumeRead,
     /// Continues a waiting share of such a read, or enforces its timeout.

@@ -30,6 +30,7 @@ stampede_base::define_marks! {
     RecordedOutcomeAnswered = "recorded outcome answered",
     ReadRepeated = "read repeated",
     ReadResortedToLocks = "read resorted to locks",
+    ReportAwaitedAcknowledgement = "report awaited an acknowledgement",
     RequestMetOverdueRow = "request met an overdue row",
     RequestShed = "request shed",
     ResendJoinedAttempt = "resend joined an attempt",

@@ -158,7 +158,7 @@ impl Snapshot {
     pub fn list_committed_intents(&self) -> Result<Vec<CommittedIntent>, SnapshotError> {
         let (home, mut committed) = (self.partition, Vec::new());
         for (_, payload) in self.state.get_decisions().iterate() {
-            let Decision { attempt, timestamp, intents } =
+            let Decision { attempt, timestamp, intents, .. } =
                 Decision::decode(payload).ok_or(SnapshotError::Invalid(Space::Decisions))?;
             for (participant, index) in intents {
                 committed.push(CommittedIntent { participant, index, home, attempt, timestamp });

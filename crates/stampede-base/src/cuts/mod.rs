@@ -22,6 +22,8 @@ pub use self::barrier::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD};
 #[derive(Debug, Default)]
 pub struct SharedCuts {
     last_closed: AtomicU64,
+    /// At least `last_closed`.
+    clock_floor: AtomicU64,
     exposure_limit: AtomicU64,
     deadline: AtomicU64,
     /// Rises whenever the [`CutStatus`] changes.
@@ -34,6 +36,20 @@ impl SharedCuts {
     #[inline]
     pub fn get_last_closed(&self) -> CommitTimestamp {
         CommitTimestamp(self.last_closed.load(Ordering::SeqCst))
+    }
+
+    /// Returns the timestamp that every new one of this server must exceed.
+    #[inline]
+    pub fn get_clock_floor(&self) -> CommitTimestamp {
+        CommitTimestamp(self.clock_floor.load(Ordering::SeqCst))
+    }
+
+    /// Makes all workers issue only timestamps above `timestamp` (R30, R39).
+    #[inline]
+    pub fn raise_clock_floor(&self, timestamp: CommitTimestamp) {
+        if self.get_clock_floor() < timestamp {
+            self.clock_floor.fetch_max(timestamp.0, Ordering::SeqCst);
+        }
     }
 
     /// Returns whether outputs with timestamps up to `timestamp` may leave without asking the barrier.
@@ -65,6 +81,7 @@ impl SharedCuts {
         let mut barrier = self.barrier.lock().expect("a panic ends the process");
         let previous_status = barrier.get_status();
         let result = update(&mut barrier);
+        self.raise_clock_floor(barrier.last_closed);
         let version =
             self.get_status_version() + u64::from(barrier.get_status() != previous_status);
         for (copy, value) in [

@@ -194,6 +194,26 @@ impl Worker {
             PeerMessage::Cut(notice) => {
                 self.cuts.advance_barrier(Some((sender, notice)), environment)
             }
+            PeerMessage::RaiseClock(floor) => {
+                environment.turn.cuts.raise_clock_floor(floor.timestamp);
+                let confirmation = PeerMessage::ClockRaised(floor);
+                environment.outbox.send(
+                    Destination::Server(sender.server),
+                    PartitionId::NONE,
+                    &confirmation,
+                );
+            }
+            PeerMessage::ClockRaised(floor) => {
+                if floor.worker_index == environment.turn.worker_index {
+                    self.engine.handle_clock_floor(sender.server, floor.timestamp);
+                } else if floor.worker_index < environment.view.info.worker_count {
+                    environment.outbox.forward_frame(
+                        floor.worker_index,
+                        Origin::Peer(sender),
+                        frame,
+                    );
+                }
+            }
             PeerMessage::Stopping => {
                 environment.peers.record_stopping(sender, environment.turn.now)
             }

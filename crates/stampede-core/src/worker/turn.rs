@@ -84,6 +84,7 @@ impl Worker {
         self.replicate_writes();
         let maintenance_deadline = self.run_maintenance();
         let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
+        self.engine.request_clock_floors(turn, outbox);
         let receipt_deadline = replication.finish_turn(turn, peers, outbox);
         let cut_deadline = self.cuts.finish_turn(&mut self.environment);
         self.persist_records(io);

@@ -4,6 +4,15 @@ use serde::{Deserialize, Serialize};
 
 use crate::time::CommitTimestamp;
 
+/// Asks a server to issue only timestamps above `timestamp`, or confirms that it does (R39).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockFloor {
+    /// The worker that asks.
+    pub worker_index: u16,
+    /// The floor.
+    pub timestamp: CommitTimestamp,
+}
+
 /// The clock of one worker. It never falls. The wall clock only raises it, so safety does not depend on
 /// that clock.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
 const READ: u8 = 14;
+const PREPARED_FEED_ADDITION: u8 = 15;
 
 /// The start of every message. The marker follows as a varint, and then results or an error, up to the
 /// end of the frame.
@@ -69,6 +70,9 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
+            CommitBody::Prepared { intent_index, has_feed_addition: true, .. } => {
+                (PREPARED_FEED_ADDITION, intent_index)
+            }
             CommitBody::Prepared { intent_index, .. } => (PREPARED, intent_index),
             CommitBody::Rejected { digest, .. } => (REJECTED, digest.map_or(u64::MAX, u64::from)),
             CommitBody::Oversized { result_bytes } => (OVERSIZED, result_bytes.into()),
@@ -150,9 +154,14 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
         RUNNING => CommitBody::Running,
-        PREPARED => {
+        PREPARED | PREPARED_FEED_ADDITION => {
             let (digest, results) = U32::ref_from_prefix(remainder).ok()?;
-            CommitBody::Prepared { intent_index: argument, digest: digest.get(), results }
+            CommitBody::Prepared {
+                intent_index: argument,
+                digest: digest.get(),
+                has_feed_addition: header.kind == PREPARED_FEED_ADDITION,
+                results,
+            }
         }
         REJECTED => CommitBody::Rejected {
             error: decode(remainder).ok()?,
@@ -211,7 +220,18 @@ mod tests {
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,
-            CommitBody::Prepared { intent_index: 5, digest: 16, results: b"row" },
+            CommitBody::Prepared {
+                intent_index: 5,
+                digest: 16,
+                has_feed_addition: false,
+                results: b"row",
+            },
+            CommitBody::Prepared {
+                intent_index: 5,
+                digest: 16,
+                has_feed_addition: true,
+                results: b"",
+            },
             CommitBody::Rejected {
                 error: Error::new(ErrorCode::Conflict, "cause").with_operation_index(6),
                 digest: Some(17),

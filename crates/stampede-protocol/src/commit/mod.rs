@@ -9,7 +9,7 @@ mod codec;
 mod read;
 
 pub use self::attempt::{AttemptId, HomeToken};
-pub use self::clock::CommitClock;
+pub use self::clock::{ClockFloor, CommitClock};
 pub(crate) use self::codec::COMMIT_MESSAGE_TAG;
 pub use self::codec::read_commit_message;
 pub use self::read::{ReadMessage, ReadStep};
@@ -58,6 +58,8 @@ pub enum CommitBody<'a> {
         intent_index: LogIndex,
         /// See [`AttemptId::compute_digest`].
         digest: u32,
+        /// Whether the intent adds to a row in the table of a feed (R39).
+        has_feed_addition: bool,
         /// The encoded results of the participant's operations.
         results: &'a [u8],
     },

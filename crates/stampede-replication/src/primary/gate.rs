@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use stampede_base::{ByteQueue, Trace};
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::frame::{Frame, FrameBody};
-use stampede_protocol::id::PartitionId;
+use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_transport::{ClientHandle, Destination};
 
 use super::attachments::{AttachedRounds, add_output, select_forwarder};
@@ -60,6 +60,8 @@ pub struct OutputGate {
     /// The number of outputs whose round has not started.
     next_round_output_count: usize,
     traces: VecDeque<HeldTrace>,
+    /// The outputs that wait only for the commit of an earlier entry, and so pass `outputs`.
+    late_outputs: ByteQueue<(LogIndex, Destination, PartitionId)>,
     pub attached: AttachedRounds,
 }
 
@@ -69,6 +71,19 @@ impl OutputGate {
     pub fn hold_output(&mut self, output: HeldOutput, message: &impl FrameBody) {
         self.outputs.push(output, |buffer| message.write_frame(buffer, output.partition));
         self.next_round_output_count += 1;
+    }
+
+    /// Holds `message` until the entry `index` is committed.
+    #[inline]
+    pub fn hold_late_output(
+        &mut self,
+        index: LogIndex,
+        destination: Destination,
+        partition: PartitionId,
+        message: &impl FrameBody,
+    ) {
+        self.late_outputs
+            .push((index, destination, partition), |buffer| message.write_frame(buffer, partition));
     }
 
     pub fn hold_trace(&mut self, trace: HeldTrace) {
@@ -96,6 +111,14 @@ impl OutputGate {
                 }
             },
         );
+        if !self.late_outputs.is_empty() {
+            self.late_outputs.drain_while(
+                |&(index, ..)| index <= quorum.index,
+                |(_, destination, partition), bytes| {
+                    context.outbox.send_frame(destination, Frame { partition, bytes })
+                },
+            );
+        }
         self.release_memory(MAX_BUSY_CAPACITY_BYTES);
         while let Some(held) = self.traces.pop_front_if(|held| quorum.has_reached(held.condition)) {
             context.turn.metrics.finish_trace(
@@ -153,7 +176,7 @@ impl OutputGate {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.outputs.is_empty()
+        self.outputs.is_empty() && self.late_outputs.is_empty()
     }
 
     #[inline]
@@ -164,18 +187,26 @@ impl OutputGate {
     /// Frees the buffers if they are empty and larger than `max_bytes`.
     #[inline]
     pub fn release_memory(&mut self, max_bytes: usize) {
-        if self.outputs.get_capacity_bytes() > max_bytes && self.is_empty() {
-            self.outputs = ByteQueue::default();
+        if self.outputs.get_capacity_bytes() + self.late_outputs.get_capacity_bytes() > max_bytes
+            && self.is_empty()
+        {
+            (self.outputs, self.late_outputs) = Default::default();
         }
     }
 
     /// Drops the outputs, and returns the clients that wait for any of them.
     pub fn into_clients(self) -> BTreeSet<ClientHandle> {
-        let get_client = |(output, _): (HeldOutput, _)| match output.destination {
+        let get_client = |destination| match destination {
             Destination::Client(client) => Some(client),
             Destination::Server(_) => None,
         };
-        self.outputs.iterate().filter_map(get_client).collect()
+        let late = self.late_outputs.iterate().map(|((_, destination, _), _)| destination);
+        self.outputs
+            .iterate()
+            .map(|(output, _)| output.destination)
+            .chain(late)
+            .filter_map(get_client)
+            .collect()
     }
 
     /// Panics unless the oldest and the newest output are in order, and reaching `limit` releases both.

@@ -1,6 +1,7 @@
 //! Read-only transactions that take no locks (R27 to R30).
 
 mod closed_timestamps;
+mod feed_order;
 mod hot_rows;
 mod real_time;
 mod snapshots;

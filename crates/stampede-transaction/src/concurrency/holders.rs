@@ -20,6 +20,8 @@ pub(crate) enum Holder {
     /// An intent, with its vote.
     Intent(Slot, CommitTimestamp),
     Reservation(u64),
+    /// A commit with this timestamp, which hides its idempotency key until it may be reported (R39).
+    Report(CommitTimestamp),
 }
 
 /// The locks of one intent or reservation.
@@ -32,7 +34,7 @@ pub(crate) struct HeldLocks {
 /// One holder's use of one lock. The claims on a lock form two doubly linked lists, the newest first.
 #[derive(Default)]
 pub(super) struct Claim {
-    /// The intent, or `None` for a reservation.
+    /// The intent, or `None` for another holder.
     pub intent: Option<Slot>,
     pub rank: Rank,
     pub mode: Mode,
@@ -77,6 +79,7 @@ impl Holders {
         (claim.intent, claim.vote) = match holder {
             Holder::Intent(slot, vote) => (Some(slot), vote),
             Holder::Reservation(_) => (None, CommitTimestamp::ZERO),
+            Holder::Report(timestamp) => (None, timestamp),
         };
         claim.rank = requester.rank;
         claim.was_reserved = claim.intent.is_none() || requester.reservation.is_some();

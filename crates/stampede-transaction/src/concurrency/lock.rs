@@ -50,6 +50,8 @@ pub(super) struct Lock {
     pub first_guard_claim: Option<u32>,
     /// A release reads none of the fields from here on.
     pub addition: LatestAddition,
+    /// No new addition shares the row with one whose claim is below this (R39).
+    pub first_shared_number: ClaimNumber,
     /// The holder in [`Mode::Reserve`].
     pub reservation: Option<u64>,
     /// Indexed by mode.
@@ -125,7 +127,10 @@ impl Lock {
     pub fn can_admit_fields(&self, access: &Access, is_failure: bool) -> bool {
         let fields = access.get_escrow_fields();
         let get_delta = |claim: &FieldClaim| if is_failure { 0 } else { claim.term.delta };
-        fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
+        let is_exclusive =
+            self.has_pending_additions() && self.oldest_claim_number < self.first_shared_number;
+        (!is_exclusive || is_failure || access.mode != Mode::Add)
+            && fields.iter().all(|claim| self.ledger.can_admit_claim(claim, get_delta(claim)))
     }
 
     #[inline]

@@ -217,6 +217,36 @@ impl LockManager {
         }
     }
 
+    /// Adds the lock of the row of `access` to `held` for the commit at `timestamp`, unless it has a holder.
+    pub fn lock_free_row(
+        &mut self,
+        partition: PartitionId,
+        access: &Access,
+        timestamp: CommitTimestamp,
+        held: &mut HeldLocks,
+    ) {
+        let requester = &Requester { partition, ..Requester::default() };
+        if self.is_row_free(access, requester) {
+            let (group, extent) = requester.locate_access(access);
+            let id = self.table.add_user(group, extent);
+            self.holders.add_claim(
+                &mut self.table,
+                id,
+                access,
+                Holder::Report(timestamp),
+                requester,
+                held,
+            );
+        }
+    }
+
+    /// Makes new additions to the row `sort_key` of the group with `hash` wait for those that are pending now.
+    pub fn end_sharing(&mut self, partition: PartitionId, hash: GroupHash, sort_key: &[u8]) {
+        let id = self.table.add_user(GroupId { partition, hash }, Extent::Row(sort_key));
+        self.table[id].first_shared_number = self.holders.next_number;
+        self.table.remove_user(id);
+    }
+
     /// Adds the locks of `execution` to `held`.
     #[inline]
     pub fn acquire_locks(

@@ -1,10 +1,11 @@
 //! A decision to commit, kept until every participant has applied its intent (R9, R10).
 
 use stampede_protocol::commit::DecidedIntent;
-use stampede_protocol::id::{Incarnation, LogIndex, PartitionId};
+use stampede_protocol::id::{Incarnation, LogIndex, PartitionId, TransactionId};
 use stampede_protocol::time::Timestamp;
 use stampede_state::Decision;
 
+use super::report::PendingReport;
 use crate::context::Context;
 use crate::marks::Mark;
 use crate::messenger::GatedMessage;
@@ -18,6 +19,8 @@ pub(super) struct PendingDecision {
     pub timer: RetryTimer,
     /// `None` if the decision was read from the log.
     decider: Option<Incarnation>,
+    /// Present until the commit may be reported (R39).
+    pub report: Option<Box<PendingReport>>,
 }
 
 impl PendingDecision {
@@ -26,9 +29,10 @@ impl PendingDecision {
         index: LogIndex,
         decision: Decision,
         decider: Option<Incarnation>,
+        report: Option<Box<PendingReport>>,
         now: Timestamp,
     ) -> Self {
-        Self { index, decision, timer: RetryTimer::new(now), decider }
+        Self { index, decision, timer: RetryTimer::new(now), decider, report }
     }
 
     /// Returns the `Commit` for `participant`, unless it has acknowledged that.
@@ -41,9 +45,40 @@ impl PendingDecision {
         ))
     }
 
+    /// Returns whether the `Commit` for `participant` must not leave yet (R39).
+    pub fn is_withheld(&self, participant: PartitionId) -> bool {
+        self.report.as_ref().is_some_and(|report| report.key_participant == Some(participant))
+    }
+
+    /// Sends the outputs that wait for no participant's clock any more. Returns the id once it is reported.
+    #[inline]
+    pub fn advance_report(&mut self, context: &mut Context) -> Option<TransactionId> {
+        let report = self.report.as_mut().filter(|report| report.can_reveal_key())?;
+        if let Some(participant) = report.key_participant.take()
+            && let Some(mut commit) = self.find_commit(participant)
+        {
+            if let GatedMessage::Commit(intent, timestamp) = commit
+                && self.decider.is_some()
+                && self.index > context.primary.get_commit_index()
+            {
+                commit = GatedMessage::LateCommit(intent, timestamp, self.index);
+            }
+            context.hold_message(
+                context.messenger.locate_primary(participant, self.decision.attempt),
+                commit,
+            );
+        }
+        let mut report = self.report.take_if(|report| report.awaited.is_empty())?;
+        report.send_responses(context, self.index, self.decision.timestamp);
+        Some(report.id)
+    }
+
     /// Returns whether every participant has now acknowledged.
     #[inline]
     pub fn record_acknowledgement(&mut self, participant: PartitionId) -> bool {
+        if let Some(report) = &mut self.report {
+            report.awaited.retain(|(partition, _)| *partition != participant);
+        }
         let intents = &mut self.decision.intents;
         if let Some(position) = intents.iter().position(|(partition, _)| *partition == participant)
         {
@@ -56,6 +91,9 @@ impl PendingDecision {
     pub fn resend_commits(&self, context: &mut Context, is_late: bool) {
         let attempt = self.decision.attempt;
         for &(partition, index) in &self.decision.intents {
+            if self.is_withheld(partition) {
+                continue;
+            }
             if is_late {
                 context.record_mark(Mark::CommitResent);
                 context

@@ -7,8 +7,10 @@ mod conclusion;
 mod decision;
 mod deferred;
 mod early;
+mod peer_clocks;
 mod plan;
 mod reads;
+mod report;
 mod result_budget;
 mod table;
 mod task;
@@ -41,6 +43,7 @@ use self::decision::PendingDecision;
 use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
 use self::reads::{LockingRead, Reads, can_read_without_locks};
+use self::report::PendingReport;
 pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
 use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
@@ -92,11 +95,13 @@ impl Coordinator {
         self.attempts.window.has_jobs()
             || self.attempts.result_budget.has_jobs()
             || self.reads.has_jobs()
+            || !self.attempts.peer_clocks.jobs.is_empty()
     }
 
     /// Returns the job of the next deferred task that may start.
     pub fn poll_job(&mut self, policies: &Policies, now: Timestamp) -> Option<Job> {
-        (self.reads.poll_job())
+        (self.attempts.peer_clocks.jobs.pop_front())
+            .or_else(|| self.reads.poll_job())
             .or_else(|| self.attempts.result_budget.poll_job())
             .or_else(|| self.attempts.window.poll_job(policies, now))
     }
@@ -320,6 +325,12 @@ impl Coordinator {
     ) -> Result<(), Error> {
         check_id(context, id)?;
         if let Some(slot) = self.attempts.find_task(id) {
+            if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
+                &mut self.attempts.slots[slot]
+            {
+                report.add_late_caller(caller, false);
+                return Ok(());
+            }
             context.record_mark(Mark::StatusQueryAbortedAttempt);
             self.attempts.advance_task(context, slot, |task, context| {
                 task.abort_transaction(context, create_cancelled_error(id))
@@ -361,8 +372,14 @@ impl Coordinator {
                 );
             }
             Some((slot, Attempt::Decided(pending))) if matches!(body, CommitBody::Acknowledge) => {
-                if pending.record_acknowledgement(sender.partition) {
-                    context.service.complete_decision(pending.index, context.now);
+                let (is_complete, index) =
+                    (pending.record_acknowledgement(sender.partition), pending.index);
+                if pending.report.is_some() {
+                    context.record_mark(Mark::ReportAwaitedAcknowledgement);
+                    self.attempts.advance_report(context, slot);
+                }
+                if is_complete {
+                    context.service.complete_decision(index, context.now);
                     self.attempts.remove_attempt(context.locks, context.service, slot);
                 }
                 return;
@@ -373,6 +390,9 @@ impl Coordinator {
                     && pending.index > context.primary.get_commit_index()
                     && pending.timer.get_age(context.now) < ISOLATION_DELAY =>
             {
+                return context.send_message(sender, ImmediateMessage::Running);
+            }
+            Some((_, Attempt::Decided(pending))) if pending.is_withheld(sender.partition) => {
                 return context.send_message(sender, ImmediateMessage::Running);
             }
             Some((_, Attempt::Decided(pending))) => pending.find_commit(sender.partition),
@@ -408,7 +428,11 @@ impl Coordinator {
             Some(Attempt::Early(early)) if early.deadline <= context.now => {
                 return self.abort_unstarted_attempt(context, early.attempt);
             }
+            Some(Attempt::Decided(_)) => self.attempts.advance_report(context, job.slot),
             Some(_) => {}
+        }
+        if matches!(job.kind, JobKind::ReportCommit) {
+            return;
         }
         let Self { attempts, results, .. } = self;
         if let Attempt::Decided(pending) = &mut attempts.slots[job.slot]
@@ -478,11 +502,16 @@ impl Coordinator {
         self.tokens.draw_token(context.service.partition, context.messenger.turn);
         let decode_decision = |(index, payload)| {
             let decision = Decision::decode(payload).expect("a primary logs valid decisions");
-            PendingDecision::new(index, decision, None, context.now)
+            PendingDecision::new(index, decision, None, None, context.now)
         };
         let decisions = context.primary.get_state().get_decisions().iterate();
-        for pending in decisions.map(decode_decision).collect::<Vec<_>>() {
+        for mut pending in decisions.map(decode_decision).collect::<Vec<_>>() {
             context.record_mark(Mark::DecisionRecovered);
+            let Decision { timestamp, intents, report_condition, .. } = &pending.decision;
+            pending.report = report_condition.as_ref().map(|condition| {
+                let awaited = intents.iter().map(|&(partition, _)| (partition, None)).collect();
+                PendingReport::new(context, condition, *timestamp, awaited)
+            });
             pending.resend_commits(context, false);
             self.attempts.insert_recovered_decision(context.service.partition, pending);
         }
@@ -502,6 +531,11 @@ impl Coordinator {
         }
         self.reads.abandon_work(messenger, service, departure);
         for slot in self.attempts.slots.list_slots(home) {
+            if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
+                &mut self.attempts.slots[slot]
+            {
+                report.redirect_callers(messenger, home, &departure.route);
+            }
             match &self.attempts.slots[slot] {
                 &Attempt::Early(EarlyMessages { attempt, .. }) => {
                     self.tokens.close_attempt(home, attempt, messenger.turn);
@@ -557,11 +591,18 @@ impl Coordinator {
     /// Adds `caller` to the running attempt of `id`, if there is one (R11).
     #[inline]
     fn join_task(&mut self, context: &mut Context, caller: Caller, id: TransactionId) -> bool {
-        if context.service.load.request_count == 0 {
+        if context.service.load.request_count == 0
+            && context.primary.get_state().get_decisions().is_empty()
+        {
             return false;
         }
         let Some(slot) = self.attempts.find_task(id) else { return false };
         context.record_mark(Mark::ResendJoinedAttempt);
+        if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
+            &mut self.attempts.slots[slot]
+        {
+            report.add_late_caller(caller, true);
+        }
         if let Attempt::Running(task) = &mut self.attempts.slots[slot]
             && !task.callers.contains(&caller)
         {

@@ -1,11 +1,13 @@
 //! The attempts of all homes of one worker, from their start until their decision is acknowledged.
 
 use stampede_protocol::commit::{AttemptId, CommitBody};
-use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::Execute;
 
 use super::decision::PendingDecision;
 use super::early::EarlyMessages;
+use super::peer_clocks::PeerClocks;
 use super::plan::SpareBuffers;
 use super::result_budget::ResultBudget;
 use super::task::{Phase, Progress, Task};
@@ -15,6 +17,7 @@ use crate::PartitionService;
 use crate::concurrency::LockManager;
 use crate::context::Context;
 use crate::hash_index::{HashIndex, KeyHash};
+use crate::job::{Job, JobKind};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};
 
@@ -44,7 +47,7 @@ impl Attempt {
 #[derive(Default)]
 pub(crate) struct AttemptTable {
     pub(super) slots: Slots<Attempt>,
-    /// The tasks that have a transaction id, by that id.
+    /// The tasks that have a transaction id and the decisions that are not reported yet, by that id.
     running_ids: HashIndex<Slot>,
     /// The slots, by [`hash_attempt`].
     pub index: HashIndex<Slot>,
@@ -55,6 +58,7 @@ pub(crate) struct AttemptTable {
     pub(super) window: PrepareWindow,
     pub(super) result_budget: ResultBudget,
     pub(super) spare_buffers: SpareBuffers,
+    pub peer_clocks: PeerClocks,
 }
 
 impl AttemptTable {
@@ -122,14 +126,60 @@ impl AttemptTable {
     pub fn release_memory(&mut self) {
         self.running_ids.release_memory();
         self.index.release_memory();
+        self.peer_clocks.remove_obsolete_waiters(|timestamp, job| {
+            matches!(self.slots.get_item(job.partition, job.slot), Some(Attempt::Decided(pending))
+                if pending.decision.timestamp == timestamp && pending.report.is_some())
+        });
     }
 
-    /// Returns the slot of the task with the transaction id `id`.
+    /// Returns the slot of the task or the unreported decision with the transaction id `id`.
     #[inline]
     pub fn find_task(&self, id: TransactionId) -> Option<Slot> {
-        self.running_ids.find_value(KeyHash::from_key(id), |slot| {
-            matches!(&self.slots[slot], Attempt::Running(task) if task.identity.id == Some(id))
+        self.running_ids.find_value(KeyHash::from_key(id), |slot| match &self.slots[slot] {
+            Attempt::Early(_) => false,
+            Attempt::Running(task) => task.identity.id == Some(id),
+            Attempt::Decided(pending) => {
+                pending.report.as_ref().is_some_and(|report| report.id == id)
+            }
         })
+    }
+
+    /// Records that `server` issues only timestamps above `floor` (R39).
+    pub fn record_clock_floor(&mut self, server: ServerId, floor: CommitTimestamp) {
+        self.peer_clocks.wake_waiters(server, floor, |job| {
+            if self.slots.get_item(job.partition, job.slot).is_some()
+                && let Attempt::Decided(PendingDecision { decision, report: Some(report), .. }) =
+                    &mut self.slots[job.slot]
+                && decision.timestamp <= floor
+            {
+                report.awaited.retain(|(_, other)| *other != Some(server));
+                return report.can_reveal_key();
+            }
+            false
+        });
+    }
+
+    /// Sends those outputs of the decision in `slot` that wait for no clock any more.
+    #[inline]
+    pub(super) fn advance_report(&mut self, context: &mut Context, slot: Slot) {
+        if let Attempt::Decided(pending) = &mut self.slots[slot]
+            && let Some(id) = pending.advance_report(context)
+        {
+            self.running_ids.remove_value(KeyHash::from_key(id), slot);
+        }
+    }
+
+    #[inline]
+    fn register_report(&mut self, partition: PartitionId, slot: Slot) {
+        if let Attempt::Decided(PendingDecision { decision, report: Some(report), .. }) =
+            &self.slots[slot]
+        {
+            self.running_ids.insert_value(KeyHash::from_key(report.id), slot);
+            let job = Job { partition, slot, kind: JobKind::ReportCommit };
+            for server in report.awaited.iter().filter_map(|&(_, server)| server) {
+                self.peer_clocks.add_waiter(server, decision.timestamp, job);
+            }
+        }
     }
 
     #[inline(always)]
@@ -151,6 +201,7 @@ impl AttemptTable {
         let attempt = pending.decision.attempt;
         let slot = self.slots.insert_item(home, Attempt::Decided(pending));
         self.index.insert_value(hash_attempt(home, attempt), slot);
+        self.register_report(home, slot);
     }
 
     /// Keeps `body` for the `Execute` of its attempt, which has not started. Returns whether the kept
@@ -237,6 +288,7 @@ impl AttemptTable {
             Progress::Decided(pending) => {
                 self.unregister_task(context.locks, context.service, slot);
                 self.slots[slot] = Attempt::Decided(pending);
+                self.register_report(context.service.partition, slot);
             }
         }
     }
@@ -249,6 +301,12 @@ impl AttemptTable {
         slot: Slot,
     ) {
         self.unregister_task(locks, service, slot);
+        if let Attempt::Decided(PendingDecision { report: Some(report), .. }) =
+            &mut self.slots[slot]
+        {
+            locks.release_locks(&mut report.key_lock);
+            self.running_ids.remove_value(KeyHash::from_key(report.id), slot);
+        }
         self.index.remove_value(hash_attempt(service.partition, self.slots[slot].get_id()), slot);
         self.slots.remove_item(slot);
     }

@@ -11,14 +11,15 @@ use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::result::check_results_length;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Priority};
-use stampede_state::Decision;
+use stampede_state::{Decision, ReportCondition};
 
 use super::conclusion::{
     Identity, check_deadline, conclude_transaction, finish_trace, name_first_row, pace_callers,
 };
 use super::decision::PendingDecision;
 use super::plan::Plan;
-use super::voter::Vote;
+use super::report::PendingReport;
+use super::voter::{Vote, Voter};
 use super::votes::Votes;
 use crate::admission::create_overload_error;
 use crate::caller::Caller;
@@ -30,7 +31,7 @@ use crate::interactive::{Freshness, grant_reservation, send_reserved_rows};
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, ImmediateMessage};
-use crate::outcomes::admit_reply;
+use crate::outcomes::{admit_reply, respond_if_decided};
 use crate::retry::{ISOLATION_DELAY, MIN_VOTE_TIMEOUT};
 use crate::slots::Slot;
 
@@ -308,13 +309,17 @@ impl Task {
         }
         let voter = &self.votes.get_voters()[index];
         match *body {
-            CommitBody::Prepared { intent_index, digest, results: vote_results }
-                if voter.is_awaited() && intent_index > voter.revoked_index =>
-            {
+            CommitBody::Prepared {
+                intent_index,
+                digest,
+                has_feed_addition,
+                results: vote_results,
+            } if voter.is_awaited() && intent_index > voter.revoked_index => {
                 if digest != sender.attempt.compute_digest(self.plan.get_operations(&voter.share)) {
                     return self.abort_transaction(context, create_mismatch_error(sender));
                 }
-                self.record_vote(context, sender, index, intent_index, vote_results);
+                self.record_vote(context, sender, index, intent_index, vote_results)
+                    .has_feed_addition = has_feed_addition;
                 self.count_votes(context, results)
             }
             CommitBody::Rejected { ref error, digest } if voter.is_awaited() => {
@@ -464,7 +469,7 @@ impl Task {
         index: usize,
         intent_index: LogIndex,
         vote_results: &[u8],
-    ) {
+    ) -> &mut Voter {
         let was_queued = self.votes.get_voters()[index].vote == Vote::Queued;
         let voter = self.votes.record_prepared(index, intent_index, vote_results);
         voter.server = sender.server;
@@ -473,6 +478,7 @@ impl Task {
         if !was_queued {
             context.policies.period.record_vote_latency(latency_us);
         }
+        voter
     }
 
     /// Takes the next step once no vote is outstanding.
@@ -506,7 +512,16 @@ impl Task {
         }
         check_deadline(context, self.identity.deadline)?;
         admit_reply(context, self.identity.id, execution, self.deadline)?;
-        if !conclude_transaction(context, &self.identity, &self.callers, Ok(execution)) {
+        let (awaited, has_local_addition) =
+            self.list_awaited_clocks(context.messenger.turn.member.server);
+        let (callers, waiting_callers) =
+            self.callers.split_at(if awaited.is_empty() { self.callers.len() } else { 0 });
+        if !conclude_transaction(context, &self.identity, callers, Ok(execution)) {
+            for (&caller, id) in
+                waiting_callers.iter().filter_map(|caller| Some((caller, self.identity.id?)))
+            {
+                respond_if_decided(context, caller, id, true);
+            }
             self.votes.send_aborts(&mut context.messenger, context.service);
             return Ok(Progress::Ended);
         }
@@ -514,15 +529,36 @@ impl Task {
         context.statistics.counters.multi_partition_count += u64::from(has_participants);
         // The conclusion has issued the commit timestamp last.
         let timestamp = context.messenger.turn.commit_clock.get_latest();
-        let decision =
-            Decision { attempt: self.votes.attempt, timestamp, intents: self.votes.list_intents() };
+        if has_local_addition {
+            context.messenger.turn.cuts.raise_clock_floor(timestamp);
+        }
+        let report_condition = (self.identity.id.filter(|_| !awaited.is_empty()))
+            .map(|id| ReportCondition { id, key: self.locate_key(context) });
+        let report = report_condition.as_ref().map(|condition| {
+            pace_callers(
+                context,
+                waiting_callers,
+                execution.results.len() + execution.get_examined_bytes(),
+            );
+            let mut report = PendingReport::new(context, condition, timestamp, awaited);
+            report.set_response(waiting_callers, execution.results);
+            report
+        });
+        let withheld = report.as_ref().and_then(|report| report.key_participant);
+        let (attempt, intents) = (self.votes.attempt, self.votes.list_intents());
+        let decision = Decision { attempt, timestamp, intents, report_condition };
         let mut progress = Progress::Ended;
         if !decision.intents.is_empty() {
             let index = context.primary.get_next_index();
             context.primary.open_entry().write_decision(&decision);
             let decider = Some(context.messenger.turn.member.incarnation);
-            progress =
-                Progress::Decided(PendingDecision::new(index, decision, decider, context.now));
+            progress = Progress::Decided(PendingDecision::new(
+                index,
+                decision,
+                decider,
+                report,
+                context.now,
+            ));
         }
         if self.identity.id.is_some() {
             context.finish_entry();
@@ -530,7 +566,7 @@ impl Task {
         if self.is_snapshot {
             context.close_through(timestamp);
         }
-        self.votes.send_commits(context, timestamp);
+        self.votes.send_commits(context, timestamp, withheld);
         Ok(progress)
     }
 

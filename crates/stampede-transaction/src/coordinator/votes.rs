@@ -275,10 +275,15 @@ impl Votes {
         intents
     }
 
-    /// Sends the decision to commit at `timestamp`, which is logged.
+    /// Sends the decision to commit at `timestamp`, which is logged, to all participants except `withheld`.
     #[inline]
-    pub fn send_commits(&self, context: &mut Context, timestamp: CommitTimestamp) {
-        for voter in &self.voters {
+    pub fn send_commits(
+        &self,
+        context: &mut Context,
+        timestamp: CommitTimestamp,
+        withheld: Option<PartitionId>,
+    ) {
+        for voter in self.voters.iter().filter(|voter| Some(voter.share.partition) != withheld) {
             let address = voter.get_address(self.attempt);
             if voter.share.has_writes {
                 let decider = Some(context.messenger.turn.member.incarnation);

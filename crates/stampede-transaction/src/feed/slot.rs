@@ -6,11 +6,12 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
 use stampede_replication::PrimaryHandle;
-use stampede_state::PartitionState;
+use stampede_state::{Intent, PartitionState};
 
 use super::Feeds;
 use super::builder::{MAX_RECORD_CHANGE_COUNT, RecordBuilder};
 use super::queue::StepLimit;
+use crate::claims::Mode;
 use crate::context::Context;
 use crate::execution::Access;
 use crate::history::RowChange;
@@ -61,6 +62,34 @@ impl FeedSlot {
     /// Returns whether the rows of `group` are in the table of a feed.
     pub fn has_group(&self, group: &[u8]) -> bool {
         self.feeds.as_ref().is_some_and(|feeds| feeds.has_group(group))
+    }
+
+    /// Returns whether one of `accesses` adds to a row in the table of a feed.
+    #[inline]
+    pub fn has_addition(&self, accesses: &[Access]) -> bool {
+        self.is_some()
+            && accesses
+                .iter()
+                .any(|access| access.mode == Mode::Add && self.has_group(access.key.group))
+    }
+
+    /// Makes new additions in the tables of feeds wait for the pending ones. The homes of those may report
+    /// their commits without raising this server's clock (R39).
+    pub fn end_sharing(context: &mut Context) {
+        let Context { primary, service, locks, .. } = context;
+        let Some(feeds) = service.feeds.get_feeds() else { return };
+        let state = primary.get_state();
+        let keys = state
+            .get_intents()
+            .iterate()
+            .flat_map(|(_, payload)| Intent::iterate_written_keys(payload));
+        for key in keys.filter(|key| feeds.has_group(key.group)) {
+            locks.end_sharing(
+                service.partition,
+                state.get_store(Space::Rows).hash_group(key.group),
+                key.sort_key,
+            );
+        }
     }
 
     /// Adds `change`, of the entry `index`, to `builder` if a feed has its table.
@@ -158,9 +187,14 @@ impl FeedSlot {
             context.service.advance_timer(Timer::FeedRetention, context.now);
         }
         let mut feeds = context.service.feeds.take_feeds().unwrap_or_default();
+        let table_count = feeds.queues.len();
         let results = feeds.apply_request(context, request);
+        let has_new_table = feeds.queues.len() > table_count;
         context.policies.budget.charge_work(std::mem::take(&mut feeds.work_bytes));
         context.service.feeds.set_feeds(Some(feeds));
+        if has_new_table {
+            Self::end_sharing(context);
+        }
         context.primary.finish_entry();
         results
     }

@@ -477,10 +477,16 @@ fn evaluate_prepare(
                 execution.fix_versions();
             }
             let intent_index = log_intent(context, header, &execution, prepare);
+            let has_feed_addition = context.service.feeds.has_addition(execution.get_accesses());
             let digest = home.attempt.compute_digest(prepare.operations);
             context.hold_message(
                 home,
-                GatedMessage::Prepared { intent_index, digest, results: execution.results },
+                GatedMessage::Prepared {
+                    intent_index,
+                    digest,
+                    has_feed_addition,
+                    results: execution.results,
+                },
             );
             let mut intent = InstalledIntent::new(
                 context,

@@ -9,7 +9,6 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
-use stampede_sim::operator::{create_feed, drain_feed};
 use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict, WorkloadOptions};
 
 use super::HOUR_US;
@@ -30,7 +29,7 @@ pub(super) fn create_skewed_cluster(options: Options) -> Simulation {
 }
 
 /// Keeps stepping the clock of the primary of [`HOME`], so that no earlier message of the commit carries its timestamp.
-fn step_fast_clock_until_reply(simulation: &mut Simulation, ticket: Ticket) {
+pub(super) fn step_fast_clock_until_reply(simulation: &mut Simulation, ticket: Ticket) {
     let fast_server = simulation.find_primary(HOME).unwrap();
     let mut offset_us = 1_000_000;
     while !simulation
@@ -116,32 +115,6 @@ fn writes_of_one_client_keep_their_order() {
     let mut simulation = create_skewed_cluster(create_options(5));
     let (first, second) = (create_deposit(&simulation, &[HOME]), create_overwrite(&simulation));
     assert_timestamps_ascend(&mut simulation, &first, 1, &second);
-}
-
-/// An expected failure: see "Known issues" in the README.
-#[test]
-#[should_panic(expected = "the feed inverts the additions: [101, 102]")]
-fn feed_keeps_the_order_of_consecutive_additions_of_two_clients() {
-    let mut simulation = create_split_cluster(create_options(8));
-    let first = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
-    simulation.execute(1, &first).unwrap();
-    simulation.run_for(to_millis(100));
-    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        spreads_fast_clock(message)
-            || matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
-    });
-    let ticket = simulation.start_transaction(1, &first);
-    step_fast_clock_until_reply(&mut simulation, ticket);
-    simulation.wait_for_transaction(ticket).unwrap();
-    let mut second = Transaction::new();
-    second.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, 100);
-    simulation.execute(2, &second).unwrap();
-    simulation.clear_filter();
-    assert_eq!(read_balances(&mut simulation)[1], 102);
-    let rows = drain_feed(&mut simulation, PARTICIPANT, "deposits").rows;
-    let balances = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
-    assert!(balances == [2, 102], "the feed inverts the additions: {balances:?}");
 }
 
 #[test]

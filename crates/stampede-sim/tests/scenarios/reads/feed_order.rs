@@ -1,0 +1,167 @@
+//! A feed keeps the order of consecutive additions to one row with any clocks (R39).
+//!
+//! The first addition commits at a timestamp far ahead of the clocks of [`PARTICIPANT`], whose `Commit` is lost.
+
+use stampede_client::{IdempotencyKey, StatusQuery, TransactionOptions};
+use stampede_protocol::Transaction;
+use stampede_protocol::commit::CommitBody;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::peer::PeerMessage;
+use stampede_sim::operator::{create_feed, drain_feed};
+use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict};
+
+use super::real_time::{create_options, create_split_cluster, is_to_slow_group, set_fast_clocks};
+use super::timestamp_order::{spreads_fast_clock, step_fast_clock_until_reply};
+use crate::support::*;
+
+/// Shares the servers of [`HOME`].
+const KEY_PARTITION: PartitionId = PartitionId(2);
+
+/// Returns a cluster with a feed, in which client 1 has committed the returned deposit once.
+fn create_feed_cluster(options: Options) -> (Simulation, Transaction) {
+    let has_key_partition = options.partition_count > KEY_PARTITION.0;
+    let mut simulation = create_split_cluster(options);
+    if has_key_partition {
+        simulation.move_copies(KEY_PARTITION, &simulation.get_members(HOME));
+        // A direct attempt needs the route and the connection.
+        simulation.execute(1, &create_deposit(&simulation, &[KEY_PARTITION])).unwrap();
+    }
+    let first = create_deposit(&simulation, &[HOME, HOME, PARTICIPANT]);
+    simulation.execute(1, &first).unwrap();
+    simulation.run_for(to_millis(100));
+    create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+    (simulation, first)
+}
+
+fn is_commit_or_fast_clock(message: &Message) -> bool {
+    spreads_fast_clock(message) || matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+}
+
+fn commit_first_addition(simulation: &mut Simulation, first: &Transaction) {
+    intercept(simulation, Verdict::Drop, is_commit_or_fast_clock);
+    let ticket = simulation.start_transaction(1, first);
+    step_fast_clock_until_reply(simulation, ticket);
+    simulation.wait_for_transaction(ticket).unwrap();
+}
+
+fn start_second_addition(simulation: &mut Simulation) -> Ticket {
+    let mut second = Transaction::new();
+    second.update((TABLE, &simulation.find_key(PARTICIPANT))).add(FIELD, 100);
+    simulation.start_transaction(2, &second)
+}
+
+#[track_caller]
+fn assert_feed_order(simulation: &mut Simulation) {
+    simulation.clear_filter();
+    assert_eq!(read_balances(simulation)[1], 102);
+    let rows = drain_feed(simulation, PARTICIPANT, "deposits").rows;
+    let balances = Vec::from_iter(rows.iter().flatten().filter_map(|row| row.get_integer(FIELD)));
+    assert!(balances == [2, 102], "the feed inverts the additions: {balances:?}");
+}
+
+/// Lets the participant receive only the `Prepare`s of clients.
+fn isolate_participant_from_fast_clocks(simulation: &mut Simulation) {
+    intercept(simulation, Verdict::Drop, |message| {
+        is_to_slow_group(message)
+            && !matches!(message.body, Body::Peer(PeerMessage::Ping(_) | PeerMessage::Pong(_)))
+    });
+    set_fast_clocks(simulation);
+}
+
+/// Asserts that `tickets` are answered only once the participant is reachable again.
+#[track_caller]
+fn assert_answers_await_participant(simulation: &mut Simulation, tickets: &[Ticket]) {
+    simulation.run_for(to_millis(40));
+    let home_row = simulation.read_row((TABLE, &simulation.find_key(HOME)));
+    assert_eq!(home_row.unwrap().get_integer(FIELD), Some(4), "the home has not committed");
+    for (index, &ticket) in tickets.iter().enumerate() {
+        assert!(!simulation.has_reply(ticket), "request {index} was answered early");
+    }
+    simulation.clear_filter();
+    simulation.wait_for_transaction(tickets[0]).unwrap();
+    let second = start_second_addition(simulation);
+    simulation.wait_for_transaction(second).unwrap();
+    assert!(simulation.run_until(to_millis(1000), |simulation| {
+        tickets[1..].iter().all(|&ticket| simulation.has_reply(ticket))
+    }));
+    assert_feed_order(simulation);
+}
+
+#[test]
+fn feed_keeps_the_order_of_consecutive_additions_of_two_clients() {
+    let (mut simulation, first) = create_feed_cluster(create_options(8));
+    commit_first_addition(&mut simulation, &first);
+    let second = start_second_addition(&mut simulation);
+    simulation.wait_for_transaction(second).unwrap();
+    assert_feed_order(&mut simulation);
+}
+
+#[test]
+fn feed_keeps_the_order_of_additions_across_a_failover_of_their_partition() {
+    let (mut simulation, first) = create_feed_cluster(create_options(9));
+    commit_first_addition(&mut simulation, &first);
+    let old_primary = simulation.find_primary(PARTICIPANT).unwrap();
+    simulation.kill_server(old_primary);
+    isolate_participant_from_fast_clocks(&mut simulation);
+    wait_for_new_primary(&mut simulation, PARTICIPANT, old_primary);
+    let second = start_second_addition(&mut simulation);
+    simulation.run_for(to_millis(40));
+    simulation.clear_filter();
+    simulation.wait_for_transaction(second).unwrap();
+    assert_feed_order(&mut simulation);
+}
+
+#[test]
+fn status_of_a_feed_addition_awaits_the_clock_of_its_participant() {
+    for changes_primary in [false, true] {
+        let (mut simulation, first) = create_feed_cluster(create_options(10));
+        isolate_participant_from_fast_clocks(&mut simulation);
+        let (ticket, id) = simulation.start_prepared_transaction(1, &first);
+        simulation.run_for(to_millis(2));
+        if changes_primary {
+            let old_primary = simulation.find_primary(HOME).unwrap();
+            simulation.kill_server(old_primary);
+            wait_for_new_primary(&mut simulation, HOME, old_primary);
+        }
+        let status = simulation.start_request(3, |machine, token| {
+            machine.query_status(&StatusQuery::Id(id), None, token)
+        });
+        assert_answers_await_participant(&mut simulation, &[ticket, status]);
+    }
+}
+
+#[test]
+fn key_of_a_feed_addition_awaits_the_clock_of_its_participant() {
+    for key_partition in [HOME, KEY_PARTITION] {
+        let (mut simulation, first) =
+            create_feed_cluster(Options { partition_count: 4, ..create_options(11) });
+        let key = IdempotencyKey::new("order").with_scope(simulation.find_key(key_partition));
+        let options = TransactionOptions::default().with_idempotency_key(key);
+        isolate_participant_from_fast_clocks(&mut simulation);
+        // The second request needs only the partition of the key, and would learn of the commit.
+        let tickets = [(1, first), (3, create_deposit(&simulation, &[key_partition]))].map(
+            |(client_index, transaction)| {
+                let ticket = simulation.start_request(client_index, |machine, token| {
+                    machine.execute(&transaction, &options, token)
+                });
+                simulation.run_for(to_millis(2));
+                ticket
+            },
+        );
+        assert_answers_await_participant(&mut simulation, &tickets);
+    }
+}
+
+#[test]
+fn feed_adds_no_latency_to_an_addition() {
+    let measure_latency = |simulation: &mut Simulation, deposit: &Transaction| {
+        let start = simulation.get_time();
+        (0..100).for_each(|_| drop(simulation.execute(1, deposit).unwrap()));
+        simulation.get_time() - start
+    };
+    let (mut simulation, deposit) = create_feed_cluster(create_options(12));
+    let with_feed = measure_latency(&mut simulation, &deposit);
+    let without_feed = measure_latency(&mut create_split_cluster(create_options(12)), &deposit);
+    assert!(with_feed < without_feed.mul_f64(1.05), "{with_feed:?} against {without_feed:?}");
+    assert_eq!(simulation.count_marks("report awaited an acknowledgement"), 0);
+}
