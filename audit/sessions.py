@@ -208,7 +208,8 @@ def query_status(client: stampede.Client, request: Request) -> StatusAnswer:
     try:
         if request.idempotency_key:
             age = time.time() - request.start_time
-            status = client.get_status(idempotency_key=request.idempotency_key, age=age).status
+            key = stampede.IdempotencyKey(request.idempotency_key, scope="")
+            status = client.get_status(idempotency_key=key, age=age).status
         else:
             status = client.get_status(transaction_id=request.transaction_id).status
     except (stampede.OutcomeUnknownError, stampede.RetryableError):

@@ -22,10 +22,10 @@ impl FromPyObject<'_, '_> for KeyArgument {
             scope: Option<Key>,
             retention: Option<f64>,
         }
-        let Attributes { name, scope, retention } = match object.extract::<Key>() {
-            Err(_) if object.hasattr("scope")? => object.extract()?,
-            name => return Ok(Self(name?.0.into())),
-        };
+        if object.is_exact_instance_of::<PyString>() || !object.hasattr("scope")? {
+            return Ok(Self(object.extract::<Key>()?.0.into()));
+        }
+        let Attributes { name, scope, retention } = object.extract()?;
         let key =
             IdempotencyKey::new(name.0).with_retention(convert_seconds("retention", retention)?);
         Ok(Self(scope.into_iter().fold(key, |key, scope| key.with_scope(scope.0))))

@@ -129,12 +129,31 @@ def create_error(
     return error
 
 
+class _UnscopedKey:
+    """Gives a key's name the attributes of an `IdempotencyKey` with the empty scope."""
+
+    scope = ""
+    retention = None
+
+    @property
+    def name(self) -> "_UnscopedKey":
+        return self
+
+
+class _UnscopedStr(_UnscopedKey, str):
+    """The name of a key that was sent without a scope."""
+
+
+class _UnscopedBytes(_UnscopedKey, bytes):
+    """The same for a name that is not UTF-8."""
+
+
 def _create_key(name: bytes, scope: bytes | None, retention: float | None) -> Key | IdempotencyKey:
+    """Return the key of a request. It states its scope, so a status query needs nothing else."""
+    decoded_name = _decode_key(name)
     if scope is None and retention is None:
-        return _decode_key(name)
-    return IdempotencyKey(
-        _decode_key(name), scope=scope and _decode_key(scope), retention=retention
-    )
+        return _UnscopedStr(decoded_name) if isinstance(decoded_name, str) else _UnscopedBytes(name)
+    return IdempotencyKey(decoded_name, scope=_decode_key(scope or b""), retention=retention)
 
 
 def _decode_key(key: bytes) -> Key:

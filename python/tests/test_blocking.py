@@ -97,13 +97,31 @@ def test_idempotency_key_applies_once(client, table):
 
 
 def test_unused_key_is_aborted_only_if_its_age_is_known(client, table):
-    status = client.get_status(idempotency_key=table)
+    key = stampede.IdempotencyKey(table, scope="")
+    status = client.get_status(idempotency_key=key)
     assert status.status == "expired"
     assert 0 < status.covered_period < 3600, "the covered period starts with the cluster"
-    assert client.get_status(idempotency_key=table, age=3600).status == "expired"
+    assert client.get_status(idempotency_key=key, age=3600).status == "expired"
     age = status.covered_period / 2
-    assert client.get_status(idempotency_key=table, age=age).status == "aborted"
-    assert client.get_status(idempotency_key=stampede.generate_key()).status == "aborted"
+    assert client.get_status(idempotency_key=key, age=age).status == "aborted"
+    key = stampede.IdempotencyKey(stampede.generate_key(), scope="")
+    assert client.get_status(idempotency_key=key).status == "aborted"
+
+
+@pytest.mark.parametrize("prefix", [b"", b"\xff"])
+def test_query_needs_a_scope_unless_its_key_is_from_an_error(client, table, prefix):
+    name = prefix + stampede.generate_key().encode()
+    with pytest.raises(stampede.InvalidRequestError, match="key_scope is required"):
+        client.get_status(idempotency_key=name)
+
+    def write_after_the_timeout(transaction):
+        transaction.put(table, "k", row={})
+        time.sleep(0.2)
+
+    with pytest.raises(stampede.RetryableError) as failure:
+        client.transact(write_after_the_timeout, idempotency_key=name, timeout=0.1)
+    assert failure.value.idempotency_key == (name if prefix else name.decode())
+    assert client.get_status(idempotency_key=failure.value.idempotency_key).status == "aborted"
 
 
 @pytest.mark.parametrize("scope", ["", "ada", b"\xff"])
@@ -121,7 +139,8 @@ def test_old_uuid_is_not_executed(client, table):
     key = "017f22e2-79b0-7cc3-98c4-dc0c0c07398f"
     with pytest.raises(stampede.KeyExpiredError):
         client.execute(Transaction().put(table, "k", row={}), idempotency_key=key)
-    assert client.get_status(idempotency_key=key).status == "expired"
+    unscoped_key = stampede.IdempotencyKey(key, scope="")
+    assert client.get_status(idempotency_key=unscoped_key).status == "expired"
     assert client.get(table, "k") is None
 
 

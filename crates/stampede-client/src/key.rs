@@ -9,11 +9,20 @@ use uuid::Uuid;
 /// At most one transaction commits under a key, and any process can query its outcome. Create one with
 /// [`Client::generate_key`](crate::Client::generate_key). Strings and bytes convert into a key, and the name
 /// of a generated key is all that another process needs.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct IdempotencyKey {
     pub(crate) name: Vec<u8>,
     pub(crate) scope: Option<Vec<u8>>,
+    /// Whether `scope` is known to be that of the request: the caller has set it, or a request has used the key.
+    pub(crate) is_scope_stated: bool,
     pub(crate) retention: Option<Duration>,
+}
+
+/// The key of a [`Failure`](crate::Failure) equals the key that was sent.
+impl PartialEq for IdempotencyKey {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.name, &self.scope, self.retention) == (&other.name, &other.scope, other.retention)
+    }
 }
 
 impl IdempotencyKey {
@@ -31,7 +40,7 @@ impl IdempotencyKey {
 
     /// Creates the key `name`, of 1 to 1,024 bytes.
     pub fn new(name: impl Into<Vec<u8>>) -> Self {
-        Self { name: name.into(), scope: None, retention: None }
+        Self { name: name.into(), scope: None, is_scope_stated: false, retention: None }
     }
 
     /// Returns a UUID of version 7, which this machine's clock dates. Prefer
@@ -57,10 +66,11 @@ impl IdempotencyKey {
 
     /// Stores the key with the rows whose partition key is `scope`, such as a shopper, so that it adds
     /// no partition to their transactions. The scope is part of the key: every resend and every status
-    /// query must repeat it. An empty scope states that there is none. A generated key holds its own.
+    /// query must repeat it. An empty scope states that there is none, as a query must unless the key has
+    /// committed or failed. A generated key and the key of a [`Failure`](crate::Failure) state their own.
     #[must_use]
     pub fn with_scope(self, scope: impl Into<Vec<u8>>) -> Self {
-        Self { scope: Some(scope.into()), ..self }
+        Self { scope: Some(scope.into()), is_scope_stated: true, ..self }
     }
 
     /// Overrides [`Settings::key_retention`](crate::Settings::key_retention). For a dated key it has an effect

@@ -58,8 +58,9 @@ pub struct SettleKey<'a> {
     pub age_ms: Option<u64>,
     /// An undated key stays closed for at least half of this time.
     pub retention_ms: u64,
-    /// Whether the caller knows that no request used the key's name under another scope.
-    pub is_scope_certain: bool,
+    /// Whether the caller or a generated name states the key's scope, or that it has none. Otherwise the
+    /// request may have used another row, so the query fails unless a request wrote this one.
+    pub is_scope_stated: bool,
 }
 
 /// The answer to a [`SettleKey`].
@@ -79,8 +80,6 @@ pub enum KeyStatus {
         /// For an undated key, no request that was sent within this period has committed.
         covered_period: Option<Duration>,
     },
-    /// The answer is [`Self::Aborted`] once the scope is certain.
-    UncertainScope,
 }
 
 /// How far back the absence of a key proves that no transaction committed under it.

@@ -74,9 +74,8 @@ pub enum TransactionRequest<'a> {
     InspectKey(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded `bool`.
     IsAwaitingRestore,
-    /// Asks whether a retained key may have a separate scope (R34). Answered by
-    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`.
-    HasSeparateScopes,
+    /// Only release 0.1 sends this. The answer is always `false`, so that it sends [`Self::RecordImport`].
+    HasCommittedKeys,
     /// Like [`Self::RecordKeyLoss`], but the UUIDs of requests that are under way stay above the floor.
     RecordImport,
     /// Sends the partition's marker to this partition, which logs it unless the message is lost. Answered

@@ -260,10 +260,8 @@ impl Engine {
                     bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
                     Ok(())
                 }
-                TransactionRequest::HasSeparateScopes => {
-                    let has_scopes =
-                        context.get_clock_ms() < context.service.key_floor.scope_expiry_ms;
-                    bulk_requests::hold_value(context, caller, has_scopes);
+                TransactionRequest::HasCommittedKeys => {
+                    bulk_requests::hold_value(context, caller, false);
                     Ok(())
                 }
                 TransactionRequest::RecordImport => {

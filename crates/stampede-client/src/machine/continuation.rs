@@ -5,7 +5,6 @@ use std::time::Duration;
 use stampede_protocol::Transaction;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::KEPT_RESERVATION;
 
 use super::executor::{Answer, Completion, Submission};
@@ -26,8 +25,6 @@ pub(super) enum Continuation<T> {
     OneShot(T, Box<OneShot>),
     KeyQuery(T, Box<KeyQuery>),
     Interactive(T, InteractiveTransaction),
-    /// One partition of the scope scan, and the start of its request.
-    ScopeScan(PartitionId, Timestamp),
     /// The number of a pending reservation, and the partition that schedules it.
     Schedule(u64, PartitionId),
     /// One partition of a pending reservation: its number and the reserved reads.
@@ -72,9 +69,6 @@ impl<T> ClientMachine<T> {
             }
             Continuation::KeyQuery(token, query) => {
                 return self.continue_key_query(token, query, completion.into_result());
-            }
-            Continuation::ScopeScan(partition, started_at) => {
-                return self.continue_scope_scan(partition, started_at, completion.into_result());
             }
             Continuation::Interactive(token, mut transaction) => {
                 let step = transaction.0.handle_result(completion.into_result());

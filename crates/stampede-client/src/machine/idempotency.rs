@@ -55,7 +55,7 @@ impl KeyClaim {
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
         let digest = xxh3_128(operations).to_le_bytes();
-        Ok(Self { key: key.clone(), digest, retention })
+        Ok(Self { key: IdempotencyKey { is_scope_stated: true, ..key.clone() }, digest, retention })
     }
 
     pub fn get_retention(&self) -> Duration {

@@ -56,7 +56,6 @@ use self::executor::{Executor, Submission};
 use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
 pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
-use self::keys::ScopeScan;
 pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
@@ -120,7 +119,6 @@ pub struct ClientMachine<T> {
     has_abandoned_reads: bool,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
-    scope_scan: ScopeScan<T>,
     /// Whether the last accepted server is of a release before 0.2.0, which reports no versions.
     pub(crate) has_unversioned_server: bool,
     /// Holds the operations of a request while it is submitted.
@@ -144,7 +142,6 @@ impl<T> ClientMachine<T> {
             has_abandoned_reads: false,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
-            scope_scan: ScopeScan::default(),
             has_unversioned_server: false,
             buffer: Transaction::new(),
             settings,

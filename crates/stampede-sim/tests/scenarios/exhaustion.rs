@@ -192,7 +192,10 @@ fn status_queries_are_answered_during_an_overload() {
                 .start_request(1, |machine, token| machine.execute(&deposit, &options, token)),
         );
         if number >= RATE && number % 200 == 0 {
-            let key_query = StatusQuery::Key { key: number.to_string().into(), age: None };
+            let key_query = StatusQuery::Key {
+                key: stampede_client::IdempotencyKey::new(number.to_string()).with_scope(""),
+                age: None,
+            };
             tickets.extend([StatusQuery::Id(id), key_query].map(|query| {
                 let timeout = Some(to_millis(1000));
                 simulation

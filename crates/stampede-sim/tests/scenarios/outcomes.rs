@@ -49,7 +49,7 @@ fn another_process_learns_of_a_commit_whose_reply_was_lost() {
             let options = TransactionOptions::default().with_idempotency_key("order-1");
             simulation
                 .start_request(1, |machine, token| machine.execute(&transfer, &options, token));
-            StatusQuery::Key { key: "order-1".into(), age: None }
+            StatusQuery::Key { key: IdempotencyKey::new("order-1").with_scope(""), age: None }
         } else {
             StatusQuery::Id(simulation.start_prepared_transaction(1, &transfer).1)
         };

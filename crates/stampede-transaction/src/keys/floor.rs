@@ -21,15 +21,13 @@ pub(crate) struct KeyFloor {
     pub tombstone_clock_ms: Option<u64>,
     /// Earlier requests may have gone to another cluster. They execute, but a query does not abort them.
     pub history_start: ClockPair,
-    /// Whether this cluster has lost no key from before `history_start`, as release 0.1 may have.
-    pub is_history_complete: bool,
-    /// The Unix time in ms at which the floor was created. Keys of release 0.1 expire without raising it.
-    pub created_unix_ms: u64,
+    /// When the floor was created. Keys of release 0.1 expire without raising it.
+    pub creation: ClockPair,
+    /// The last loss of keys before that, on the partition's clock.
+    pub old_loss_clock_ms: Option<u64>,
     /// A second floor of UUIDs, which one primary's wall clock has set for a loss. It counts until a command
     /// states the time, or a clock contradicts it.
     pub provisional_unix_ms: u64,
-    /// Until this time on the partition's clock, a retained key may have a separate scope.
-    pub scope_expiry_ms: u64,
 }
 
 /// One instant on the wall clock and on the partition's clock.

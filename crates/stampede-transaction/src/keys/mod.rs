@@ -4,6 +4,7 @@
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
 mod floor;
+mod old_history;
 mod status;
 
 use std::time::Duration;
@@ -12,8 +13,8 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, DIGEST_FIELD, GeneratedKey, KEY_GRACE_PERIOD, KeyDate,
-    MAX_KEY_CLOCK_SKEW, is_failure, is_key_group,
+    DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
+    is_key_group,
 };
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::operation::{iterate_keys, split_group};
@@ -23,6 +24,7 @@ use stampede_store::{Key, Record};
 
 use self::floor::{ClockPair, DateFloor, FloorStep};
 pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
+use self::old_history::{OLD_HISTORY_GROUP, OldHistory};
 use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, settle_key};
 use crate::context::Context;
@@ -35,11 +37,9 @@ use crate::records::{delete_record, read_metadata, write_metadata};
 const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
 /// That record is renewed after this many generations, so that their regular advance is no skip.
 const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
-/// The records of release 0.1: the Unix time of the first primary, the [`ClockPair`] of the last import,
-/// and a history that exists only after a loss or a short retention.
+/// The records of release 0.1: the Unix time of the first primary, and the [`ClockPair`] of the last import.
 const OLD_CREATION_GROUP: &[u8] = b"created";
 const OLD_IMPORT_GROUP: &[u8] = b"last_import";
-const OLD_HISTORY_GROUP: &[u8] = b"keys";
 
 const DEFAULT_RETENTION_MS: u64 = DEFAULT_KEY_RETENTION.as_millis() as u64;
 const MAX_CLOCK_SKEW_MS: u64 = MAX_KEY_CLOCK_SKEW.as_millis() as u64;
@@ -166,9 +166,13 @@ fn is_expired(context: &mut Context, key: Key) -> Result<bool, Error> {
     let settings = &context.messenger.turn.settings;
     let (present, max_lead) = match date {
         KeyDate::Generated(GeneratedKey { scope, .. }) => {
+            // The row of a scoped key has the scope as its partition key, and none in its sort key.
             if scope != (!key.sort_key.is_empty()).then_some(&[]) {
-                let message = "a generated idempotency_key holds its own scope: it takes no other, and one \
-                               with a scope needs a client of release 0.2 or later";
+                let message = format!(
+                    "idempotency_key {} was not sent under the scope in its name, which needs a client of \
+                     release 0.2 or later; this request was not executed, but an earlier one may have committed",
+                    quote_bytes(get_name(key))
+                );
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
             if is_of_other_cluster(context, date) {
@@ -237,18 +241,7 @@ fn require_generation(context: &Context) -> Result<ClientGeneration, Error> {
 /// Notes that the open entry writes the key `key` with `row` and `expiry_ms`, at once or as an intent.
 pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms: u64) {
     let (clock_ms, floor) = (context.get_clock_ms(), &mut context.service.key_floor);
-    let date = parse_date(key);
-    if !key.sort_key.is_empty()
-        && !matches!(date, Some(KeyDate::Generated(_)))
-        && floor.scope_expiry_ms
-            < clock_ms + floor.retention_ms + KEY_GRACE_PERIOD.as_millis() as u64
-        && row.get_field(DIGEST_FIELD).is_some()
-    {
-        floor.scope_expiry_ms =
-            clock_ms + floor.retention_ms + 2 * KEY_GRACE_PERIOD.as_millis() as u64;
-        write_metadata(&mut context.primary, KEY_FLOOR_GROUP, floor);
-    }
-    if let Some(date) = date {
+    if let Some(date) = parse_date(key) {
         let scaled = ScaledDate::new(date, context.messenger.turn.settings.key_retention);
         let floor = select_floor(floor, date);
         if !floor.passes_date_by(scaled.date, expiry_ms) {
@@ -325,17 +318,23 @@ fn create_floor(context: &Context) -> KeyFloor {
     let present = ClockPair { unix_ms: get_unix_ms(context), clock_ms: context.get_clock_ms() };
     let creation =
         read_metadata(state, OLD_CREATION_GROUP).map(|unix_ms| ClockPair { unix_ms, clock_ms: 0 });
-    let is_history_complete = read_metadata::<()>(state, OLD_HISTORY_GROUP).is_none()
-        && !context.messenger.view.has_format_3_segments;
-    let history_start = (read_metadata(state, OLD_IMPORT_GROUP).or(creation))
-        .filter(|_| is_history_complete)
-        .unwrap_or(present);
+    // Directory format 3 recorded no losses.
+    let old_loss_clock_ms = if context.messenger.view.has_format_3_segments {
+        Some(present.clock_ms)
+    } else {
+        read_old_history(context).get_loss_ms()
+    };
     KeyFloor {
-        history_start,
-        is_history_complete,
-        created_unix_ms: present.unix_ms,
+        history_start: read_metadata(state, OLD_IMPORT_GROUP).or(creation).unwrap_or(present),
+        creation: present,
+        old_loss_clock_ms,
+        undated_clock_ms: old_loss_clock_ms,
         ..KeyFloor::default()
     }
+}
+
+fn read_old_history(context: &Context) -> OldHistory {
+    read_metadata(context.primary.get_state(), OLD_HISTORY_GROUP).unwrap_or_default()
 }
 
 /// Logs a loss if the cluster has skipped generations. A lossy recovery of any partition can abort the
@@ -422,6 +421,7 @@ pub(crate) fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
         SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
         OLD_CREATION_GROUP => decode::<u64>(value).is_ok(),
         OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
+        OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),
         _ => true,
     }
 }

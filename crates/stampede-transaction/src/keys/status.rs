@@ -12,13 +12,14 @@ use stampede_protocol::idempotency::{
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
-use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef};
+use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef, quote_bytes};
 use stampede_state::PartitionState;
 use stampede_store::{Key, Record};
 
 use super::{
-    DEFAULT_RETENTION_MS, ScaledDate, get_unix_ms, is_expired, is_of_other_cluster, parse_date,
-    record_generation_skip, require_generation, select_floor, write_floor,
+    DEFAULT_RETENTION_MS, ScaledDate, get_name, get_unix_ms, is_expired, is_of_other_cluster,
+    parse_date, read_old_history, record_generation_skip, require_generation, select_floor,
+    write_floor,
 };
 use crate::bulk_requests::hold_value;
 use crate::caller::Caller;
@@ -32,6 +33,8 @@ use crate::execution::{Execution, decode_row};
 const MAX_INSPECTION_BYTES: usize = 4 << 10;
 /// The rates of two machines' clocks differ by less than one part in this many.
 const CLOCK_RATE_DIVISOR: u64 = 1000;
+/// How far release 0.1 let the time of a UUID be ahead.
+const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// The row of a key that has failed or was cancelled.
 struct ClosedKey {
@@ -78,6 +81,10 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
             closed => closed.flatten(),
         };
     let date = parse_date(key);
+    let is_from_request = closed.as_ref().is_some_and(|closed| closed.is_from_request);
+    if !(query.is_scope_stated || is_from_request) {
+        return Err(create_omitted_scope_error(key));
+    }
     if let (None, Some(date)) = (&closed, date)
         && is_expired(context, key)?
     {
@@ -86,7 +93,6 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
     }
     let (unix_ms, stored_start_ms) =
         (get_unix_ms(context), closed.as_ref().and_then(|closed| closed.period_start_ms));
-    let is_from_request = closed.as_ref().is_some_and(|closed| closed.is_from_request);
     // The time of the first request, and that since which a commit under the key would be known.
     let (sent_ms, known_start_ms, stored_start_ms) = match date {
         // Its row was inserted above the floor, and it can have no other scope.
@@ -94,7 +100,7 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
         Some(KeyDate::Uuid(date_ms)) => {
             let is_known = stored_start_ms.is_none() && !is_expired(context, key)?;
             let start_ms =
-                if is_known { get_uuid_start_ms(context, is_from_request) } else { u64::MAX };
+                if is_known { get_uuid_start_ms(context, key, is_from_request) } else { u64::MAX };
             (Some(date_ms), start_ms, stored_start_ms)
         }
         None => (
@@ -102,15 +108,14 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
                 .age_ms
                 .and_then(|age_ms| unix_ms.checked_sub(age_ms))
                 .filter(|_| !context.primary.get_state().get_keys().has_tombstone(key)),
-            unix_ms.saturating_sub(compute_undated_period_ms(context, is_from_request)) + 1,
+            unix_ms.saturating_sub(compute_undated_period_ms(context, key, is_from_request)) + 1,
             stored_start_ms
                 .map(|start_ms| start_ms.max(unix_ms.saturating_sub(get_closed_period_ms(query)))),
         ),
     };
     let is_answer_stored = stored_start_ms.is_some() && sent_ms >= stored_start_ms;
     let is_known = sent_ms >= Some(known_start_ms);
-    let is_new_answer =
-        !is_answer_stored && is_known && (query.is_scope_certain || is_from_request);
+    let is_new_answer = !is_answer_stored && is_known;
     close_key(
         context,
         query,
@@ -126,12 +131,18 @@ fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<K
             error: closed.map_or_else(create_cancellation, |closed| closed.error),
             covered_period,
         }
-    } else if is_known && sent_ms >= Some(context.service.key_floor.created_unix_ms) {
-        // No partition knows whether the keys of release 0.1 had separate scopes.
-        KeyStatus::UncertainScope
     } else {
         KeyStatus::Expired { covered_period }
     })
+}
+
+fn create_omitted_scope_error(key: Key) -> Error {
+    let message = format!(
+        "key_scope is required, because no request without one has an outcome under idempotency_key {}; \
+         repeat the query with the key_scope of the request, or with an empty one if it had none",
+        quote_bytes(get_name(key))
+    );
+    Error::new(ErrorCode::InvalidRequest, message)
 }
 
 /// Raises the floor above `date`, so that no primary with another clock executes its key.
@@ -237,23 +248,38 @@ fn read_closed_key(record: Record) -> Option<ClosedKey> {
     })
 }
 
-/// Returns the lowest time of a UUID above the floor whose commit would be known.
-fn get_uuid_start_ms(context: &Context, is_from_request: bool) -> u64 {
+/// Returns the time on the partition's clock before which release 0.1 may have lost or deleted a commit under
+/// `key`, or under any key for `None`.
+fn get_old_gap_end_ms(context: &Context, key: Option<Key>) -> Option<u64> {
     let floor = &context.service.key_floor;
-    let retained_ms =
-        floor.created_unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
-    if is_from_request && floor.is_history_complete {
-        retained_ms
-    } else {
-        retained_ms.max(floor.history_start.unix_ms)
-    }
+    let short_retention_end_ms = read_old_history(context).get_short_retention_end_ms(key);
+    Some(floor.old_loss_clock_ms.max(short_retention_end_ms)?.min(floor.creation.clock_ms))
 }
 
-/// Returns the period within which a commit under an undated key would be known, on a client's clock.
-fn compute_undated_period_ms(context: &Context, is_from_request: bool) -> u64 {
-    let history_age = Some(get_history_age(context))
-        .filter(|_| !(is_from_request && context.service.key_floor.is_history_complete));
-    let limits = get_time_since_loss(context).into_iter().chain(history_age);
+fn get_time_since_old_gap(context: &Context, key: Option<Key>) -> Option<Duration> {
+    let end_ms = get_old_gap_end_ms(context, key)?;
+    Some(Duration::from_millis(context.get_clock_ms().saturating_sub(end_ms)))
+}
+
+/// Returns the lowest time of a UUID above the floor whose commit would be known.
+fn get_uuid_start_ms(context: &Context, key: Key, is_from_request: bool) -> u64 {
+    let floor = &context.service.key_floor;
+    let retained_ms =
+        floor.creation.unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
+    // The partition's clock omits downtime, so this time errs late.
+    let gap_end_ms = get_old_gap_end_ms(context, Some(key)).map_or(0, |end_ms| {
+        let gap_age_ms = (floor.creation.clock_ms - end_ms).saturating_sub(OLD_MAX_CLOCK_SKEW_MS);
+        floor.creation.unix_ms.saturating_sub(gap_age_ms)
+    });
+    retained_ms.max(gap_end_ms).max(if is_from_request { 0 } else { floor.history_start.unix_ms })
+}
+
+/// Returns the period within which a commit under the undated `key` would be known, on a client's clock.
+fn compute_undated_period_ms(context: &Context, key: Key, is_from_request: bool) -> u64 {
+    let history_age = (!is_from_request).then(|| get_history_age(context));
+    let limits =
+        [get_time_since_loss(context), get_time_since_old_gap(context, Some(key)), history_age];
+    let limits = limits.into_iter().flatten();
     let period_ms = limits.fold(get_undated_retention(context), Duration::min).as_millis() as u64;
     // Both ends of the period are rounded.
     (period_ms - period_ms / CLOCK_RATE_DIVISOR).saturating_sub(1)
@@ -283,7 +309,12 @@ pub(crate) fn get_partition_horizon(context: &Context) -> KeyHorizon {
         .key_floor
         .tombstone_clock_ms
         .map(|clock_ms| Duration::from_millis(context.get_clock_ms().saturating_sub(clock_ms)));
-    let periods = [get_time_since_loss(context), Some(get_history_age(context)), tombstone_age];
+    let periods = [
+        get_time_since_loss(context),
+        get_time_since_old_gap(context, None),
+        Some(get_history_age(context)),
+        tombstone_age,
+    ];
     create_horizon(context, periods.into_iter().flatten().min())
 }
 
@@ -326,7 +357,10 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
     let cancellation = Row::new().with(ERROR_FIELD, encode_cancellation());
     let fields = cancellation.to_ref().as_bytes();
     let row = row.or(is_expired.then_some(KeyRow { version: 0, ttl_ms: MAX_TTL_MS, fields }));
-    let cluster_age = Some(get_history_age(context));
+    let cluster_age = get_time_since_old_gap(context, Some(key))
+        .into_iter()
+        .chain([get_history_age(context)])
+        .min();
     encode(&mut results, &KeyReport { row, has_expired_commit, horizon, cluster_age });
     caller
         .hold_response(&mut context.primary, TransactionResponse::Committed { results: &results });

@@ -121,7 +121,12 @@ async fn racing_resends_and_status_queries_agree_on_each_key() {
         let options = TransactionOptions::default().with_idempotency_key(key.clone());
         let query = async {
             tokio::time::sleep(Duration::from_millis(index % 3)).await;
-            clients[2].get_status(StatusQuery::Key { key: key.clone().into(), age: None }).await
+            clients[2]
+                .get_status(StatusQuery::Key {
+                    key: stampede_client::IdempotencyKey::new(key.clone()).with_scope(""),
+                    age: None,
+                })
+                .await
         };
         let (first, second, status) = tokio::join!(
             clients[0].execute_with(&increment, &options),

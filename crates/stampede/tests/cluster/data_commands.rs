@@ -93,12 +93,16 @@ async fn exit_codes_separate_the_outcomes() {
     assert_eq!(replay["replayed"], true);
     let query = format!("transaction-status --idempotency-key {key}");
     assert_eq!(run(&query).await.into_stdout(), "committed\n");
-    let undated = run("transaction-status --idempotency-key late").await.into_stdout();
+    run("transaction-status --idempotency-key late")
+        .await
+        .assert_failure(2, "key_scope is required");
+    let undated = run("transaction-status --idempotency-key late --key-scope=").await.into_stdout();
     let period = undated.strip_prefix("expired (aborted, if first sent in the last ").unwrap();
     let period_s: u64 = period.strip_suffix(" s)\n").unwrap().parse().unwrap();
     assert!(period_s <= started_at.elapsed().as_secs(), "{undated}");
-    let status =
-        run("transaction-status --idempotency-key late --age-ms 5 --json").await.into_json();
+    let status = run("transaction-status --idempotency-key late --key-scope= --age-ms 5 --json")
+        .await
+        .into_json();
     assert_eq!(status["status"], "aborted");
     let cancelled = run(&format!("transact {add} --idempotency-key late --json")).await;
     cancelled.assert_failure(3, "cancelled");
@@ -119,7 +123,8 @@ async fn failed_status_query_prints_an_unknown_status() {
     let cluster = TestCluster::start().await;
     let invalid = run_line(&cluster, "transaction-status --transaction-id 7 --json").await;
     assert_eq!(invalid.stdout.parse::<Value>().unwrap()["status"], "unknown");
-    let status = run_line(&cluster, "transaction-status --idempotency-key -a --age-ms 0").await;
+    let status =
+        run_line(&cluster, "transaction-status --idempotency-key -a --key-scope= --age-ms 0").await;
     assert!(status.into_stdout().starts_with("aborted"));
 }
 

@@ -18,7 +18,7 @@ async fn get_status(
     sent_at: Option<Instant>,
 ) -> Status {
     let age = sent_at.map(|sent_at| sent_at.elapsed());
-    client.get_status(StatusQuery::Key { key: key.into(), age }).await.unwrap()
+    client.get_status(StatusQuery::Key { key: key.into().with_scope(""), age }).await.unwrap()
 }
 
 async fn assert_only_later_keys_are_aborted(client: &Client, payment_sent_at: Option<Instant>) {
@@ -73,7 +73,10 @@ async fn new_cluster_aborts_no_earlier_commit_and_can_be_restored_after_a_query(
     let commit = client.execute_with(&create_increment("charged"), &create_options(&*key)).await;
     let id = commit.unwrap().transaction_id.unwrap();
     run_on_cluster(&source, &["backup", "--output", &path]).await;
-    let queries = [StatusQuery::Id(id), StatusQuery::Key { key: key.into(), age: None }];
+    let queries = [
+        StatusQuery::Id(id),
+        StatusQuery::Key { key: IdempotencyKey::from(key).with_scope(""), age: None },
+    ];
 
     let mut later_id = None;
     for _ in 0..2 {

@@ -74,7 +74,10 @@ async fn trusting_two_disks_loses_nothing_and_the_third_server_rejoins() {
 
     // No outcome is lost, so an id and a key from before the recovery have a definite status.
     let id_query = StatusQuery::Id(prepared.get_id());
-    let key_query = StatusQuery::Key { key: "unsent".into(), age: Some(sent_at.elapsed()) };
+    let key_query = StatusQuery::Key {
+        key: stampede_client::IdempotencyKey::new("unsent").with_scope(""),
+        age: Some(sent_at.elapsed()),
+    };
     for query in [id_query, key_query] {
         let status = client.get_status(query).await;
         assert!(matches!(status, Ok(Status::Aborted { .. })), "{status:?}");
@@ -162,7 +165,10 @@ async fn no_earlier_key_is_aborted_after_any_partition_has_accepted_data_loss() 
     run_on_cluster(&cluster, &["recover", "--accept-data-loss", "--yes"]).await;
     let client = cluster.connect().await;
     for key in iterate_keys() {
-        let query = StatusQuery::Key { key: key.as_str().into(), age: Some(sent_at.elapsed()) };
+        let query = StatusQuery::Key {
+            key: stampede_client::IdempotencyKey::new(key.as_str()).with_scope(""),
+            age: Some(sent_at.elapsed()),
+        };
         let status = client.get_status(query).await.unwrap();
         assert!(matches!(status, Status::Expired { .. }), "{key}: {status:?}");
     }

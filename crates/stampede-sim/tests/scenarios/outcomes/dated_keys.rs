@@ -3,16 +3,15 @@
 use std::time::Duration;
 
 use stampede_backup::recovery::Remedy;
-use stampede_client::machine::Reply;
 use stampede_client::{IdempotencyKey, Status, StatusQuery, Target, TransactionOptions};
 use stampede_protocol::admin::{PlannerRequest, ServerRequest};
-use stampede_protocol::client::{Request, RequestBody};
+use stampede_protocol::client::{Request, RequestBody, ResponseBody};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{ClientGeneration, PartitionId};
-use stampede_protocol::idempotency::GeneratedKey;
+use stampede_protocol::idempotency::{DIGEST_FIELD, GeneratedKey, KEY_TABLE};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::transaction::TransactionRequest;
+use stampede_protocol::transaction::{Execute, TransactionRequest, TransactionResponse};
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{Capture, RestoreStream, recover_partition};
 use stampede_sim::{Body, Options, Simulation, Verdict};
@@ -367,32 +366,63 @@ fn key_in_an_undecided_intent_has_no_status() {
     assert_eq!(get_status(&mut simulation, &key), "committed");
 }
 
+#[track_caller]
+fn assert_scope_is_required(simulation: &mut Simulation, key: &IdempotencyKey) {
+    for age in [None, Some(SECOND / 10)] {
+        let query = StatusQuery::Key { key: key.get_name().into(), age };
+        let error = simulation.query_status(2, &query).unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidRequest);
+        assert!(error.message.starts_with("key_scope is required"), "{error}");
+    }
+}
+
 #[test]
 fn query_that_omits_a_separate_scope_is_never_aborted() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.run_for(SECOND);
-    let unscoped_key = IdempotencyKey::new(format_uuid(&simulation, 0));
-    assert_eq!(get_status(&mut simulation, &unscoped_key), "aborted");
     for key in [create_uuid_key(&mut simulation), IdempotencyKey::new("order").with_scope("ada")] {
         assert_eq!(execute_deposit(&mut simulation, &key), EXECUTED);
-        for _ in 0..2 {
-            let query = StatusQuery::Key { key: key.get_name().into(), age: Some(SECOND / 10) };
-            assert_eq!(
-                simulation.query_status(2, &query),
-                Ok(Status::Expired { covered_period: None })
-            );
-        }
+        assert_scope_is_required(&mut simulation, &key);
+        // A cancellation proves nothing about the scope of the request.
+        let query = StatusQuery::Key { key: key.clone().with_scope(""), age: Some(SECOND / 10) };
+        assert!(matches!(simulation.query_status(2, &query), Ok(Status::Aborted { .. })));
+        assert_scope_is_required(&mut simulation, &key);
     }
-    assert_eq!(get_status(&mut simulation, &unscoped_key), "aborted");
-    let stated_key = IdempotencyKey::new(format_uuid(&simulation, 0)).with_scope("");
-    assert_eq!(get_status(&mut simulation, &stated_key), "aborted");
     let rescoped_key = generate_key(&mut simulation).with_scope("other");
     assert_eq!(execute_deposit(&mut simulation, &rescoped_key), Err(ErrorCode::InvalidRequest));
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "the key committed after its status was aborted")]
+fn query_without_a_scope_closes_no_key_and_reports_an_unscoped_commit() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(SECOND);
+    for key in [format_uuid(&simulation, 0).into(), "order".into()] {
+        assert_scope_is_required(&mut simulation, &key);
+        assert_eq!(execute_deposit(&mut simulation, &key), EXECUTED);
+        assert_eq!(get_status(&mut simulation, &key), "committed");
+    }
+}
+
+#[test]
+fn key_of_a_failure_states_that_it_has_no_scope() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    simulation.run_for(SECOND);
+    let key = IdempotencyKey::new(format_uuid(&simulation, 0));
+    let deposit = create_deposit(&simulation, &[HOME]);
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        matches!(message.body, Body::Request(Request { body: RequestBody::Transaction(_), .. }))
+    });
+    let options = TransactionOptions::default().with_idempotency_key(key.clone());
+    let ticket =
+        simulation.start_request(1, |machine, token| machine.execute(&deposit, &options, token));
+    let reported_key =
+        *simulation.wait_for_transaction(ticket).unwrap_err().idempotency_key.unwrap();
+    simulation.clear_filter();
+    assert_eq!(reported_key, key);
+    assert_eq!(get_status(&mut simulation, &reported_key), "aborted");
+}
+
+#[test]
 fn query_that_omits_the_scope_of_a_delayed_request_is_never_aborted() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.run_for(SECOND);
@@ -404,11 +434,10 @@ fn query_that_omits_the_scope_of_a_delayed_request_is_never_aborted() {
     let options = TransactionOptions::default().with_idempotency_key(key.clone());
     let ticket =
         simulation.start_request(1, |machine, token| machine.execute(&deposit, &options, token));
-    let status = get_status(&mut simulation, &key.get_name().into());
+    assert_scope_is_required(&mut simulation, &key);
     simulation.clear_filter();
     simulation.release_held_messages();
-    let is_committed = simulation.wait_for_transaction(ticket).is_ok();
-    assert!(!is_committed || status != "aborted", "the key committed after its status was aborted");
+    simulation.wait_for_transaction(ticket).unwrap();
 }
 
 #[test]
@@ -424,31 +453,36 @@ fn floor_replaces_the_overdue_cancellation_of_a_dated_key() {
 }
 
 #[test]
-fn query_without_a_scope_is_unknown_while_any_partition_is_silent() {
+fn row_of_a_generated_key_is_refused_outside_the_scope_in_its_name() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    simulation.run_for(SECOND);
-    let key = IdempotencyKey::new(format_uuid(&simulation, 0));
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        let Body::Request(Request { body: RequestBody::Transaction(request), .. }) = &message.body
-        else {
-            return false;
-        };
-        matches!(request, TransactionRequest::HasSeparateScopes) && message.partition == HOME
-    });
-    let start = simulation.get_time();
-    assert_eq!(get_status(&mut simulation, &key), "unknown");
-    assert!(simulation.get_time() - start < to_millis(5010));
-    simulation.clear_filter();
-    let query = StatusQuery::Key { key, age: None };
-    let tickets = [(); 20].map(|()| {
-        simulation.run_for(SECOND / 10_000);
-        simulation.start_request(2, |machine, token| machine.query_status(&query, None, token))
-    });
-    for ticket in tickets {
-        assert!(matches!(
-            simulation.wait_for_reply(ticket),
-            Reply::Status(Ok(Status::Aborted { .. }))
-        ));
+    let [scope, other_scope] = [HOME, PARTICIPANT].map(|partition| simulation.find_key(partition));
+    let [scoped_key, unscoped_key] =
+        [scope.as_ref(), &b""[..]].map(|scope| generate_scoped_key(&mut simulation, scope));
+    let commit = simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
+    let mut id = commit.transaction_id.unwrap();
+    // A client of release 0.1 uses the whole name as the partition key, or as the sort key under a scope.
+    for (key, sort_key) in [
+        (scoped_key.get_name(), &b""[..]),
+        (scope.as_ref(), scoped_key.get_name()),
+        (other_scope.as_ref(), scoped_key.get_name()),
+        (scope.as_ref(), unscoped_key.get_name()),
+    ] {
+        for partitions in [&[HOME][..], &[HOME, PARTICIPANT]] {
+            let mut deposit = create_deposit(&simulation, partitions);
+            let row = Row::new().with(DIGEST_FIELD, vec![0_u8; 16]);
+            deposit.insert((KEY_TABLE, key, sort_key), &row).set_ttl(24 * HOUR);
+            id.sequence += 1;
+            let operations = deposit.as_bytes();
+            let execute =
+                Execute { id: Some(id), timeout_ms: 1000, operations, ..Execute::default() };
+            let request = RequestBody::Transaction(TransactionRequest::Execute(execute));
+            let response = simulation.call(Target::Primary(HOME), &request).unwrap();
+            let ResponseBody::Transaction(TransactionResponse::Aborted(error)) = response.decode()
+            else {
+                panic!("unexpected response {:?}", response.decode())
+            };
+            assert!(error.message.contains("was not sent under the scope in its name"), "{error}");
+        }
     }
 }
 

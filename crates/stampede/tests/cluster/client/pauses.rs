@@ -38,14 +38,17 @@ async fn status_query_adds_its_queue_delay_to_the_stated_age() {
     let cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let get_status = async || {
-        let key = IdempotencyKey::new(IdempotencyKey::generate_name());
+        let key = IdempotencyKey::new(IdempotencyKey::generate_name()).with_scope("");
         client.get_status(StatusQuery::Key { key, age: Some(Duration::ZERO) }).await
     };
     let is_aborted = async || matches!(get_status().await, Ok(Status::Aborted { .. }));
     wait_until("an unused key is aborted", is_aborted).await;
 
     // The call began before the cluster existed, so no period that a partition covers includes it.
-    let query = StatusQuery::Key { key: IdempotencyKey::new("queued"), age: Some(Duration::ZERO) };
+    let query = StatusQuery::Key {
+        key: IdempotencyKey::new("queued").with_scope(""),
+        age: Some(Duration::ZERO),
+    };
     let status = client.get_status_since(query, None, started_at).await.unwrap();
     assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }

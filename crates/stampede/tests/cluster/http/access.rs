@@ -25,7 +25,7 @@ async fn each_token_allows_its_level_only() {
             http.get("/v1/cluster").await,
             http.execute(json!([{"op": "get", "table": "t", "key": "k"}])).await,
             http.execute(json!([{"op": "delete", "table": "t", "key": "k"}])).await,
-            http.post(STATUS, json!({"idempotency_key": "a"})).await,
+            http.post(STATUS, json!({"idempotency_key": "a", "key_scope": ""})).await,
             http.post("/v1/partitions/0/migrate", json!({"to": cluster.get_servers()[1].id})).await,
         ];
         assert_eq!(responses.map(|(status, _)| status), expected_statuses);

@@ -44,7 +44,7 @@ async fn copy_of_a_write_that_arrives_after_the_retention_overwrites_nothing() {
     assert_eq!(http.post(TRANSACTIONS, create_put(&generated_key, 1)).await.1["replayed"], true);
     for (key, expected) in [(uuid, "expired"), (generated_key, "committed")] {
         assert_eq!(
-            http.post(STATUS, json!({"idempotency_key": key})).await.1,
+            http.post(STATUS, json!({"idempotency_key": key, "key_scope": ""})).await.1,
             json!({"status": expected})
         );
     }

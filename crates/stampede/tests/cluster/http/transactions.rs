@@ -93,10 +93,15 @@ async fn keys_and_ids_settle_on_any_server() {
     let committed = (200, json!({"status": "committed"}));
     assert_eq!(second.post(STATUS, json!({"idempotency_key": "a"})).await, committed);
 
-    let (_, aborted) = second.post(STATUS, json!({"idempotency_key": "b", "age_ms": 5})).await;
+    let unscoped = second.post(STATUS, json!({"idempotency_key": "b", "age_ms": 5})).await;
+    assert_eq!((unscoped.0, &unscoped.1["status"]), (400, &json!("unknown")));
+    let (_, aborted) =
+        second.post(STATUS, json!({"idempotency_key": "b", "key_scope": "", "age_ms": 5})).await;
     assert_key_status(&aborted, "aborted", started_at);
     assert_error(&first.post(TRANSACTIONS, create_request("b", 1)).await, (409, "cancelled"), "");
-    let expired = first.post(STATUS, json!({"idempotency_key": "c", "age_ms": 90_000_000})).await;
+    let expired = first
+        .post(STATUS, json!({"idempotency_key": "c", "key_scope": "", "age_ms": 90_000_000}))
+        .await;
     assert_key_status(&expired.1, "expired", started_at);
     let results = first.commit(json!([{"op": "get", "table": "t", "key": "k"}])).await;
     assert_eq!(results[0]["row"], json!({"count": 1}));

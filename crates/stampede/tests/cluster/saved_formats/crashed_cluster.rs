@@ -17,7 +17,10 @@ use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::FIXTURE_DIRECTORY;
-use super::format_5::{FORMAT_5_FIXTURE, audit_inventory_feed, audit_keys, audit_ledger_feed};
+use super::format_5::{
+    FORMAT_5_FIXTURE, audit_inventory_feed, audit_keys, audit_keys_from_before_the_upgrade,
+    audit_ledger_feed,
+};
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
 use crate::harness::{TEST_TIMEOUT, TestCluster, run_on_cluster, wait_until};
@@ -193,6 +196,9 @@ async fn audit_feeds_and_keys(fixture: &str, cluster: &TestCluster, orders: &BTr
 
 async fn check_upgrade(fixture: &str, mut cluster: TestCluster) {
     cluster.restart_all_and_wait().await;
+    if fixture == FORMAT_5_FIXTURE {
+        audit_keys_from_before_the_upgrade(&cluster).await;
+    }
     check_upgraded_cluster(fixture, cluster).await;
 }
 

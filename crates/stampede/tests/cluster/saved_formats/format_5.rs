@@ -56,7 +56,7 @@ pub async fn audit_keys(cluster: &TestCluster) {
             Vec::from_iter(line.split(' ')).try_into().unwrap();
         let retention = retention_s.parse().ok().map(Duration::from_secs);
         let key = IdempotencyKey::new(name).with_retention(retention);
-        let key = if scope == "-" { key } else { key.with_scope(scope) };
+        let key = key.with_scope(if scope == "-" { "" } else { scope });
         let (is_interactive, expected) = match outcome {
             "committed" => (false, Ok(true)),
             "failed" => (false, Err(ErrorCode::ConditionFailed)),
@@ -74,6 +74,24 @@ pub async fn audit_keys(cluster: &TestCluster) {
     let payments = export_lines(cluster, &["--table", "payments"]).await;
     assert_eq!(payments.len(), 20);
     assert!(payments.iter().all(|line| line.contains(r#"{"count":1}"#)), "{payments:?}");
+}
+
+/// Asserts that an undated key from before the upgrade is aborted, unless a commit under it may be lost.
+pub async fn audit_keys_from_before_the_upgrade(cluster: &TestCluster) {
+    let client = cluster.connect().await;
+    let get_status = async |name: &str, age| {
+        let key = IdempotencyKey::new(name).with_scope("");
+        client.get_status(StatusQuery::Key { key, age: Some(age) }).await.unwrap()
+    };
+    // These reach the partitions with and without keys of a short retention.
+    let unsent_names = (0..32).map(|index| format!("unsent-{index}"));
+    for name in unsent_names.chain(["log-failed-plain".into()]) {
+        // The fixture's import, which counts as a loss of keys, ended over 3 s before its crash.
+        let status = get_status(&name, Duration::from_secs(3)).await;
+        assert!(matches!(status, Status::Aborted { .. }), "{name}: {status:?}");
+    }
+    let status = get_status("older-than-the-import", Duration::from_secs(600)).await;
+    assert!(matches!(status, Status::Expired { .. }), "{status:?}");
 }
 
 /// Returns the values of `field` in the changes of the row `key`.
