@@ -30,12 +30,15 @@ A generated key holds its scope. For other keys:
 
 | Option | Result |
 |---|---|
-| Never answer `aborted` unless the query states a scope, if only an empty one | Exact, but every program that uses no scopes would get `expired` until it is changed. Not built |
+| Never answer `aborted` unless the query states a scope, if only an empty one | Chosen in the end. Exact, but a program that queries absent keys of its own must add the empty scope |
 | Also store the key in the partition of its name | Adds the participant that a scope is meant to save. Not built |
 | Clients that use separate scopes write one marker row, and the query reads it | Built in 48c9b672. No write waited for the marker, so that its partition could not stop them. With that primary paused for a second, or with a client of the last release, a commit was still `aborted` |
-| Each partition records that it has such keys, and the query asks all | Chosen, in a5929fbc. It costs one request per partition, which concurrent queries of a client share, and needs every partition |
+| Each partition records that it has such keys, and the query asks all | Built in a5929fbc, and removed. It costs one request per partition, which concurrent queries of a client share, and needs every partition |
 
-The last one cannot see a request that is still under way while the cluster retains no other key with a separate scope.
+The last one cannot see a request that is still under way while the cluster retains no other key with a separate scope. No inference from stored keys can.
+
+An unstated scope gets `invalid_request`, because `expired` also promises that nothing can commit. A row that a request wrote still answers. A cancellation does not, because a client of 4d95198
+writes one for a query that omitted its scope. That client cannot state an empty scope, so its own answers stay as they were. The key in an error states its scope, so querying it needs no change.
 
 ## What failed
 
@@ -65,6 +68,9 @@ It removed 2,238 lines of source and added 2,074: undated keys, separate scopes 
 
 `scripts/audit --old-binary` found 35 transactions that had committed twice. The new client had generated scoped keys for servers of 4d95198, and stored each in its scope's partition.
 Their HTTP gateway knows no scope in a name, so a resend through it used another row. A client now refuses to generate a scoped key for those servers.
-The same happens if an earlier client is handed such a key, which the upgrade steps exclude. Servers could refuse a key's row in the wrong partition, but do not yet.
+We assumed that an earlier client with such a key would also commit again on new servers. It does not: they already refused a row outside the scope in the name, but no test showed it.
 
-A shorter audit with that refusal had no second commit. It still fails: 168 uncommitted undated keys from before the upgrade's end were `expired` instead of `aborted`. That cause is not traced.
+The audit then reported 168 uncommitted undated keys from before the upgrade as `expired`. We suspected the age of the history, wrongly. The cause was the scope scan, which could not know the scopes of
+the last release's keys. A second cause of that kind was that any record of a loss or a short retention moved the partition's history to the upgrade. That record is now read, with its times and its list of keys.
+
+The cancelled UUIDs of the format 5 fixture stay `expired`. They were created within a minute of an import, which is the skew that 4d95198 allowed, and it stored no `aborted` for them either.

@@ -22,7 +22,8 @@ class IdempotencyKey:
 
     Attributes:
         scope: Stores the key with the rows of this partition key, such as a shopper, which makes
-            their transactions cheaper. Every resend and every status query must repeat it.
+            their transactions cheaper. Every resend and every status query must repeat it. In a
+            query, "" states that the request had none.
         retention: How long the key is kept, in seconds.
     """
 
