@@ -5,6 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::PartitionId;
+
+/// The number of groups of partitions whose timers expire together. It is prime, so the primaries of
+/// one worker, whose ids have a constant stride, use all of them.
+const PHASE_COUNT: u32 = 47;
+
 /// Microseconds of monotonic time since an arbitrary origin. Not comparable between processes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timestamp(pub u64);
@@ -23,6 +29,17 @@ impl Timestamp {
     #[inline]
     pub fn round_up(self, period: Duration) -> Self {
         Self(self.0.checked_next_multiple_of(period.as_micros() as u64).unwrap_or(u64::MAX))
+    }
+
+    /// Rounds up to the next instant of `partition` among those that are `period` apart.
+    ///
+    /// For timers that every partition of a worker has. With [`Self::round_up`] they would all expire
+    /// in one long turn, which delays every commit in flight. See `journal/long-turns.md`.
+    #[inline]
+    pub fn round_up_to_phase(self, period: Duration, partition: PartitionId) -> Self {
+        let phase = period * (u32::from(partition.0) % PHASE_COUNT) / PHASE_COUNT;
+        let rounded = (self + phase).round_up(period);
+        if rounded == Self::NEVER { rounded } else { rounded - phase }
     }
 }
 

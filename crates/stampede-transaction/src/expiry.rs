@@ -53,7 +53,8 @@ pub(crate) fn watch_expiry(context: &mut Context, expiry_ms: u64) {
     }
     let delay_ms =
         expiry_ms.min(context.service.expiry.logged_ms + interval_ms).saturating_sub(clock_ms);
-    let deadline = (context.now + Duration::from_millis(delay_ms.max(1))).round_up(SWEEP_PERIOD);
+    let deadline = (context.now + Duration::from_millis(delay_ms.max(1)))
+        .round_up_to_phase(SWEEP_PERIOD, context.service.partition);
     context.service.advance_timer(Timer::Expiry, deadline);
 }
 
@@ -189,7 +190,8 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     let deadline = if overdue_count * MAX_OVERDUE_KEY_DIVISOR > visited_count {
         context.now + Duration::from_millis(1)
     } else {
-        (context.now + context.messenger.turn.add_jitter(KEY_SWEEP_PERIOD)).round_up(SWEEP_PERIOD)
+        (context.now + context.messenger.turn.add_jitter(KEY_SWEEP_PERIOD))
+            .round_up_to_phase(SWEEP_PERIOD, context.service.partition)
     };
     context.service.advance_timer(Timer::KeyExpiry, deadline);
     context.primary.finish_entry();

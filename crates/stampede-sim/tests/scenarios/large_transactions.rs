@@ -203,15 +203,14 @@ fn additions_traverse_their_row_once() {
     assert!(ratios.iter().all(|&ratio| ratio < 1.5), "{ratios:?}");
 }
 
-#[test]
-fn rows_that_expire_together_are_deleted_in_several_turns() {
-    const ROWS_PER_PARTITION: u64 = 256;
+/// Lets `row_count` rows in each of 384 partitions expire together. Returns the most that one turn deletes.
+fn count_max_deletions_per_turn(row_count: u64) -> u64 {
     let options = Options { partition_count: 384, worker_counts: vec![1; 3], ..Options::new(1, 3) };
     let mut simulation = create_cluster(options);
     let (partitions, end) = (simulation.list_partitions(), simulation.get_time() + to_millis(5000));
     for &partition in &partitions {
         let (key, mut puts) = (simulation.find_key(partition), Transaction::new());
-        for sort_key in (0..ROWS_PER_PARTITION).map(|index| index.to_string()) {
+        for sort_key in (0..row_count).map(|index| index.to_string()) {
             puts.put((TABLE, &key, &sort_key), &Row::new()).set_ttl(end - simulation.get_time());
         }
         simulation.execute(0, &puts).unwrap();
@@ -223,10 +222,22 @@ fn rows_that_expire_together_are_deleted_in_several_turns() {
         let workers = servers.flat_map(|server| simulation.iterate_workers(server));
         let count = workers.map(|worker| worker.get_metrics().transactions.expired_row_count).sum();
         max_turn_count = max_turn_count.max(count - std::mem::replace(&mut expired_count, count));
-        count == partitions.len() as u64 * ROWS_PER_PARTITION
+        count == partitions.len() as u64 * row_count
     });
-    assert!(max_turn_count <= 10_000, "one turn deleted {max_turn_count} rows");
     assert!(is_complete, "only {expired_count} rows are deleted");
+    max_turn_count
+}
+
+#[test]
+fn rows_that_expire_together_are_deleted_in_several_turns() {
+    let max_turn_count = count_max_deletions_per_turn(256);
+    assert!(max_turn_count <= 10_000, "one turn deleted {max_turn_count} rows");
+}
+
+#[test]
+fn one_turn_sweeps_few_partitions() {
+    let max_turn_count = count_max_deletions_per_turn(1);
+    assert!(max_turn_count <= 16, "one turn swept {max_turn_count} of its 128 partitions");
 }
 
 #[test]
