@@ -41,6 +41,12 @@ impl ResponseTimes {
             (self.quartile_us * (1.0 + step_count * QUARTILE_STEP)).max(self.minimums_us[0] as f32);
     }
 
+    /// Returns the shortest recent response time. It is very long before the first response.
+    #[inline]
+    pub fn get_minimum(&self) -> Duration {
+        Duration::from_micros(self.minimums_us[0].min(self.minimums_us[1]))
+    }
+
     /// Returns the time that one round trip spends in queues.
     pub fn compute_queueing_delay(&self) -> Duration {
         let minimum_us = self.minimums_us[0].min(self.minimums_us[1]);

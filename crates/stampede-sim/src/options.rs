@@ -79,7 +79,11 @@ impl Options {
             partition_count: 4,
             scatter_width: DEFAULT_SCATTER_WIDTH,
             client_count: 3,
-            client_settings: stampede_client::Settings::default(),
+            // Simulated clients rarely pipeline, and would otherwise make few direct attempts (R16).
+            client_settings: stampede_client::Settings {
+                min_direct_response_time: Duration::ZERO,
+                ..Default::default()
+            },
             settings: Settings::default(),
             log: LogOptions {
                 segment_bytes: 64 << 10,

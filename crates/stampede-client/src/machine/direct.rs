@@ -82,6 +82,7 @@ impl DirectAttempts {
     ) -> Option<AttemptId> {
         let Execute { id, priority, operations, .. } = *execute;
         if now < self.paused_until
+            || !router.links.favors_direct_attempts()
             || execute.reservation.is_some()
             || operations.len() > DirectPrepare::MAX_OPERATION_BYTES
             || iterate_keys(operations).nth(1).is_none()

@@ -43,6 +43,8 @@ const MAX_BUFFERED_BYTES: usize = 4 << 20;
 const MIN_UPLOAD_BYTES: usize = 4 << 10;
 /// Further links wait while this many are connecting and not suspected.
 const MAX_CONNECTING_COUNT: usize = 64;
+/// With this many outstanding requests, most packets of a client carry several.
+const MIN_PIPELINE_DEPTH: u32 = 16;
 /// A link is closed after this time without input or output.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -450,6 +452,14 @@ impl Links {
         let link = &mut self.links[proxied as usize];
         (link.address, link.direct, link.proxy) = (address, Some(index), Some(proxy));
         self.acquire_link(proxied, now);
+    }
+
+    /// Returns whether a direct attempt is worth its packets: either they are shared with other
+    /// requests, or the hop that it saves is slow.
+    #[inline]
+    pub fn favors_direct_attempts(&self) -> bool {
+        self.outstanding_count >= MIN_PIPELINE_DEPTH
+            || self.pacer.get_min_response_time() >= self.settings.min_direct_response_time
     }
 
     /// Queues a request that stays outstanding until [`Self::release_request`].

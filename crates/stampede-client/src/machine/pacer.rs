@@ -116,6 +116,11 @@ impl Pacer {
         &self.total_window
     }
 
+    #[inline]
+    pub fn get_min_response_time(&self) -> Duration {
+        self.response_times.get_minimum()
+    }
+
     /// Has the output of the link `index` written in this turn.
     pub fn expedite_output(&mut self, index: u32) {
         self.links[index as usize].urgency = Urgency::IMMEDIATE;

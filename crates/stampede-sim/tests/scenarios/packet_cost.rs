@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use stampede_sim::{Options, SaleExperiment, SaleLatency, Simulation};
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::transaction::TransactionRequest;
+use stampede_sim::{Body, Options, SaleExperiment, SaleLatency, Simulation, Verdict};
+
+use crate::support::intercept;
 
 const SALE: SaleExperiment = SaleExperiment {
     servers: 4,
@@ -123,4 +127,24 @@ fn seed_determines_the_sale() {
         simulation.get_digest()
     });
     assert_eq!(first, second);
+}
+
+#[test]
+fn only_a_distant_or_pipelining_client_makes_direct_attempts() {
+    for (latency_us, rate, is_direct) in
+        [(50, 500.0, false), (650, 500.0, true), (50, 40_000.0, true)]
+    {
+        let sale = SaleExperiment { latency_us, rate, packet_cost_us: 1, duration_ms: 200, ..SALE };
+        let options = Options { client_settings: Default::default(), ..sale.create_options(1) };
+        let mut simulation = Simulation::new(options);
+        let prepare_count = intercept(&mut simulation, Verdict::Deliver, |message| {
+            matches!(&message.body, Body::Request(request)
+                if matches!(request.body, RequestBody::Transaction(TransactionRequest::Prepare(_))))
+        });
+        sale.measure_latency(&mut simulation);
+        let checkout_count = 0.4 * rate / 5.0;
+        let ratio = prepare_count.get() as f64 / checkout_count;
+        let is_expected = if is_direct { ratio > 1.0 } else { ratio == 0.0 };
+        assert!(is_expected, "{ratio} Prepares per checkout at {rate} tx/s and {latency_us} us");
+    }
 }
