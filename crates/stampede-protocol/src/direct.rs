@@ -8,7 +8,7 @@ use crate::commit::AttemptId;
 use crate::consistency::Consistency;
 use crate::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, encode};
-use crate::id::{ClientGeneration, ClientId, PartitionId, TransactionId};
+use crate::id::{PartitionId, TransactionId};
 use crate::time::{CommitTimestamp, Timestamp};
 use crate::transaction::{DirectPrepare, Execute, Priority, TransactionResponse};
 
@@ -21,7 +21,7 @@ const COMMITTED_TAGS: [u8; 2] = [0, 0];
 pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
     let request_id = read_varint(&mut body)?;
     let input = &mut body.strip_prefix(&EXECUTE_TAGS)?;
-    let id = if read_bool(input)? { Some(read_transaction_id(input)?) } else { None };
+    let id = if read_bool(input)? { Some(TransactionId::read(input)?) } else { None };
     let execute = Execute {
         id,
         priority: Priority(read_fixed(input)?),
@@ -55,7 +55,7 @@ pub fn read_prepare(mut body: &[u8]) -> Option<(u64, DirectPrepare<'_>)> {
     let prepare = DirectPrepare {
         home: PartitionId(read_integer(input)?),
         attempt: read_attempt(input)?,
-        id: if read_bool(input)? { Some(read_transaction_id(input)?) } else { None },
+        id: if read_bool(input)? { Some(TransactionId::read(input)?) } else { None },
         priority: Priority(read_fixed(input)?),
         operations: read_slice(input)?,
     };
@@ -109,16 +109,6 @@ impl FrameBody for Response<'_> {
 }
 
 #[inline(always)]
-fn read_transaction_id(input: &mut &[u8]) -> Option<TransactionId> {
-    Some(TransactionId {
-        generation: ClientGeneration(read_integer(input)?),
-        client: ClientId(read_fixed(input)?),
-        home: PartitionId(read_integer(input)?),
-        sequence: read_varint(input)?,
-    })
-}
-
-#[inline(always)]
 fn read_attempt(input: &mut &[u8]) -> Option<AttemptId> {
     Some(AttemptId { issuer: read_fixed(input)?, number: read_fixed(input)? })
 }
@@ -150,6 +140,7 @@ mod tests {
     use super::*;
     use crate::client::{Request, RequestBody};
     use crate::frame::decode;
+    use crate::id::{ClientGeneration, ClientId};
     use crate::transaction::TransactionRequest;
 
     const NUMBERS: [u64; 5] = [0, 127, 128, 1 << 20, u64::MAX];

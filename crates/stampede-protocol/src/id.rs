@@ -5,6 +5,8 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{read_varint, write_varint};
+
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*
@@ -168,6 +170,28 @@ pub struct TransactionId {
 }
 
 impl TransactionId {
+    /// Appends the same encoding as `serde` does.
+    #[inline(always)]
+    pub fn write(self, output: &mut Vec<u8>) {
+        write_varint(output, self.generation.0.into());
+        output.extend_from_slice(&self.client.0.to_le_bytes());
+        write_varint(output, self.home.0.into());
+        write_varint(output, self.sequence);
+    }
+
+    /// Removes an id from the start of `input`.
+    #[inline(always)]
+    pub fn read(input: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            generation: ClientGeneration(read_varint(input)?.try_into().ok()?),
+            client: ClientId(u64::from_le_bytes(
+                input.split_off(..size_of::<u64>())?.try_into().ok()?,
+            )),
+            home: PartitionId(read_varint(input)?.try_into().ok()?),
+            sequence: read_varint(input)?,
+        })
+    }
+
     /// The number of consecutive sequence numbers whose outcomes share one record. Each commit logs
     /// that record, which grows with each unused number between two used ones.
     pub const BLOCK_LENGTH: u64 = 512;

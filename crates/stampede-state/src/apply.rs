@@ -4,6 +4,7 @@
 
 use arrayvec::ArrayVec;
 use smallvec::SmallVec;
+use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_store::GroupHash;
@@ -87,6 +88,7 @@ pub(crate) fn apply_batch<'a>(
         stores: &mut state.stores,
         earlier_intents: &state.intents,
         writes: ArrayVec::new(),
+        has_change_mutation: false,
         intents: &mut intents,
         decisions: &mut decisions,
     };
@@ -102,6 +104,8 @@ pub(crate) struct Batch<'a, 'input> {
     stores: &'a mut Stores,
     earlier_intents: &'a PendingTable,
     writes: ArrayVec<Write<'a>, GROUP_LENGTH>,
+    /// Whether one of `writes` may put or delete a queued change.
+    has_change_mutation: bool,
     intents: &'a mut TableChanges<'input>,
     decisions: &'a mut TableChanges<'input>,
 }
@@ -114,13 +118,17 @@ impl<'a, 'input> Batch<'a, 'input> {
             LogRecord::Mutation(mutation) => match mutation.space {
                 Space::Intents => self.intents.keyed.push((index, mutation)),
                 Space::Decisions => self.decisions.keyed.push((index, mutation)),
-                space => self.add_write(record, index, space, mutation.group, mutation.sort_key),
+                space => {
+                    self.has_change_mutation |= mutation.group.starts_with(CHANGE_GROUP_PREFIX);
+                    self.add_write(record, index, space, mutation.group, mutation.sort_key)
+                }
             },
             LogRecord::Access(access) => self.add_access(access, index),
             LogRecord::Timestamp(timestamp) => self.stores.apply_timestamp(timestamp),
             LogRecord::Outcome(outcome) => {
                 self.add_write(record, index, Space::Outcomes, outcome.group, &[])
             }
+            LogRecord::Change(..) | LogRecord::Trim(..) => self.add_queue_record(record, index),
             LogRecord::Intent(payload) => self.intents.added.push((index, Some(payload))),
             LogRecord::Decision(payload) => self.decisions.added.push((index, Some(payload))),
             LogRecord::Commit(distance) => {
@@ -139,6 +147,23 @@ impl<'a, 'input> Batch<'a, 'input> {
             }
         }
         Some(())
+    }
+
+    /// A queued write may concern the same changes, so it goes first.
+    #[inline]
+    fn add_queue_record(&mut self, record: LogRecord, index: LogIndex) {
+        if std::mem::take(&mut self.has_change_mutation) {
+            self.apply_writes();
+        }
+        match record {
+            LogRecord::Change(sequence, value) => {
+                self.stores.apply_change(sequence, value, index, &mut NoUndo)
+            }
+            LogRecord::Trim(sequence, count) => {
+                self.stores.apply_trim(sequence, count, index, &mut NoUndo)
+            }
+            _ => unreachable!("{record:?} is no record of a queue"),
+        }
     }
 
     #[inline(always)]

@@ -11,8 +11,9 @@ use stampede_store::{Key, Record, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cursor::StateCursor;
-use crate::key_table::{KeyTable, PackedKey};
+use crate::key_table::PackedKey;
 use crate::pending::PendingTable;
+use crate::stores::Stores;
 
 /// What visiting a record takes from the budget besides its bytes: one cache miss.
 const RECORD_COST_BYTES: usize = 64;
@@ -40,15 +41,10 @@ impl DigestPass {
     }
 
     /// Continues the pass until `byte_budget` is zero. Returns the digest once it is complete.
-    pub fn hash_records(
-        &mut self,
-        keys: &KeyTable,
-        stores: &[Store],
-        byte_budget: &mut usize,
-    ) -> Option<Digest> {
+    pub fn hash_records(&mut self, stores: &Stores, byte_budget: &mut usize) -> Option<Digest> {
         let extra_bytes = std::mem::take(&mut self.growth_bytes).max(0) as usize;
         let mut remaining_bytes = byte_budget.saturating_add(extra_bytes);
-        let is_complete = self.cursor.visit_records(keys, stores, |space, record| {
+        let is_complete = self.cursor.visit_records(stores, |space, record| {
             self.sum = self.sum.wrapping_add(hash_record(space, record));
             remaining_bytes = remaining_bytes.saturating_sub(compute_cost_bytes(record));
             remaining_bytes > 0
@@ -72,6 +68,14 @@ impl DigestPass {
     pub fn add_unvisited_key(&mut self, key: &PackedKey, factor: i64) {
         if !self.cursor.has_passed_key(key.get_fingerprint()) {
             self.add_record(Space::Rows, key.to_record(), factor);
+        }
+    }
+
+    /// Like [`Self::add_unvisited_record`], for the buffered change `sequence`.
+    #[cold]
+    pub fn add_unvisited_change(&mut self, sequence: u64, record: Record, factor: i64) {
+        if !self.cursor.has_passed_change(sequence) {
+            self.add_record(Space::Metadata, record, factor);
         }
     }
 

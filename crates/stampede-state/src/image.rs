@@ -17,6 +17,7 @@ use stampede_protocol::operation::split_group;
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 
+use crate::change_buffers::encode_change_group;
 use crate::cursor::StateCursor;
 use crate::log_record::LogRecord;
 use crate::{PartitionState, to_versioned_mutation};
@@ -75,15 +76,14 @@ impl ImageReader {
         chunk: &mut Vec<u8>,
         chunk_bytes: usize,
     ) -> bool {
-        let (keys, stores) = (&state.stores.keys, &state.stores.stores);
         // The interleaved entries hold those records.
-        self.cursor.skip_later_appends(stores);
+        self.cursor.skip_later_appends(&state.stores.stores);
         let start_version = *self.start_version.get_or_insert_with(|| {
             state.stores.pass_start_version.set(state.stores.max_version);
             state.stores.max_version
         });
         let mut skipped_count = 0;
-        self.cursor.visit_records(keys, stores, |space, record| {
+        self.cursor.visit_records(&state.stores, |space, record| {
             if space == Space::Rows
                 && record.version > start_version
                 && !state.get_store(space).has_mark(record.key)
@@ -130,8 +130,18 @@ fn get_open_chunk(chunks: &mut VecDeque<Vec<u8>>, chunk_bytes: usize) -> &mut Ve
 /// [`LogRecord::from_image`].
 pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec<u8>) {
     while let start @ [_, ..] = payload {
+        let group;
         let mutation = match LogRecord::read(&mut payload).expect("a primary logs valid records") {
             LogRecord::Mutation(mutation) => mutation,
+            LogRecord::Change(sequence, value) => {
+                group = encode_change_group(sequence);
+                Mutation {
+                    space: Space::Metadata,
+                    group: &group,
+                    sort_key: &[],
+                    value: Some(value),
+                }
+            }
             record => {
                 let value = Some(&start[..start.len() - payload.len()]);
                 Mutation { space: record.get_space(), group: &[], sort_key: &[], value }

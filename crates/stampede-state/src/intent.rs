@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
-use stampede_protocol::frame::{decode, decode_next, encode};
+use stampede_protocol::frame::{decode_next, encode};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::time::CommitTimestamp;
@@ -76,7 +76,7 @@ impl<'a> Intent<'a> {
             FixedFields { format: 0, home: home.0.into(), order: order.into() }.as_bytes(),
         );
         write_attempt(output, attempt);
-        id.inspect(|id| encode(output, id));
+        id.inspect(|id| id.write(output));
         output[start] = VOTE_FLAG | ((output.len() - start) as u8) << 1 | u8::from(has_operations);
         output.extend_from_slice(&vote.0.to_le_bytes());
         append_bytes(output, body);
@@ -104,7 +104,7 @@ impl<'a> Intent<'a> {
         let mut varints =
             bytes.get(size_of::<FixedFields>()..locate_vote(*bytes.first()?).start)?;
         read_attempt(&mut varints)?;
-        decode(varints).ok()
+        TransactionId::read(&mut varints)
     }
 
     /// Iterates over the rows that the encoded intent `bytes` may write, with repetitions.

@@ -6,6 +6,7 @@
 
 mod access;
 mod apply;
+mod change_buffers;
 mod compaction;
 mod cursor;
 mod digest;
@@ -25,6 +26,7 @@ mod undo;
 mod writer;
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use stampede_protocol::comparison::Digest;
 use stampede_protocol::frame::FrameError;
@@ -37,6 +39,7 @@ use stampede_store::{Key, Record, Store};
 
 pub use self::access::{AccessKind, AccessRecord, Term};
 use self::apply::apply_batch;
+pub use self::change_buffers::{QUEUE_ID_SHIFT, encode_change_group};
 pub use self::compaction::CompactionCursor;
 use self::digest::DigestPass;
 pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
@@ -86,6 +89,33 @@ impl PartitionState {
     #[inline]
     pub fn get_keys(&self) -> &KeyTable {
         &self.stores.keys
+    }
+
+    /// Returns the metadata record of the queued change `sequence`, which the store may lack.
+    #[inline(always)]
+    pub fn find_change(&self, sequence: u64) -> Option<Record<'_>> {
+        self.stores.changes.find_record(sequence).or_else(|| self.find_stored_change(sequence))
+    }
+
+    #[inline(never)]
+    fn find_stored_change(&self, sequence: u64) -> Option<Record<'_>> {
+        self.get_store(Space::Metadata)
+            .get(Key { group: &encode_change_group(sequence), sort_key: &[] })
+    }
+
+    /// Starts to load the queued changes `sequences`. Returns false if some may be in the store.
+    pub fn prefetch_changes(&self, sequences: Range<u64>) -> bool {
+        self.stores.changes.prefetch_records(sequences)
+    }
+
+    /// Starts to load what queuing a change writes: the headers, and with `has_headers` the room.
+    #[inline]
+    pub fn prefetch_change_buffers(&self, has_headers: bool) {
+        if has_headers {
+            self.stores.changes.prefetch_ends()
+        } else {
+            prefetch_value(&self.stores.changes)
+        }
     }
 
     /// Returns the encoded [`Intent`]s.
@@ -162,6 +192,10 @@ impl PartitionState {
         match space {
             Space::Intents => self.intents.get_item_count(),
             Space::Decisions => self.decisions.get_item_count(),
+            Space::Metadata => {
+                self.get_store(space).get_record_count()
+                    + self.stores.changes.iterate_records().count()
+            }
             _ => self.get_store(space).get_record_count(),
         }
     }
@@ -178,7 +212,12 @@ impl PartitionState {
             .into_iter()
             .flat_map(|space| self.get_store(space).iterate().map(move |record| (space, record)));
         let keys = self.get_keys().iterate_after(None).map(|key| (Space::Rows, key.to_record()));
-        items.chain(keys).chain(records).map(|(space, record)| to_versioned_mutation(space, record))
+        let changes = self.stores.changes.iterate_records().map(|record| (Space::Metadata, record));
+        items
+            .chain(keys)
+            .chain(records)
+            .chain(changes)
+            .map(|(space, record)| to_versioned_mutation(space, record))
     }
 
     /// Returns the memory that the state occupies.
@@ -187,6 +226,7 @@ impl PartitionState {
         (store_bytes
             + self.get_keys().get_byte_count()
             + self.intents.get_byte_count()
+            + self.stores.changes.get_byte_count()
             + self.decisions.get_byte_count()) as u64
     }
 
@@ -317,10 +357,10 @@ impl PartitionState {
     /// Hashes records and subtracts their size from `byte_budget`, until it is zero. Returns the
     /// digest once it is complete.
     pub fn advance_digest(&mut self, byte_budget: &mut usize) -> Option<Digest> {
-        let Stores { digest: pass, keys, stores, .. } = &mut self.stores;
-        let digest = pass.as_mut()?.hash_records(keys, stores, byte_budget)?;
-        *pass = None;
-        Some(digest)
+        let mut pass = self.stores.digest.take()?;
+        let digest = pass.hash_records(&self.stores, byte_budget);
+        self.stores.digest = digest.is_none().then_some(pass);
+        digest
     }
 }
 

@@ -1,14 +1,15 @@
 //! The records that make up the payload of a log entry. Their encoding is part of the disk format.
 
-use stampede_protocol::encoding::{read_varint, write_varint};
+use stampede_protocol::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::time::CommitTimestamp;
 
 use crate::access::{AccessKind, AccessRecord};
+use crate::change_buffers::QUEUE_ID_SHIFT;
 use crate::outcome::OutcomeRecord;
 use crate::tag::{
-    ABORT_CODE, COMMIT_CODE, COMPLETION_CODE, DECISION_CODE, INTENT_CODE, OUTCOME_CODE,
-    TIMESTAMP_CODE, from_tag, to_tag,
+    ABORT_CODE, CHANGE_CODE, COMMIT_CODE, COMPLETION_CODE, DECISION_CODE, INTENT_CODE,
+    OUTCOME_CODE, TIMESTAMP_CODE, TRIM_CODE, from_tag, to_tag,
 };
 
 /// One change to the replicated state.
@@ -36,6 +37,10 @@ pub enum LogRecord<'a> {
     /// The commit timestamp of the changes to rows that follow it in the entry, if any do. Every later
     /// primary issues only higher timestamps (R28).
     Timestamp(CommitTimestamp),
+    /// Short for a `Mutation` that puts the queued change with this sequence number.
+    Change(u64, &'a [u8]),
+    /// Deletes this many queued changes, from this sequence number on.
+    Trim(u64, u16),
 }
 
 impl<'a> LogRecord<'a> {
@@ -56,6 +61,14 @@ impl<'a> LogRecord<'a> {
                 let mut bytes = [to_tag(TIMESTAMP_CODE); 1 + size_of::<u64>()];
                 bytes[1..].copy_from_slice(&timestamp.0.to_le_bytes());
                 output.extend_from_slice(&bytes);
+            }
+            Self::Change(sequence, value) => {
+                write_sequence(output, CHANGE_CODE, sequence);
+                write_slice(output, value);
+            }
+            Self::Trim(sequence, count) => {
+                write_sequence(output, TRIM_CODE, sequence);
+                write_varint(output, count.into());
             }
             Self::Outcome(outcome) => {
                 output.push(to_tag(OUTCOME_CODE));
@@ -80,6 +93,10 @@ impl<'a> LogRecord<'a> {
             DECISION_CODE => read_payload(input).map(Self::Decision),
             COMPLETION_CODE => read_varint(input).map(Self::Completion),
             OUTCOME_CODE => OutcomeRecord::read(input).map(Self::Outcome),
+            CHANGE_CODE => Some(Self::Change(read_sequence(input)?, read_slice(input)?)),
+            TRIM_CODE => {
+                Some(Self::Trim(read_sequence(input)?, read_varint(input)?.try_into().ok()?))
+            }
             TIMESTAMP_CODE => {
                 let bytes = input.split_off(..size_of::<u64>())?.try_into().ok()?;
                 Some(Self::Timestamp(CommitTimestamp(u64::from_le_bytes(bytes))))
@@ -96,6 +113,9 @@ impl<'a> LogRecord<'a> {
             Self::Intent(_) | Self::Commit(_) | Self::Abort(_) => Space::Intents,
             Self::Decision(_) | Self::Completion(_) | Self::Timestamp(_) => Space::Decisions,
             Self::Outcome(_) => Space::Outcomes,
+            Self::Change(..) => Space::Metadata,
+            // A metadata record may have an empty key, so that space wraps no record.
+            Self::Trim(..) => Space::Decisions,
         }
     }
 
@@ -140,4 +160,15 @@ fn read_payload<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
 fn write_reference(output: &mut Vec<u8>, code: u8, distance: u64) {
     output.push(to_tag(code));
     write_varint(output, distance);
+}
+
+#[inline(always)]
+fn write_sequence(output: &mut Vec<u8>, code: u8, sequence: u64) {
+    output.extend_from_slice(&[to_tag(code), (sequence >> QUEUE_ID_SHIFT) as u8]);
+    write_varint(output, sequence % (1 << QUEUE_ID_SHIFT));
+}
+
+#[inline(always)]
+fn read_sequence(input: &mut &[u8]) -> Option<u64> {
+    Some(u64::from(read_byte(input)?) << QUEUE_ID_SHIFT | read_varint(input)?)
 }

@@ -1,6 +1,7 @@
 //! The key spaces that are kept in stores. Every change to one of their records passes through here.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 
 use stampede_protocol::RowRef;
 use stampede_protocol::encoding::ShortBuffer;
@@ -11,6 +12,7 @@ use stampede_protocol::transaction::StoredRow;
 use stampede_store::{GroupHash, Key, Record, Store};
 
 use crate::access::{AccessKind, AccessRecord, Term};
+use crate::change_buffers::{ChangeBuffers, decode_change_key, encode_change_group};
 use crate::digest::DigestPass;
 use crate::expiry_index::update_expiry_index;
 use crate::key_table::{Fingerprint, KeyTable, PackedKey};
@@ -56,6 +58,9 @@ pub(crate) struct Stores {
     pub pass_start_version: Cell<LogIndex>,
     pub stores: [Store; STORE_SPACES.len()],
     pub keys: KeyTable,
+    /// Whether the store has ever held a queued change.
+    has_stored_changes: bool,
+    pub changes: ChangeBuffers,
 }
 
 impl Stores {
@@ -68,6 +73,8 @@ impl Stores {
             pass_start_version: Cell::new(0),
             stores: STORE_SPACES.map(|_| Store::new(hash_seed)),
             keys: KeyTable::default(),
+            has_stored_changes: false,
+            changes: ChangeBuffers::default(),
         }
     }
 
@@ -95,6 +102,12 @@ impl Stores {
         undo: &mut impl UndoSink,
     ) {
         let Mutation { space, group, sort_key, value } = mutation;
+        if space == Space::Metadata
+            && let Some(sequence) = decode_change_key(Key { group, sort_key })
+        {
+            self.has_stored_changes |= value.is_some();
+            self.delete_buffered_changes(sequence..sequence.saturating_add(1), version, undo);
+        }
         if space != Space::Expiry {
             self.write_record(
                 space,
@@ -105,6 +118,64 @@ impl Stores {
                 undo,
             );
         }
+    }
+
+    /// Puts the queued change `sequence` for the entry `index`.
+    #[inline]
+    pub fn apply_change(
+        &mut self,
+        sequence: u64,
+        value: &[u8],
+        index: LogIndex,
+        undo: &mut impl UndoSink,
+    ) {
+        let key @ Key { group, sort_key } =
+            Key { group: &encode_change_group(sequence), sort_key: &[] };
+        let space = Space::Metadata;
+        let is_stored = self.has_stored_changes && self.get_store(space).get(key).is_some();
+        if is_stored || !self.changes.try_append(sequence, index, value) {
+            return self.apply_mutation(
+                Mutation { space, group, sort_key, value: Some(value) },
+                index,
+                undo,
+            );
+        }
+        undo.save_record(index, space, key, None);
+        if let Some(digest) = &mut self.digest {
+            digest.add_unvisited_change(sequence, Record { key, version: index, value }, -1);
+        }
+    }
+
+    /// Deletes `count` queued changes from `first_sequence` on, for the entry `index`.
+    pub fn apply_trim(
+        &mut self,
+        first_sequence: u64,
+        count: u16,
+        index: LogIndex,
+        undo: &mut impl UndoSink,
+    ) {
+        let sequences = first_sequence..first_sequence.saturating_add(count.into());
+        if self.delete_buffered_changes(sequences.clone(), index, undo) < count.into() {
+            for group in sequences.map(encode_change_group) {
+                let key = Key { group: &group, sort_key: &[] };
+                self.write_record(Space::Metadata, key, self.hash_group(&group), None, index, undo);
+            }
+        }
+    }
+
+    #[inline]
+    fn delete_buffered_changes(
+        &mut self,
+        sequences: Range<u64>,
+        index: LogIndex,
+        undo: &mut impl UndoSink,
+    ) -> u64 {
+        self.changes.delete_records(sequences, |sequence, record| {
+            undo.save_record(index, Space::Metadata, record.key, Some(record));
+            if let Some(digest) = &mut self.digest {
+                digest.add_unvisited_change(sequence, record, 1);
+            }
+        })
     }
 
     /// Applies `record` outside the log. No entry holds it, so it is marked for the passes of images.

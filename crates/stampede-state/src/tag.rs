@@ -20,7 +20,9 @@ pub(crate) const DECISION_CODE: u8 = 11;
 pub(crate) const COMPLETION_CODE: u8 = 12;
 pub(crate) const OUTCOME_CODE: u8 = 13;
 pub(crate) const TIMESTAMP_CODE: u8 = 14;
-// The codes up to 30 are free. 31 is reserved for records with a second byte of code.
+pub(crate) const CHANGE_CODE: u8 = 29;
+pub(crate) const TRIM_CODE: u8 = 30;
+// The other codes up to 30 are free. 31 is reserved for records with a second byte of code.
 
 /// The low bits of the first byte of a `Mutation` hold its space, which never has this value.
 const TAG_MARK: u8 = 0b111;

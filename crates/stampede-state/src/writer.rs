@@ -1,5 +1,7 @@
 //! The writes of a primary: each is logged, applied and made undoable.
 
+use std::ops::Range;
+
 use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::time::CommitTimestamp;
@@ -64,6 +66,22 @@ impl<'a> EntryWriter<'a> {
     pub fn write_mutation(&mut self, mutation: Mutation<'_>) {
         mutation.write(self.payload);
         self.state.stores.apply_mutation(mutation, self.index, &mut self.state.undo);
+    }
+
+    /// Puts the queued change `sequence`.
+    #[inline]
+    pub fn write_change(&mut self, sequence: u64, value: &[u8]) {
+        LogRecord::Change(sequence, value).write(self.payload);
+        self.state.stores.apply_change(sequence, value, self.index, &mut self.state.undo);
+    }
+
+    /// Deletes the queued changes `sequences`.
+    pub fn trim_changes(&mut self, sequences: Range<u64>) {
+        for first_sequence in sequences.clone().step_by(u16::MAX.into()) {
+            let count = (sequences.end - first_sequence).try_into().unwrap_or(u16::MAX);
+            LogRecord::Trim(first_sequence, count).write(self.payload);
+            self.state.stores.apply_trim(first_sequence, count, self.index, &mut self.state.undo);
+        }
     }
 
     /// Writes the [`AccessRecord`]s that `write` appends.
@@ -159,6 +177,8 @@ pub(crate) fn apply_inherited_record(
         LogRecord::Outcome(outcome) => {
             stores.apply_outcome(&outcome, stores.hash_group(outcome.group), index, undo);
         }
+        LogRecord::Change(sequence, value) => stores.apply_change(sequence, value, index, undo),
+        LogRecord::Trim(sequence, count) => stores.apply_trim(sequence, count, index, undo),
         LogRecord::Timestamp(timestamp) => stores.apply_timestamp(timestamp),
         LogRecord::Intent(payload) => intents.insert_item(index, payload),
         LogRecord::Decision(payload) => decisions.insert_item(index, payload),

@@ -283,7 +283,10 @@ impl Snapshot {
             access.write(&mut bytes);
             state.settle_accesses(&bytes, version);
         }
-        builder.drain_records(|mutation, _, _| {
+        builder.drain_records(|sequence, value, _| {
+            let group = &stampede_state::encode_change_group(sequence);
+            let mutation =
+                Mutation { space: Space::Metadata, group, sort_key: &[], value: Some(value) };
             state.apply_record(VersionedMutation { version: *settled_version, mutation })
         });
     }

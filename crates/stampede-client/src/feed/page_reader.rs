@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use num_integer::Integer;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{ChangePage, FeedRequest, ReadOptions, validate_feed_name};
@@ -181,7 +182,8 @@ impl<'a> PageReader<'a> {
         } else {
             POLLED_PARTITION_COUNT
         };
-        let next_partitions = self.partitions.iter().skip(cursor.next_index).take(batch_length);
+        let next_partitions =
+            iterate_in_poll_order(&self.partitions, cursor.next_index).take(batch_length);
         let poll_count = next_partitions.len() + self.waiting_partitions.len();
         let max_bytes =
             cursor.compute_poll_bytes(sum_max_bytes(requests)) / poll_count.max(1) as u32;
@@ -352,6 +354,19 @@ impl<'a> PageReader<'a> {
     }
 }
 
+/// Iterates over the sorted `partitions`, without the first `skipped_count` of the round.
+///
+/// A worker owns a block of consecutive partitions. Steps of the golden ratio spread every batch evenly over
+/// all blocks, so that no worker gets a burst.
+fn iterate_in_poll_order(
+    partitions: &[PartitionId],
+    skipped_count: usize,
+) -> impl ExactSizeIterator<Item = &PartitionId> {
+    let count = partitions.len();
+    let stride = (count * 618 / 1000..count).find(|stride| stride.gcd(&count) == 1).unwrap_or(1);
+    (skipped_count..count).map(move |index| &partitions[index * stride % count])
+}
+
 fn sum_max_bytes(requests: &BTreeMap<PartitionId, PartitionRequest>) -> u32 {
     requests.values().map(|request| request.get_max_bytes()).sum()
 }
@@ -376,6 +391,21 @@ mod tests {
             unconfirmed_partitions: [(partition, LogIndex::MAX)].into(),
             waiting_partitions: Vec::new(),
             last_error: None,
+        }
+    }
+
+    #[test]
+    fn round_polls_each_partition_once_and_spreads_each_batch() {
+        for count in [0, 1, 2, 6, 1000, 1024, 4096] {
+            let partitions = Vec::from_iter((0..count).map(PartitionId));
+            let mut order = Vec::from_iter(iterate_in_poll_order(&partitions, 0).copied());
+            for batch in order.chunks_exact(32) {
+                let first_block_count =
+                    batch.iter().filter(|partition| partition.0 < count / 4).count();
+                assert!((5..=11).contains(&first_block_count), "{batch:?} of {count}");
+            }
+            order.sort_unstable();
+            assert_eq!(order, partitions);
         }
     }
 

@@ -5,15 +5,13 @@
 
 use stampede_protocol::encoding::write_varint;
 use stampede_protocol::feed::{ChangeKind, ChangePosition};
-use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogIndex, TransactionId};
-use stampede_protocol::mutation::{Mutation, Space};
 use stampede_state::Term;
 use stampede_store::Key;
 use zerocopy::IntoBytes;
 
 use super::queue::{MAX_REFERENCED_ROW_BYTES, Queue, count_change_bytes};
-use super::record::{QueuePoint, RecordHeader, StoredChange, encode_group};
+use super::record::{RecordHeader, StoredChange};
 use crate::history::{Effect, RowChange, add_to_field, decode_stored_row};
 use crate::shrink_buffer;
 
@@ -119,18 +117,15 @@ impl RecordBuilder {
         self.next_position += 1;
     }
 
-    /// Passes each record to `write_record`, with the id of its queue and what it adds to a backlog.
-    pub fn drain_records(&mut self, mut write_record: impl FnMut(Mutation, u8, u64)) {
+    /// Passes the sequence number and the value of each record to `write_record`, with what it adds to a backlog.
+    pub fn drain_records(&mut self, mut write_record: impl FnMut(u64, &[u8], u64)) {
         for (index, record) in self.records.iter().enumerate() {
             let &BuiltRecord { sequence, start, header_start, header, .. } = record;
             let end = self.records.get(index + 1).map_or(self.values.len(), |next| next.start);
             header
                 .write_to_prefix(&mut self.values[header_start..])
                 .expect("the header is reserved");
-            let (group, value) = (&encode_group(sequence), Some(&self.values[start..end]));
-            let mutation = Mutation { space: Space::Metadata, group, sort_key: &[], value };
-            let queue_id = QueuePoint { sequence, offset: 0 }.get_queue_id();
-            write_record(mutation, queue_id, header.byte_count.into());
+            write_record(sequence, &self.values[start..end], header.byte_count.into());
         }
         self.records.clear();
         shrink_buffer(&mut self.values);
@@ -154,7 +149,8 @@ impl RecordBuilder {
         let (sequence, header_start) = (queue.end.sequence, self.values.len());
         self.records.push(BuiltRecord { sequence, start, header_start, header, kind });
         self.values.extend_from_slice(header.as_bytes());
-        encode(&mut self.values, &self.transaction_id);
+        self.values.push(self.transaction_id.is_some().into());
+        self.transaction_id.inspect(|id| id.write(&mut self.values));
         self.last_group.clear();
     }
 }

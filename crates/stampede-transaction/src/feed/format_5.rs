@@ -7,13 +7,11 @@ use serde::Deserialize;
 use stampede_protocol::feed::{ChangePosition, QueuedChange};
 use stampede_protocol::frame::{decode_next, encode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::validate_row;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
-use super::record::{QueuePoint, QueueRecord, StoredChange, encode_group};
-use crate::records::to_key;
+use super::record::{QueuePoint, QueueRecord, StoredChange};
 
 /// The changes in one record.
 const MAX_RUN_LENGTH: usize = 16;
@@ -40,8 +38,7 @@ type EarlierDeletion<'a> = (u64, &'a [u8], &'a [u8]);
 #[cold]
 pub(super) fn find_record(state: &PartitionState, sequence: u64) -> Option<QueueRecord<'_>> {
     let (distance, record) = (0..MAX_RUN_LENGTH).find_map(|distance| {
-        let group = encode_group(sequence.checked_add(distance as u64)?);
-        Some((distance, state.get_store(Space::Metadata).get(to_key(&group))?))
+        Some((distance, state.find_change(sequence.checked_add(distance as u64)?)?))
     })?;
     let mut input = record.value;
     let (mut offset, location, mut change): (u64, _, QueuedChange) =

@@ -3,19 +3,21 @@
 //! The queues are in the order of application, in which an addition can pass one with a lower timestamp.
 //! The index is derived state, which a primary builds when the feed is read.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use slab::Slab;
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
-use stampede_protocol::feed::{ChangeKind, ChangePosition, QueuedChange};
+use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::mutation::Space;
 use stampede_state::{PartitionState, Term};
 use stampede_store::Key;
 
+use super::page::PageChange;
 use super::queue::{PREFETCHED_COUNT, StepLimit, prefetch_records};
 use super::record::{QueuePoint, QueueRecord, StoredChange};
+use super::small_queue::SmallQueue;
 use crate::hash_index::{HashIndex, KeyHash};
 use crate::history::{add_to_field, decode_stored_row};
 
@@ -49,8 +51,8 @@ struct RowChanges {
     key_bytes: SmallVec<[u8; 48]>,
     group_length: usize,
     hash: KeyHash,
-    sorted: VecDeque<(ChangePosition, Location)>,
-    applied: VecDeque<Location>,
+    sorted: SmallQueue<(ChangePosition, Location)>,
+    applied: SmallQueue<Location>,
     /// The row after the change at this position. No removed change has a higher one.
     cached_row: Option<(ChangePosition, Vec<u8>)>,
 }
@@ -63,7 +65,12 @@ impl RowChanges {
 
     /// Returns the number of changes below `position`.
     fn find_rank(&self, position: ChangePosition) -> usize {
-        self.sorted.partition_point(|&(other, _)| other < position)
+        match self.sorted.last() {
+            Some(&(last, _)) if last >= position => {
+                self.sorted.partition_point(|&(other, _)| other < position)
+            }
+            _ => self.sorted.len(),
+        }
     }
 
     /// Writes the row after the change `rank` to `row`, by undoing the additions that follow it. Returns
@@ -83,7 +90,7 @@ impl RowChanges {
             has_row = copy_row(change.previous_row);
             change.terms.is_some()
         };
-        let addition_count = (self.sorted.range(rank + 1..))
+        let addition_count = (self.sorted[rank + 1..].iter())
             .take_while(|(_, location)| location.inspect_change(state, &mut add_deltas))
             .count();
         // At the end of the run, both orders have the same row.
@@ -159,8 +166,8 @@ impl ChangeIndex {
                 continue;
             }
             self.changes.remove(&position);
-            row.sorted.remove(rank);
-            row.applied.pop_front();
+            row.sorted.remove_item(rank);
+            row.applied.remove_item(0);
             row.cached_row.take_if(|(cached_position, _)| *cached_position < position);
             if row.sorted.is_empty() {
                 self.row_keys.remove_value(self.rows.remove(row_key as usize).hash, row_key);
@@ -187,7 +194,7 @@ impl ChangeIndex {
         state: &PartitionState,
         start: ChangePosition,
         end: ChangePosition,
-        mut visitor: impl FnMut(ChangePosition, QueuedChange) -> bool,
+        mut visitor: impl FnMut(ChangePosition, PageChange) -> bool,
     ) {
         let mut changes =
             self.changes.range((Bound::Excluded(start), Bound::Included(end.max(start))));
@@ -231,13 +238,12 @@ impl ChangeIndex {
                 let record = applied_location.read_record(state);
                 record.read_change(applied_location.offset).version.unwrap_or(record.index)
             };
-            let (Key { group, sort_key }, is_write) = (row.get_key(), kind == ChangeKind::Write);
-            let change = QueuedChange {
-                group,
-                sort_key,
+            let is_write = kind == ChangeKind::Write;
+            let change = PageChange {
+                key: row.get_key(),
                 kind,
                 version: if is_write { version } else { 0 },
-                transaction_id: record.decode_transaction_id(),
+                transaction_id: record.split_body().0,
                 row: is_write.then_some(&bytes),
             };
             let may_continue = visitor(position, change);
@@ -279,10 +285,10 @@ impl ChangeIndex {
         });
         let row = &mut self.rows[*entry.insert(row_key) as usize];
         let rank = row.find_rank(position);
-        // The insertion shifts the shorter side.
-        self.work_bytes += WORK_BYTES_PER_CHANGE + rank.min(row.sorted.len() - rank);
-        row.sorted.insert(rank, (position, location));
-        row.applied.push_back(location);
+        // The insertion shifts the later changes.
+        self.work_bytes += WORK_BYTES_PER_CHANGE + (row.sorted.len() - rank);
+        row.sorted.insert_item(rank, (position, location));
+        row.applied.insert_item(row.applied.len(), location);
     }
 }
 

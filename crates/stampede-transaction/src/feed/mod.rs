@@ -17,6 +17,7 @@ mod queue;
 mod record;
 mod retention;
 mod slot;
+mod small_queue;
 
 use std::ops::Bound;
 

@@ -1,7 +1,8 @@
 //! Reads the next changes of a feed, up to the partition's resolved timestamp (R27).
 
+use stampede_protocol::encoding::{append_bytes, write_slice, write_varint};
 use stampede_protocol::feed::{
-    ChangePage, ChangePosition, MAX_CHANGE_PAGE_BYTES, QueuedChange, Receipt,
+    ChangeKind, ChangePage, ChangePosition, MAX_CHANGE_PAGE_BYTES, Receipt,
 };
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::LogIndex;
@@ -22,6 +23,31 @@ const MAX_PAGE_CHANGE_COUNT: usize = 8192;
 /// The rows of intents that one page inspects. It assumes that the next one is in a table of the feed.
 const MAX_INSPECTED_KEY_COUNT: usize = 1024;
 
+/// A [`QueuedChange`](stampede_protocol::feed::QueuedChange) whose `transaction_id` is already encoded.
+pub(super) struct PageChange<'a> {
+    pub key: Key<'a>,
+    pub kind: ChangeKind,
+    pub version: LogIndex,
+    pub transaction_id: &'a [u8],
+    pub row: Option<&'a [u8]>,
+}
+
+impl PageChange<'_> {
+    /// Appends an item of [`ChangePage::changes`] to `output`.
+    #[inline]
+    fn write(&self, position: ChangePosition, output: &mut Vec<u8>) {
+        write_varint(output, position.index);
+        write_varint(output, position.sequence);
+        write_slice(output, self.key.group);
+        write_slice(output, self.key.sort_key);
+        output.push(self.kind as u8);
+        write_varint(output, self.version);
+        append_bytes(output, self.transaction_id);
+        output.push(self.row.is_some().into());
+        self.row.inspect(|row| write_slice(output, row));
+    }
+}
+
 /// The changes of one page.
 #[derive(Default)]
 struct PageChanges {
@@ -37,11 +63,10 @@ impl PageChanges {
     fn add_change(
         &mut self,
         position: ChangePosition,
-        change: QueuedChange,
+        change: PageChange,
         max_bytes: Option<u32>,
     ) -> bool {
-        let QueuedChange { group, sort_key, row, .. } = change;
-        let byte_count = count_change_bytes(Key { group, sort_key }, row.map_or(0, <[u8]>::len));
+        let byte_count = count_change_bytes(change.key, change.row.map_or(0, <[u8]>::len));
         let max_length = match max_bytes {
             Some(bytes) => bytes.min(MAX_CHANGE_PAGE_BYTES) as usize,
             None if self.count == 0 => usize::MAX,
@@ -51,7 +76,7 @@ impl PageChanges {
             self.next_change = Some((position, byte_count));
             return false;
         }
-        encode(&mut self.bytes, &(position, change));
+        change.write(position, &mut self.bytes);
         (self.last_position, self.count) = (position, self.count + 1);
         true
     }

@@ -5,12 +5,11 @@ use stampede_base::prefetch::Lookups;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_replication::PrimaryHandle;
-use stampede_state::PartitionState;
+use stampede_state::{PartitionState, encode_change_group};
 use stampede_store::{Key, Record};
 
-use super::record::{QueuePoint, QueueRecord, encode_group};
+use super::record::{QueuePoint, QueueRecord};
 use crate::history::decode_stored_row;
-use crate::records::{delete_record, to_key};
 
 /// What a change adds to a backlog besides its key and row. It also exceeds what a page adds.
 const CHANGE_OVERHEAD_BYTES: usize = 88;
@@ -91,17 +90,17 @@ impl Queue {
         mut limit: StepLimit,
         work_bytes: &mut usize,
     ) -> bool {
+        let first_sequence = self.deleted_sequence.saturating_add(1);
         while self.deleted_sequence < point.sequence {
             self.deleted_sequence += 1;
-            let group = encode_group(self.deleted_sequence);
-            let record = primary.get_state().get_store(Space::Metadata).get(to_key(&group));
-            let byte_count = record.map_or(0, |record| record.value.len());
             // In format 5, only the last change of a run of deletions has a record.
-            if record.is_some() {
-                delete_record(primary, Space::Metadata, to_key(&group));
-            }
+            let record = primary.get_state().find_change(self.deleted_sequence);
+            let byte_count = record.map_or(0, |record| record.value.len());
             *work_bytes += CHANGE_OVERHEAD_BYTES + byte_count;
             if !limit.charge_record(byte_count as u64) || self.deleted_sequence == point.sequence {
+                primary
+                    .open_entry()
+                    .trim_changes(first_sequence..self.deleted_sequence.saturating_add(1));
                 self.update_first_index(primary.get_state());
                 break;
             }
@@ -124,9 +123,14 @@ pub(super) fn count_change_bytes(key: Key, row_bytes: usize) -> usize {
 
 /// Loads the first records after `point`, up to `end`, into the cache.
 pub(super) fn prefetch_records(state: &PartitionState, point: QueuePoint, end: QueuePoint) {
+    let last_sequence = end.sequence.min(point.sequence.saturating_add(PREFETCHED_COUNT as u64));
+    let sequences = point.sequence.saturating_add(1)..last_sequence.saturating_add(1);
+    if sequences.is_empty() || state.prefetch_changes(sequences.clone()) {
+        return;
+    }
     let mut lookups = Lookups::new();
-    for previous in (point.sequence..end.sequence).take(PREFETCHED_COUNT) {
-        lookups.add(state.get_store(Space::Metadata), &encode_group(previous + 1));
+    for sequence in sequences {
+        lookups.add(state.get_store(Space::Metadata), &encode_change_group(sequence));
     }
     while lookups.advance_lookups() {}
 }

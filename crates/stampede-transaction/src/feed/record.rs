@@ -9,22 +9,17 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::encoding::{read_byte, read_slice, read_varint, write_slice, write_varint};
-use stampede_protocol::feed::{CHANGE_GROUP_PREFIX, ChangeKind, ChangePosition};
-use stampede_protocol::frame::decode_next;
+use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::id::{LogIndex, TransactionId};
-use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::validate_row;
-use stampede_state::PartitionState;
+use stampede_state::{PartitionState, QUEUE_ID_SHIFT};
 use stampede_store::Key;
 use zerocopy::little_endian::{U32, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::format_5;
 use super::queue::count_change_bytes;
-use crate::records::to_key;
 
-/// The bits of a sequence number above these hold the id of its queue.
-const QUEUE_ID_SHIFT: u32 = 56;
 /// Follows the first varint of a record. Lower values are those of [`format_5`].
 const FORMAT_TAG: u8 = 5;
 
@@ -143,7 +138,8 @@ pub(super) struct QueueRecord<'a> {
 impl<'a> QueueRecord<'a> {
     #[inline]
     pub fn find(state: &'a PartitionState, sequence: u64) -> Option<Self> {
-        (state.get_store(Space::Metadata).get(to_key(&encode_group(sequence))))
+        state
+            .find_change(sequence)
             .and_then(|record| Self::decode(sequence, record.version, record.value))
             .or_else(|| format_5::find_record(state, sequence))
     }
@@ -161,14 +157,21 @@ impl<'a> QueueRecord<'a> {
         self.get_position(self.change_count.saturating_sub(1))
     }
 
-    pub fn decode_transaction_id(&self) -> Option<TransactionId> {
-        decode_next(&mut &self.body[..]).ok()?
+    /// Returns the encoded `Option<TransactionId>`, and the changes.
+    #[inline]
+    pub fn split_body(&self) -> (&[u8], &[u8]) {
+        let mut changes = &self.body[..];
+        match read_byte(&mut changes) {
+            Some(1) if TransactionId::read(&mut changes).is_some() => {
+                self.body.split_at(self.body.len() - changes.len())
+            }
+            _ => (&[0], changes),
+        }
     }
 
     /// Iterates over the position, the offset in [`Self::body`] and the row key of each change.
     pub fn iterate_keys(&self) -> impl Iterator<Item = (ChangePosition, u32, Key<'_>)> {
-        let (mut input, mut group) = (&self.body[..], &[][..]);
-        _ = decode_next::<Option<TransactionId>>(&mut input);
+        let (mut input, mut group) = (self.split_body().1, &[][..]);
         (0..self.change_count).map_while(move |number| {
             let offset = (self.body.len() - input.len()) as u32;
             let key = StoredChange::read(&mut input)?.key;
@@ -225,9 +228,4 @@ pub(super) fn is_valid_value(value: &[u8]) -> bool {
         row.into_iter().chain(previous_row).all(|row| validate_row(row).is_ok())
     };
     record.iterate_keys().filter(is_valid_change).count() == usize::from(record.change_count.max(1))
-}
-
-pub(super) fn encode_group(sequence: u64) -> [u8; 16] {
-    (u128::from(sequence) << 64 | u128::from(u64::from_le_bytes(*CHANGE_GROUP_PREFIX)))
-        .to_le_bytes()
 }

@@ -11,6 +11,7 @@ use stampede_state::{Intent, PartitionState};
 use super::Feeds;
 use super::builder::{MAX_RECORD_CHANGE_COUNT, RecordBuilder};
 use super::queue::StepLimit;
+use super::record::QueuePoint;
 use crate::claims::Mode;
 use crate::context::Context;
 use crate::execution::Access;
@@ -121,8 +122,9 @@ impl FeedSlot {
         let partition_count = context.get_partition_count();
         let feeds = context.service.feeds.feeds.as_deref_mut().expect("a feed has queued a change");
         let mut entry = context.primary.open_entry();
-        context.record_builder.drain_records(|mutation, queue_id, byte_count| {
-            entry.write_mutation(mutation);
+        context.record_builder.drain_records(|sequence, value, byte_count| {
+            entry.write_change(sequence, value);
+            let queue_id = QueuePoint { sequence, offset: 0 }.get_queue_id();
             let mut has_excess = false;
             for cursor in
                 feeds.cursors.iter_mut().filter(|cursor| cursor.find_point(queue_id).is_some())
