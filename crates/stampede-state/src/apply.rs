@@ -13,6 +13,7 @@ use crate::PartitionState;
 use crate::access::{AccessKind, AccessRecord};
 use crate::format_3::apply_keyed_item;
 use crate::intent::Intent;
+use crate::key_table::{Fingerprint, KeyTable};
 use crate::log_record::LogRecord;
 use crate::pending::PendingTable;
 use crate::spaces::get_store_index;
@@ -228,8 +229,15 @@ impl<'a, 'input> Batch<'a, 'input> {
         let get_store = |write: &Write| &self.stores.stores[usize::from(write.store_index)];
         self.writes.iter().for_each(|write| get_store(write).prefetch_bucket(write.hash));
         let mut ordered = ArrayVec::<_, GROUP_LENGTH>::new();
+        let mut fingerprints = ArrayVec::<_, GROUP_LENGTH>::new();
         for write in &self.writes {
             match write.record {
+                LogRecord::Access(access)
+                    if let Some(fingerprint) = Fingerprint::from_key(access.key) =>
+                {
+                    fingerprints.push(fingerprint);
+                    continue;
+                }
                 LogRecord::Access(access)
                     if access.kind != AccessKind::Put && !write.is_ordered =>
                 {
@@ -239,6 +247,11 @@ impl<'a, 'input> Batch<'a, 'input> {
             }
             if write.is_ordered {
                 ordered.push((get_store(write), write.hash));
+            }
+        }
+        for step in 0..KeyTable::PREFETCH_STEP_COUNT {
+            for &fingerprint in &fingerprints {
+                self.stores.keys.prefetch_insert(fingerprint, step);
             }
         }
         let mut step = 0;

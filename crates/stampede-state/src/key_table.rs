@@ -7,9 +7,9 @@
 //!
 //! A cancellation that no key floor covers takes the same form once its row has expired, and is never deleted.
 
-use std::collections::BTreeMap;
+mod segment;
+
 use std::hash::Hasher;
-use std::ops::Bound;
 
 use siphasher::sip128::{Hasher128, SipHasher13};
 use stampede_protocol::Row;
@@ -17,7 +17,10 @@ use stampede_protocol::frame::encode;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::idempotency::{create_cancellation, is_key_group};
 use stampede_protocol::transaction::StoredRow;
+use stampede_store::prefetch::{prefetch_elements, prefetch_value};
 use stampede_store::{Key, Record};
+
+use self::segment::Segment;
 
 /// Among 2 million keys of a partition, a new key meets its fingerprint with a probability of 2^-59.
 const FINGERPRINT_BYTES: usize = 10;
@@ -31,10 +34,6 @@ const CANCELLATION_VALUE: [u8; DIGEST_BYTES + size_of::<u32>()] =
     *b"$key_cancelled__\xff\xff\xff\xff";
 /// The version that every packed row reports.
 const PACKED_VERSION: LogIndex = 1;
-/// A full bucket is split.
-const MAX_BUCKET_LENGTH: usize = 64;
-/// The capacities of a bucket, which fill the size classes of the allocator.
-const BUCKET_CAPACITIES: [usize; 11] = [4, 8, 12, 17, 21, 25, 34, 42, 51, 59, 68];
 
 /// A hash of a key's row address. It is part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,17 +150,20 @@ impl PackedKey {
     }
 }
 
-/// The packed keys of one partition, in the order of their fingerprints.
+/// The packed keys of one partition.
 #[derive(Default)]
 pub struct KeyTable {
-    /// Sorted, non-empty runs of keys, each under a lower bound of its fingerprints.
-    buckets: BTreeMap<Fingerprint, Vec<PackedKey>>,
+    /// Non-empty, and in the order of their fingerprints. A full one is split, which bounds the work of
+    /// an insert for any choice of keys.
+    segments: Vec<Segment>,
     key_count: usize,
     cancellation_count: usize,
 }
 
 impl KeyTable {
-    /// The resident memory per key, with the unused room of its bucket.
+    /// The number of steps of [`Self::prefetch_insert`].
+    pub const PREFETCH_STEP_COUNT: u8 = 3;
+    /// The mean resident memory per key, with its share of the index and the unused capacity.
     const BYTES_PER_KEY: usize = 36;
 
     /// Returns the number of keys, including those that are overdue.
@@ -199,60 +201,92 @@ impl KeyTable {
             .is_some_and(|fingerprint| self.find_key(fingerprint.to_tombstone()).is_some())
     }
 
+    #[inline]
     fn find_key(&self, fingerprint: Fingerprint) -> Option<&PackedKey> {
-        let (_, bucket) = self.buckets.range(..=fingerprint).next_back()?;
-        Some(&bucket[search_bucket(bucket, fingerprint).ok()?])
+        self.segments.get(self.find_segment_index(fingerprint))?.find_key(fingerprint)
     }
 
-    /// Iterates over the keys after the fingerprint `cursor`, or over all.
+    /// Iterates over the keys after the fingerprint `cursor`, or over all, in the order of their fingerprints.
     pub fn iterate_after(&self, cursor: Option<Fingerprint>) -> impl Iterator<Item = &PackedKey> {
-        let first = cursor.and_then(|cursor| self.buckets.range(..=cursor).next_back());
-        let start = first.map_or(Bound::Unbounded, |(&bound, _)| Bound::Included(bound));
-        let keys = self.buckets.range((start, Bound::Unbounded)).flat_map(|(_, bucket)| bucket);
-        keys.skip_while(move |key| Some(key.get_fingerprint()) <= cursor)
+        let first_index = self.find_segment_index(cursor.unwrap_or_default());
+        self.segments[first_index..].iter().flat_map(move |segment| {
+            let keys = segment.get_keys().iter();
+            let mut keys = Vec::from_iter(keys.filter(|key| Some(key.get_fingerprint()) > cursor));
+            keys.sort_unstable_by_key(|key| key.get_fingerprint());
+            keys
+        })
+    }
+
+    /// Returns the keys of one range of fingerprints, in no order. Successive values of `sample_index` cycle
+    /// through all ranges.
+    pub fn get_sample(&self, sample_index: usize) -> &[PackedKey] {
+        let index = sample_index.checked_rem(self.segments.len());
+        index.map_or(&[], |index| self.segments[index].get_keys())
+    }
+
+    /// Starts the memory access `step` of the lookup and the insert of a new key with `fingerprint`. It
+    /// reads what the previous step has loaded.
+    #[inline]
+    pub fn prefetch_insert(&self, fingerprint: Fingerprint, step: u8) {
+        match step {
+            0 => prefetch_value(self),
+            1 => prefetch_elements(&self.segments, self.estimate_segment_index(fingerprint), 1),
+            _ => {
+                let segment = self.segments.get(self.find_segment_index(fingerprint));
+                segment.inspect(|segment| segment.prefetch_insert(fingerprint));
+            }
+        }
     }
 
     /// Inserts `key`, and returns the one that it replaces.
     pub(crate) fn insert_key(&mut self, key: PackedKey) -> Option<PackedKey> {
-        let fingerprint = key.get_fingerprint();
-        let bucket = match self.buckets.range_mut(..=fingerprint).next_back() {
-            Some((_, bucket)) => bucket,
-            None => self.buckets.entry(Fingerprint::default()).or_default(),
-        };
+        if self.segments.is_empty() {
+            self.segments = vec![Segment::new(Fingerprint::default(), &[])];
+        }
+        let index = self.find_segment_index(key.get_fingerprint());
+        let replaced = self.segments[index].insert_key(key);
+        if let Some(upper) = self.segments[index].split_if_full() {
+            self.segments.insert(index + 1, upper);
+        }
+        self.key_count += usize::from(replaced.is_none());
         self.cancellation_count += usize::from(key.is_cancellation());
-        let index = match search_bucket(bucket, fingerprint) {
-            Ok(index) => {
-                self.cancellation_count -= usize::from(bucket[index].is_cancellation());
-                return Some(std::mem::replace(&mut bucket[index], key));
-            }
-            Err(index) => index,
-        };
-        if bucket.len() == bucket.capacity() {
-            bucket.reserve_exact(get_capacity(bucket.len() + 1) - bucket.len());
-        }
-        bucket.insert(index, key);
-        if bucket.len() > MAX_BUCKET_LENGTH {
-            let (lower, upper) = bucket.split_at(bucket.len() / 2);
-            let upper = create_bucket(upper);
-            *bucket = create_bucket(lower);
-            self.buckets.insert(upper[0].get_fingerprint(), upper);
-        }
-        self.key_count += 1;
-        None
+        self.cancellation_count -= usize::from(replaced.is_some_and(|key| key.is_cancellation()));
+        replaced
     }
 
     /// Removes and returns the key with `fingerprint`.
     pub(crate) fn remove_key(&mut self, fingerprint: Fingerprint) -> Option<PackedKey> {
-        let (&bound, bucket) = self.buckets.range_mut(..=fingerprint).next_back()?;
-        let key = bucket.remove(search_bucket(bucket, fingerprint).ok()?);
+        let index = self.find_segment_index(fingerprint);
+        let key = self.segments.get_mut(index)?.remove_key(fingerprint)?;
         self.key_count -= 1;
         self.cancellation_count -= usize::from(key.is_cancellation());
-        if bucket.is_empty() {
-            self.buckets.remove(&bound);
-        } else if get_capacity(bucket.len() + 2) < bucket.capacity() {
-            *bucket = create_bucket(bucket);
+        if self.segments[index].get_keys().is_empty() {
+            self.segments.remove(index);
         }
         Some(key)
+    }
+
+    /// Returns the index of the segment that covers `fingerprint`, or 0 in an empty table. The search
+    /// gallops from the estimate, because a binary one would take a cache miss in each step.
+    #[inline]
+    fn find_segment_index(&self, fingerprint: Fingerprint) -> usize {
+        let Some((_, later_segments)) = self.segments.split_first() else { return 0 };
+        let is_reached = |segment: &Segment| segment.lower_bound <= fingerprint;
+        let estimate = self.estimate_segment_index(fingerprint);
+        let (mut start, mut end, mut step) = (estimate, estimate, 1);
+        while start > 0 && !is_reached(&later_segments[start - 1]) {
+            (start, step) = (start.saturating_sub(step), 2 * step);
+        }
+        while later_segments.get(end).is_some_and(is_reached) {
+            (end, step) = (later_segments.len().min(end + step), 2 * step);
+        }
+        start + later_segments[start..end].partition_point(is_reached)
+    }
+
+    /// Assumes that the fingerprints are uniform.
+    #[inline]
+    fn estimate_segment_index(&self, fingerprint: Fingerprint) -> usize {
+        ((fingerprint.0 * self.segments.len() as u128) >> (8 * FINGERPRINT_BYTES)) as usize
     }
 }
 
@@ -265,29 +299,10 @@ fn encode_cancellation(buffer: &mut Vec<u8>) {
     StoredRow { expiry_ms: None, version: None, row: row.to_ref().as_bytes() }.encode(buffer);
 }
 
-/// A linear search, because the cache misses of its loads overlap and those of a binary one do not.
-#[inline]
-fn search_bucket(bucket: &[PackedKey], fingerprint: Fingerprint) -> Result<usize, usize> {
-    const STRIDE: usize = 8;
-    let is_lower = |key: &&PackedKey| key.get_fingerprint() < fingerprint;
-    let start = bucket.iter().skip(STRIDE).step_by(STRIDE).filter(is_lower).count() * STRIDE;
-    let index = start + bucket[start..].iter().take_while(is_lower).count();
-    let is_present = bucket.get(index).is_some_and(|key| key.get_fingerprint() == fingerprint);
-    if is_present { Ok(index) } else { Err(index) }
-}
-
-fn get_capacity(length: usize) -> usize {
-    BUCKET_CAPACITIES.into_iter().find(|&capacity| capacity >= length).unwrap_or(length)
-}
-
-fn create_bucket(keys: &[PackedKey]) -> Vec<PackedKey> {
-    let mut bucket = Vec::with_capacity(get_capacity(keys.len()));
-    bucket.extend_from_slice(keys);
-    bucket
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
@@ -295,11 +310,24 @@ mod tests {
 
     #[test]
     fn table_behaves_like_a_sorted_map_while_it_grows_and_shrinks() {
+        compare_with_sorted_map(|number| {
+            number.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39d) % (1 << 80)
+        });
+    }
+
+    #[test]
+    fn table_holds_fingerprints_that_share_their_high_or_low_bits() {
+        compare_with_sorted_map(|number| number);
+        compare_with_sorted_map(|number| number << 60);
+        compare_with_sorted_map(|number| (1 << 80) - 1 - number);
+    }
+
+    fn compare_with_sorted_map(to_bits: fn(u128) -> u128) {
         let (mut table, mut model) = (KeyTable::default(), BTreeMap::new());
         let mut rng = SmallRng::seed_from_u64(1);
-        for insert_probability in [0.9, 0.5, 0.0, 0.6] {
-            for _ in 0..10_000 {
-                let fingerprint = Fingerprint(rng.random_range(0..3000) << 60);
+        for insert_probability in [0.9, 0.5, 0.0, 0.0, 0.0, 0.0, 0.6] {
+            for _ in 0..20_000 {
+                let fingerprint = Fingerprint(to_bits(rng.random_range(0..8000)));
                 assert_eq!(table.find_key(fingerprint), model.get(&fingerprint));
                 if rng.random_bool(insert_probability) {
                     let key =
@@ -309,11 +337,13 @@ mod tests {
                     assert_eq!(table.remove_key(fingerprint), model.remove(&fingerprint));
                 }
             }
-            let cursor = Fingerprint(1500 << 60);
+            let cursor = Fingerprint(to_bits(1500));
             let expected = model.values().filter(|key| key.get_fingerprint() > cursor);
             assert!(table.iterate_after(Some(cursor)).eq(expected));
             assert!(table.iterate_after(None).eq(model.values()));
             assert_eq!(table.get_key_count(), model.len());
+            let samples = (0..table.segments.len()).flat_map(|index| table.get_sample(index + 1));
+            assert_eq!(samples.count(), model.len());
         }
     }
 }

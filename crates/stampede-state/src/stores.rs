@@ -56,8 +56,8 @@ pub(crate) struct Stores {
     pub max_timestamp: CommitTimestamp,
     /// The value of `max_version` when the newest pass of an image began.
     pub pass_start_version: Cell<LogIndex>,
-    pub stores: [Store; STORE_SPACES.len()],
     pub keys: KeyTable,
+    pub stores: [Store; STORE_SPACES.len()],
     /// Whether the store has ever held a queued change.
     has_stored_changes: bool,
     pub changes: ChangeBuffers,

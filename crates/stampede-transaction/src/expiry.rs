@@ -172,20 +172,20 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     if !state.get_keys().has_commits() && state.count_records(Space::Intents) == 0 {
         return;
     }
-    let keys = state.get_keys().iterate_after(context.service.expiry.key_cursor);
-    let mut keys: Vec<PackedKey> = keys.take(MAX_SWEEP_ROW_COUNT).copied().collect();
-    context.service.expiry.key_cursor =
-        keys.get(MAX_SWEEP_ROW_COUNT - 1).map(PackedKey::get_fingerprint);
-    let visited_count = keys.len();
+    let sample = state.get_keys().get_sample(context.service.expiry.key_sample_index);
     let get_deletion_ms = |key: &PackedKey| key.get_expiry_ms() + KEY_GRACE_PERIOD_MS;
-    for key in keys.extract_if(.., |key| get_deletion_ms(key) <= clock_ms && !key.is_cancellation())
-    {
+    let is_overdue = |key: &&PackedKey| get_deletion_ms(key) <= clock_ms && !key.is_cancellation();
+    let overdue_keys = sample.iter().filter(is_overdue).take(MAX_SWEEP_ROW_COUNT);
+    let overdue_keys: Vec<PackedKey> = overdue_keys.copied().collect();
+    let next_deletion_ms = sample.iter().filter(|key| !is_overdue(key)).map(get_deletion_ms).min();
+    let (visited_count, overdue_count) = (sample.len(), overdue_keys.len());
+    context.service.expiry.key_sample_index += usize::from(overdue_count < MAX_SWEEP_ROW_COUNT);
+    for key in overdue_keys {
         delete_record(&mut context.primary, Space::Rows, key.to_record().key);
     }
-    if let Some(expiry_ms) = keys.iter().map(get_deletion_ms).min() {
+    if let Some(expiry_ms) = next_deletion_ms {
         watch_expiry(context, expiry_ms);
     }
-    let overdue_count = visited_count - keys.len();
     context.policies.budget.charge_work(overdue_count * WORK_BYTES_PER_DELETION);
     let deadline = if overdue_count * MAX_OVERDUE_KEY_DIVISOR > visited_count {
         context.now + Duration::from_millis(1)

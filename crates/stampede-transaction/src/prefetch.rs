@@ -15,9 +15,9 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::TransactionRequest;
-use stampede_state::{PartitionState, encode_block_group};
-use stampede_store::GroupHash;
+use stampede_state::{Fingerprint, KeyTable, PartitionState, encode_block_group};
 use stampede_store::prefetch::prefetch_value;
+use stampede_store::{GroupHash, Key};
 
 use crate::Engine;
 use crate::coordinator::hash_attempt;
@@ -73,6 +73,8 @@ pub struct Prefetcher<'a> {
     commits: ArrayVec<Continuation<'a>, WINDOW_LENGTH>,
     acknowledgements: ArrayVec<KeyHash, WINDOW_LENGTH>,
     lookups: Lookups<'a>,
+    /// The idempotency keys, each with its next step of [`KeyTable::prefetch_insert`].
+    keys: ArrayVec<(&'a KeyTable, Fingerprint, u8), WINDOW_LENGTH>,
 }
 
 impl<'a> Prefetcher<'a> {
@@ -89,6 +91,7 @@ impl<'a> Prefetcher<'a> {
             commits: ArrayVec::new(),
             acknowledgements: ArrayVec::new(),
             lookups: Lookups::new(),
+            keys: ArrayVec::new(),
         }
     }
 
@@ -185,7 +188,7 @@ impl<'a> Prefetcher<'a> {
         }
         self.acknowledgements.iter().for_each(|&hash| attempts.prefetch_decision(hash));
         self.prefetch_shares();
-        self.lookups.advance_lookups();
+        self.advance_lookups();
     }
 
     /// Reads what the first pass has asked for.
@@ -214,14 +217,25 @@ impl<'a> Prefetcher<'a> {
             state.get_intents().prefetch_payload(intent.index);
             locks.prefetch_held(&intent.held);
         }
-        self.lookups.advance_lookups();
+        self.advance_lookups();
     }
 
     /// Reads what the second pass has asked for, and completes all lookups.
     #[inline(never)]
     pub fn run_last_pass(&mut self) {
         self.prefetch_shares();
-        while self.lookups.advance_lookups() {}
+        while self.advance_lookups() {}
+    }
+
+    /// Takes the next step of each lookup. Returns whether any has a step left.
+    #[inline]
+    fn advance_lookups(&mut self) -> bool {
+        self.keys.retain(|(table, fingerprint, step)| {
+            table.prefetch_insert(*fingerprint, *step);
+            *step += 1;
+            *step < KeyTable::PREFETCH_STEP_COUNT
+        });
+        self.lookups.advance_lookups() || !self.keys.is_empty()
     }
 
     /// Returns how many bytes the participant will log.
@@ -242,9 +256,18 @@ impl<'a> Prefetcher<'a> {
 
     fn prefetch_shares(&mut self) {
         for &Share { state, operations, ref logged } in &self.shares {
+            let mut previous_hash = None;
             for operation in iterate_keys(operations) {
-                let hash = state.get_store(Space::Rows).hash_group(operation.group);
-                let is_ordered = !operation.sort_key.is_empty();
+                let key = Key { group: operation.group, sort_key: operation.sort_key };
+                let hash = state.get_store(Space::Rows).hash_group(key.group);
+                let mut is_ordered = !key.sort_key.is_empty();
+                if previous_hash.replace(hash) == Some(hash) {
+                    continue;
+                }
+                if let Some(fingerprint) = Fingerprint::from_key(key) {
+                    _ = self.keys.try_push((state.get_keys(), fingerprint, 0));
+                    is_ordered = false;
+                }
                 if !prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered) {
                     break;
                 }

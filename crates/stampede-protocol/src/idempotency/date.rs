@@ -40,7 +40,9 @@ impl<'a> GeneratedKey<'a> {
         let fields = head.strip_prefix(PREFIX.as_bytes())?;
         let parse_field = |start: usize| {
             let digits = fields[start..=start + 8].strip_suffix(b"-")?;
-            u32::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+            digits
+                .iter()
+                .try_fold(0, |value, &digit| Some(value << 4 | char::from(digit).to_digit(16)?))
         };
         let scope = match suffix {
             [] => None,

@@ -6,7 +6,6 @@
 
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
-use stampede_state::Fingerprint;
 
 use crate::records::read_metadata;
 
@@ -17,8 +16,8 @@ pub(crate) struct Expiry {
     origin: Timestamp,
     origin_ms: u64,
     pub logged_ms: u64,
-    /// The last packed key that a sweep has visited.
-    pub key_cursor: Option<Fingerprint>,
+    /// The sample of the packed keys that the next sweep visits.
+    pub key_sample_index: usize,
     /// The key of the expiry index at which the next sweep of rows starts. It is empty unless locked rows
     /// have kept a sweep from reaching the later ones.
     pub row_cursor: Vec<u8>,
@@ -31,7 +30,7 @@ impl Expiry {
             origin: now,
             origin_ms: primary.start_clock(logged_ms, now),
             logged_ms,
-            key_cursor: None,
+            key_sample_index: 0,
             row_cursor: Vec::new(),
         }
     }
