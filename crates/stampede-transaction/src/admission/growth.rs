@@ -171,7 +171,7 @@ pub(crate) fn check_reply_growth(context: &Context) -> Result<(), Error> {
 }
 
 #[inline]
-fn find_reached_limit(context: &Context) -> Option<(ServerId, GrowthLimit)> {
+pub(crate) fn find_reached_limit(context: &Context) -> Option<(ServerId, GrowthLimit)> {
     let is_member = |server| context.primary.is_counted_member(server);
     context.messenger.view.limits.find_reached_limit(is_member, context.messenger.turn)
 }

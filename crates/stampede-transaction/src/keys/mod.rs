@@ -102,6 +102,12 @@ fn parse_date(key: Key<'_>) -> Option<KeyDate<'_>> {
     KeyDate::parse_name(get_name(key))
 }
 
+/// Returns whether `key` is the row of an idempotency key whose name holds its date.
+#[inline]
+pub(crate) fn is_dated_key(key: Key) -> bool {
+    is_key_group(key.group) && parse_date(key).is_some()
+}
+
 #[inline]
 fn select_floor<'a>(floor: &'a mut KeyFloor, date: KeyDate) -> &'a mut DateFloor {
     match date {

@@ -8,11 +8,13 @@ use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
+use crate::admission::find_reached_limit;
 use crate::changes::{CommitStamp, watch_expiring_rows, write_changes, write_intent_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
-use crate::execution::{Execution, Source};
+use crate::execution::{Access, Execution, Source};
 use crate::expiry::watch_expiry;
+use crate::keys::is_dated_key;
 use crate::marks::Mark;
 use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::retry::RetryTimer;
@@ -20,6 +22,13 @@ use crate::slots::Slot;
 
 /// An intent is stalled once this many inquiries in a row are unanswered.
 const STALLED_INQUIRY_COUNT: u32 = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct LoggedIntent {
+    pub index: LogIndex,
+    /// Whether its body is [`IntentBody::Operations`].
+    has_operations: bool,
+}
 
 pub(crate) struct InstalledIntent {
     pub index: LogIndex,
@@ -49,7 +58,7 @@ impl InstalledIntent {
         execution: &Execution,
         requester: &Requester,
         slot: Slot,
-        index: LogIndex,
+        LoggedIntent { index, has_operations }: LoggedIntent,
         vote: CommitTimestamp,
     ) -> Self {
         let mut intent = Self {
@@ -63,7 +72,7 @@ impl InstalledIntent {
             unanswered_count: 0,
             is_wounded: false,
             deferred_commit: None,
-            has_operations: needs_operations(execution),
+            has_operations,
         };
         context.locks.acquire_locks(
             execution,
@@ -100,10 +109,14 @@ impl InstalledIntent {
         }
         context.charge_execution(&execution);
         let has_operations = matches!(body, IntentBody::Operations(_));
-        Self {
-            has_operations,
-            ..Self::new(context, &execution, requester, slot, index, header.vote)
-        }
+        Self::new(
+            context,
+            &execution,
+            requester,
+            slot,
+            LoggedIntent { index, has_operations },
+            header.vote,
+        )
     }
 
     /// Logs and applies the writes, and releases the locks.
@@ -234,23 +247,30 @@ impl InstalledIntent {
 
 /// Returns whether the intent of `execution` holds its operations, which the commit runs again. A
 /// lifetime then starts at the commit, however long the transaction waits in other partitions.
+///
+/// The retention of a dated key counts from its date instead (R33). Only at a memory limit must its commit
+/// run again, to charge the reserve.
 #[inline]
-fn needs_operations(execution: &Execution) -> bool {
-    execution.has_large_update()
-        || execution.get_accesses().iter().any(|access| access.get_expiry_ms().is_some())
+fn needs_operations(context: &Context, execution: &Execution) -> bool {
+    let starts_lifetime = |access: &Access| {
+        access.get_expiry_ms().is_some()
+            && (!is_dated_key(access.key) || find_reached_limit(context).is_some())
+    };
+    execution.has_large_update() || execution.get_accesses().iter().any(starts_lifetime)
 }
 
-/// Logs the intent of `execution`, which has run the operations of `prepare`. Returns its index.
+/// Logs the intent of `execution`, which has run the operations of `prepare`.
 #[inline(always)]
 pub(super) fn log_intent(
     context: &mut Context,
     header: IntentHeader,
     execution: &Execution,
     prepare: &Prepare,
-) -> LogIndex {
+) -> LoggedIntent {
     let index = context.primary.get_next_index();
+    let has_operations = needs_operations(context, execution);
     context.primary.open_entry().write_intent(|output| {
-        if needs_operations(execution) {
+        if has_operations {
             let operations = &execution.replace_skipping_scans(prepare.operations);
             return Intent { header, body: IntentBody::Operations(operations) }
                 .write_with_id(output, prepare.transaction_id.as_ref());
@@ -264,7 +284,7 @@ pub(super) fn log_intent(
     watch_expiring_rows(context, execution);
     context.finish_entry();
     context.statistics.counters.intent_count += 1;
-    index
+    LoggedIntent { index, has_operations }
 }
 
 /// Runs the `operations` of the intent of the entry `index` again.

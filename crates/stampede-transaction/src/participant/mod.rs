@@ -476,8 +476,9 @@ fn evaluate_prepare(
             if requester.reservation.is_some() {
                 execution.fix_versions();
             }
-            let intent_index = log_intent(context, header, &execution, prepare);
             let has_feed_addition = context.service.feeds.has_addition(execution.get_accesses());
+            let logged = log_intent(context, header, &execution, prepare);
+            let intent_index = logged.index;
             let digest = home.attempt.compute_digest(prepare.operations);
             context.hold_message(
                 home,
@@ -488,14 +489,8 @@ fn evaluate_prepare(
                     results: execution.results,
                 },
             );
-            let mut intent = InstalledIntent::new(
-                context,
-                &execution,
-                &requester,
-                slot,
-                intent_index,
-                header.vote,
-            );
+            let mut intent =
+                InstalledIntent::new(context, &execution, &requester, slot, logged, header.vote);
             intent.home_server = home.server;
             // The owner of a reservation may have passed older waiters.
             if requester.reservation.is_some() {
