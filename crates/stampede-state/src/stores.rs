@@ -255,7 +255,7 @@ impl Stores {
             undo.save_record(index, Space::Rows, access.key, Some(record));
             let stored = StoredRow::decode(record.value).ok()?;
             let mut header_length = record.value.len() - stored.row.len();
-            if stored.version.is_some() || access.body.is_empty() {
+            if stored.version.is_some() {
                 let mut header = Vec::new();
                 StoredRow { version: None, row: &[], ..stored }.encode(&mut header);
                 row.splice_value(index, 0..header_length, &header);
@@ -264,6 +264,9 @@ impl Stores {
             // The terms of one update ascend, so each search continues at the previous field.
             let (mut previous_field, mut offset) = (None, header_length);
             for term in Term::iterate(access.body) {
+                if term.delta == 0 {
+                    continue;
+                }
                 if previous_field.replace(term.field) > Some(term.field) {
                     offset = header_length;
                 }
@@ -274,6 +277,9 @@ impl Stores {
                 let mut sum = ShortBuffer::default();
                 let range = fields.compute_addition(term.field, term.delta, &mut sum)?;
                 row.splice_value(index, offset + range.start..offset + range.end, &sum);
+            }
+            if previous_field.is_none() {
+                row.splice_value(index, 0..0, &[]);
             }
             Some(())
         });

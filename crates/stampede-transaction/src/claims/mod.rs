@@ -6,6 +6,9 @@ mod mode;
 pub(crate) use self::field::FieldClaim;
 pub(crate) use self::mode::Mode;
 
+/// The fields of one row that a transaction claims without an allocation, such as a count and a price.
+pub(crate) const INLINE_FIELD_COUNT: usize = 2;
+
 /// A half-open range of sort keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct KeyRange {

@@ -7,14 +7,15 @@
 
 use std::hash::BuildHasher;
 
+use arrayvec::ArrayVec;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use stampede_state::Term;
 
-use crate::claims::FieldClaim;
+use crate::claims::{FieldClaim, INLINE_FIELD_COUNT};
 
 /// One intent's entry for one field in a [`Ledger`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct LedgerEntry {
     field_hash: u64,
     delta: i64,
@@ -26,8 +27,8 @@ pub(super) struct LedgerEntry {
 /// The pending guards and additions of one row.
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
-    /// The entry of a row that has no other. Most rows never need an account.
-    only_entry: Option<LedgerEntry>,
+    /// The entries that are in no account. Most rows have one intent, and never need an account.
+    inline_entries: ArrayVec<LedgerEntry, INLINE_FIELD_COUNT>,
     /// The number of entries in `accounts`.
     entry_count: u32,
     accounts: Vec<Account>,
@@ -57,7 +58,7 @@ impl Ledger {
     /// commit, and whether the conditions of every pending intent still hold if `delta` is added too.
     #[inline]
     pub fn can_admit_claim(&self, claim: &FieldClaim, delta: i64) -> bool {
-        let Some(bounds) = self.find_bounds(hash_field(&claim.term)) else { return true };
+        let bounds = self.compute_bounds(hash_field(&claim.term));
         let lowest = i128::from(claim.value) + bounds.decrease;
         let highest = i128::from(claim.value) + bounds.increase;
         i128::from(claim.term.minimum) <= lowest
@@ -74,12 +75,7 @@ impl Ledger {
             floor: term.minimum.saturating_add(term.delta.min(0)),
             ceiling: term.maximum.saturating_add(term.delta.max(0)),
         };
-        if self.entry_count == 0 && self.only_entry.is_none() {
-            self.only_entry = Some(entry);
-        } else {
-            if let Some(first) = self.only_entry.take() {
-                self.post_entry(&first);
-            }
+        if self.inline_entries.try_push(entry).is_err() {
             self.post_entry(&entry);
         }
         entry
@@ -87,24 +83,30 @@ impl Ledger {
 
     #[inline]
     pub fn remove_entry(&mut self, entry: &LedgerEntry) {
-        if self.only_entry.take().is_none() {
-            self.remove_posted_entry(entry);
+        match self.inline_entries.iter().position(|other| other == entry) {
+            Some(index) => _ = self.inline_entries.swap_remove(index),
+            None => self.remove_posted_entry(entry),
         }
     }
 
     #[inline]
-    fn find_bounds(&self, field_hash: u64) -> Option<Bounds> {
-        if let Some(LedgerEntry { field_hash: other, delta, floor, ceiling }) = self.only_entry {
-            let (decrease, increase) = (delta.min(0).into(), delta.max(0).into());
-            return (other == field_hash).then_some(Bounds { decrease, increase, floor, ceiling });
+    fn compute_bounds(&self, field_hash: u64) -> Bounds {
+        let mut bounds = Bounds { decrease: 0, increase: 0, floor: i64::MIN, ceiling: i64::MAX };
+        if self.entry_count > 0
+            && let Some(index) = self.find_account(field_hash)
+        {
+            let Account { decrease, increase, ref floors, ref ceilings, .. } = self.accounts[index];
+            let floor = floors.get_maximum().unwrap_or(i64::MIN);
+            let ceiling = ceilings.get_minimum().unwrap_or(i64::MAX);
+            bounds = Bounds { decrease, increase, floor, ceiling };
         }
-        let account = &self.accounts[self.find_account(field_hash)?];
-        Some(Bounds {
-            decrease: account.decrease,
-            increase: account.increase,
-            floor: account.floors.get_maximum()?,
-            ceiling: account.ceilings.get_minimum()?,
-        })
+        for entry in self.inline_entries.iter().filter(|entry| entry.field_hash == field_hash) {
+            bounds.decrease += i128::from(entry.delta.min(0));
+            bounds.increase += i128::from(entry.delta.max(0));
+            bounds.floor = bounds.floor.max(entry.floor);
+            bounds.ceiling = bounds.ceiling.min(entry.ceiling);
+        }
+        bounds
     }
 
     #[inline]

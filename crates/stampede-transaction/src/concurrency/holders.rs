@@ -9,7 +9,7 @@ use super::escrow::LedgerEntry;
 use super::lock::Lock;
 use super::lock_table::{LockId, LockTable};
 use super::{Rank, Requester};
-use crate::claims::Mode;
+use crate::claims::{INLINE_FIELD_COUNT, Mode};
 use crate::execution::Access;
 use crate::pool::Pool;
 use crate::slots::Slot;
@@ -44,7 +44,7 @@ pub(super) struct Claim {
     number: ClaimNumber,
     previous: Option<u32>,
     next: Option<u32>,
-    ledger_entries: SmallVec<[LedgerEntry; 1]>,
+    ledger_entries: SmallVec<[LedgerEntry; INLINE_FIELD_COUNT]>,
 }
 
 #[derive(Default)]

@@ -14,7 +14,7 @@ use stampede_protocol::{Condition, Operation, RowRef, ValueRef, VersionedRow};
 use stampede_state::{AccessKind, AccessRecord, Term};
 use stampede_store::{GroupHash, Key, Store};
 
-use crate::claims::{FieldClaim, KeyRange, Mode};
+use crate::claims::{FieldClaim, INLINE_FIELD_COUNT, KeyRange, Mode};
 
 /// A transaction that uses more integer fields of one row locks the whole row.
 const MAX_ESCROW_FIELD_COUNT: usize = 16;
@@ -51,7 +51,7 @@ pub(crate) struct Access<'a> {
     pub range: Option<Box<KeyRange>>,
     pub mode: Mode,
     /// Complete only if the mode uses escrow.
-    fields: SmallVec<[FieldClaim<'a>; 1]>,
+    fields: SmallVec<[FieldClaim<'a>; INLINE_FIELD_COUNT]>,
     pub(super) staged: Staged<'a>,
     /// The length of the stored record's value, or 0 if the row is absent.
     pub stored_length: u32,
