@@ -28,9 +28,6 @@ fn write_log() -> MemoryFileSystem {
         let mut batch =
             DiskBatch { sequence, partition_total: PARTITION_COUNT.into(), ..DiskBatch::default() };
         let partition = PartitionId(sequence as u16 % PARTITION_COUNT);
-        if sequence <= PARTITION_COUNT.into() {
-            batch.checkpoints.push((partition, 0));
-        }
         batch.cluster_record = (sequence == 1).then(|| b"cluster".to_vec());
         write_frame(&mut batch.records, partition, &(sequence, create_text(sequence)));
         let encode_batch =

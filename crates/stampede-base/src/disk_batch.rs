@@ -1,5 +1,7 @@
 //! What a worker hands to the log, and what it gets back.
 
+use std::sync::Arc;
+
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::PartitionId;
 
@@ -12,13 +14,10 @@ pub struct DiskBatch {
     pub sequence: u64,
     /// Frames, each addressed to its partition. The log does not interpret their bodies.
     pub records: Vec<u8>,
-    /// How many bytes of `records` belong to checkpoints.
-    pub checkpoint_bytes: usize,
+    /// The changes to the worker's images, in order.
+    pub image_events: Vec<ImageEvent>,
     /// The size of the worker's uncommitted or unapplied entries, which a checkpoint writes again.
     pub unstable_bytes: u64,
-    /// The partitions whose checkpoint ends in this batch, each with a
-    /// [`SyncReport::segment_number`] from before it began. The partition needs no earlier segment.
-    pub checkpoints: Vec<(PartitionId, u64)>,
     /// The number of partitions, the system partition included.
     pub partition_total: usize,
     /// New content for the server's cluster file, to make durable before `records`. It is written
@@ -37,24 +36,43 @@ pub struct Record<'a> {
     pub body: &'a [u8],
 }
 
-/// What an image in the log is for. A partition writes one of each kind at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum ImageKind {
-    /// It replaces the replica's copy.
-    Fetched,
-    /// It repeats the replica's copy.
-    Checkpoint,
+/// A step of an image: a sequence of records of one partition that is stored outside the log.
+///
+/// An `image_id` is the `sequence` of the image's first chunk.
+#[derive(Debug)]
+pub enum ImageEvent {
+    /// Appends to an image. No batch waits for that write.
+    Chunk(ImageChunk),
+    /// Frees the image with this id, which no switch will name.
+    Cancel(u64),
+    /// Takes effect atomically with its batch.
+    Switch(ImageSwitch),
 }
 
-/// The role of a [`Record`] in its image.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ImageRecordKind {
-    /// The first record.
-    Begin,
-    /// It has no effect unless an `End` follows before the next `Begin`.
-    Content,
-    /// The last record.
-    End,
+/// Consecutive records of an image.
+#[derive(Clone, Debug)]
+pub struct ImageChunk {
+    /// The partition of the image.
+    pub partition: PartitionId,
+    /// The image that the chunk continues or begins.
+    pub image_id: u64,
+    /// Increases with each chunk of the worker, from 1.
+    pub sequence: u64,
+    /// Frames, as in [`DiskBatch::records`].
+    pub records: Arc<Vec<u8>>,
+}
+
+/// Replaces a partition's image, and all of its earlier records in the log, by a new image (R45).
+#[derive(Clone, Copy, Debug)]
+pub struct ImageSwitch {
+    /// The partition of the image.
+    pub partition: PartitionId,
+    /// 0 for an image without chunks.
+    pub image_id: u64,
+    /// How many chunks the image keeps. The batch waits for any of them that are not yet durable.
+    pub chunk_count: usize,
+    /// The offset in [`DiskBatch::records`] from which the partition's records follow the image.
+    pub record_offset: usize,
 }
 
 /// Tells a worker which of its batches are durable. Reports may arrive in any order: each field
@@ -63,10 +81,12 @@ pub enum ImageRecordKind {
 pub struct SyncReport {
     /// Every batch of the worker up to this sequence number is durable.
     pub sequence: u64,
+    /// Every [`ImageChunk`] of the worker up to this sequence number is durable, unless its image has ended.
+    pub chunk_sequence: u64,
     /// Later batches go to this segment or a later one. The numbers begin anew at each start.
     pub segment_number: u64,
     /// The first segment of the newest checkpoint cycle, 0 before any. Every partition owes a
-    /// checkpoint that begins there or later.
+    /// switch there or later.
     pub cycle_start_segment: u64,
 }
 
@@ -74,6 +94,7 @@ impl SyncReport {
     /// Raises each field to that of `other`.
     pub fn merge_report(&mut self, other: Self) {
         self.sequence = self.sequence.max(other.sequence);
+        self.chunk_sequence = self.chunk_sequence.max(other.chunk_sequence);
         self.segment_number = self.segment_number.max(other.segment_number);
         self.cycle_start_segment = self.cycle_start_segment.max(other.cycle_start_segment);
     }

@@ -15,7 +15,7 @@ mod turn;
 
 pub use byte_queue::ByteQueue;
 pub use cuts::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD, SharedCuts};
-pub use disk_batch::{DiskBatch, ImageKind, ImageRecordKind, Record, SyncReport};
+pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
 pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};

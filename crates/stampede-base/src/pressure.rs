@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::GrowthLimit;
 
 /// How loaded the worker and its server are, as the driver measures it.
@@ -37,51 +38,58 @@ impl Pressure {
 }
 
 /// The flow control of a server's write-ahead log. The default restricts nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LogPressure {
     /// The bytes that the primaries of all workers together may log now.
     pub credit_bytes: u32,
     /// Whether followers must drop new entries, because of the backlog or a lack of space.
     pub is_congested: bool,
-    /// Whether the backlog is so long that checkpoints must not run ahead of their pace.
-    pub has_backlog: bool,
-    /// Whether checkpoints must run at full speed for the log to stay within its bounds.
-    pub is_space_low: bool,
-    /// Whether the running checkpoint cycle needs all remaining space.
+    /// Whether the log has no space for entries until the running checkpoint cycle frees some.
     pub is_space_exhausted: bool,
-    /// Whether the log has stalled without credit while it reclaims space. A primary whose transactions
-    /// wait then hands its role over.
+    /// Whether that has lasted for long. A primary whose transactions wait then hands its role over.
     pub is_blocked: bool,
+    /// The share of the running cycle that each worker should have written by now, from 0 to 1.
+    pub due_cycle_fraction: f32,
+    /// Set if the unfinished images do not fit on the disk together. Those of all other partitions must be
+    /// cancelled. It is [`PartitionId::NONE`] if not even one fits.
+    pub exclusive_image: Option<PartitionId>,
 }
 
 impl Default for LogPressure {
     fn default() -> Self {
-        Self::from_bits(u32::MAX.into())
+        Self::from_bits([u32::MAX.into(), 0])
     }
 }
 
 impl LogPressure {
-    /// Packs the fields, so that threads can share them without a lock.
-    pub fn to_bits(self) -> u64 {
-        u64::from(self.credit_bytes)
-            | u64::from(self.is_congested) << 32
-            | u64::from(self.has_backlog) << 33
-            | u64::from(self.is_space_low) << 34
-            | u64::from(self.is_space_exhausted) << 35
-            | u64::from(self.is_blocked) << 36
+    /// Returns whether the disk has space to start or continue an image of `partition`.
+    pub fn has_image_space(&self, partition: PartitionId) -> bool {
+        self.exclusive_image.is_none_or(|exclusive| exclusive == partition)
+    }
+
+    /// Packs the fields into two independent words, so that threads can share them without a lock.
+    pub fn to_bits(self) -> [u64; 2] {
+        [
+            u64::from(self.credit_bytes)
+                | u64::from(self.is_congested) << 32
+                | u64::from(self.is_space_exhausted) << 33
+                | u64::from(self.is_blocked) << 34,
+            u64::from(self.due_cycle_fraction.to_bits())
+                | self.exclusive_image.map_or(0, |partition| u64::from(partition.0) + 1) << 32,
+        ]
     }
 
     /// Inverts [`Self::to_bits`].
     #[inline]
-    pub fn from_bits(bits: u64) -> Self {
-        let is_set = |index: u32| bits >> index & 1 == 1;
+    pub fn from_bits([log_bits, image_bits]: [u64; 2]) -> Self {
+        let is_set = |index: u32| log_bits >> index & 1 == 1;
         Self {
-            credit_bytes: bits as u32,
+            credit_bytes: log_bits as u32,
             is_congested: is_set(32),
-            has_backlog: is_set(33),
-            is_space_low: is_set(34),
-            is_space_exhausted: is_set(35),
-            is_blocked: is_set(36),
+            is_space_exhausted: is_set(33),
+            is_blocked: is_set(34),
+            due_cycle_fraction: f32::from_bits(image_bits as u32),
+            exclusive_image: (image_bits >> 32).checked_sub(1).map(|id| PartitionId(id as u16)),
         }
     }
 }

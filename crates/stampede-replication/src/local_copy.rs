@@ -22,7 +22,7 @@ use crate::clock::PartitionClock;
 use crate::comparison::Comparator;
 use crate::hard_state::HardState;
 use crate::image::{
-    CheckpointStep, Checkpointer, ImageReceiver, ImageSender, ImageSource, OutgoingImage,
+    Checkpointer, ImageReceiver, ImageSender, ImageSource, ImageWriter, OutgoingImage,
 };
 use crate::log::ReplicatedLog;
 use crate::marks::Mark;
@@ -43,7 +43,7 @@ pub struct LocalCopy {
     pub(crate) log: ReplicatedLog,
     pub(crate) records: RecordWriter,
     pub(crate) sender: ImageSender,
-    checkpointer: Checkpointer,
+    pub(crate) checkpointer: Checkpointer,
     pub(crate) hard_state: HardState,
     /// The disk batch that holds the last change of `hard_state`.
     hard_state_batch: u64,
@@ -102,28 +102,6 @@ impl LocalCopy {
     pub fn send_image_parts(&mut self, byte_budget: &mut u64, context: &mut Context<'_>) {
         let source = ImageSource { log: &self.log, state: &self.state };
         self.sender.send_parts(source, byte_budget, context);
-    }
-
-    /// Writes the next part of the checkpoint that the current cycle asks for.
-    pub fn write_checkpoint_part(&mut self, context: &mut Context<'_>) -> CheckpointStep {
-        let source = ImageSource { log: &self.log, state: &self.state };
-        let fetch_segment = self.receiver.get_start_segment();
-        // The checkpoint would replace the copy on disk by a tombstone, which blocks a restart election.
-        if self.unloaded_bytes.is_some() && !context.turn.pressure.log.is_space_exhausted {
-            return CheckpointStep::Blocked;
-        }
-        let previous_segment = self.get_checkpoint_segment();
-        let step = self.checkpointer.write_part(
-            source,
-            self.hard_state,
-            fetch_segment,
-            &mut self.records,
-            context,
-        );
-        if self.get_checkpoint_segment() > previous_segment {
-            self.clock.write_estimates(self.get_partition(), context);
-        }
-        step
     }
 
     /// Returns the oldest segment of the write-ahead log that the replica needs.
@@ -370,19 +348,29 @@ impl LocalCopy {
 
     /// Replaces the copy, on disk too, by the received image, if there is one.
     pub(crate) fn install_received_image(&mut self, end: &ImageEnd, context: &mut Context<'_>) {
-        let start_segment = self.receiver.get_start_segment().unwrap_or_default();
-        let Some(state) = self.receiver.take_state() else { return };
+        let Some((state, writer)) = self.receiver.take_image() else { return };
         context.record_mark(Mark::ImageInstalled);
         self.install_image(state, end, context);
-        let disk = &mut context.shared.disk;
-        self.records.write_record(&DiskRecord::Image(ImagePart::End(*end)), disk);
-        self.records.finish_image(
-            &self.log,
-            self.hard_state,
+        self.switch_to_image(
+            writer,
+            &DiskRecord::Image(ImagePart::End(*end)),
             end.position.index,
-            start_segment,
             context,
         );
+    }
+
+    /// Replaces all that the replica has on disk by `image`, which `last_record` completes at `index` (R45).
+    pub(crate) fn switch_to_image(
+        &mut self,
+        image: ImageWriter,
+        last_record: &DiskRecord<'_>,
+        index: LogIndex,
+        context: &mut Context<'_>,
+    ) {
+        image.switch_to_image(&mut context.shared.disk);
+        self.records.write_record(last_record, &mut context.shared.disk);
+        self.records.finish_image(&self.log, self.hard_state, index, context);
+        self.clock.write_estimates(self.get_partition(), context);
     }
 
     /// Makes `state`, an image that ends at `end`, the replica's state.
@@ -400,7 +388,8 @@ impl LocalCopy {
     /// Replaces the copy by a tombstone at `position`, on disk too.
     pub(crate) fn write_tombstone(&mut self, position: LogPosition, context: &mut Context<'_>) {
         self.delete_copy(position, context);
-        self.records.write_record(&DiskRecord::Tombstone(position), &mut context.shared.disk);
+        let image = ImageWriter::new(self.get_partition());
+        self.switch_to_image(image, &DiskRecord::Tombstone(position), position.index, context);
     }
 
     pub(crate) fn delete_copy(&mut self, position: LogPosition, context: &mut Context<'_>) {
@@ -413,7 +402,8 @@ impl LocalCopy {
         self.unloaded_bytes = None;
         self.comparator.handle_replaced_state();
         self.clock = PartitionClock::default();
-        self.iterate_outgoing_images().for_each(OutgoingImage::abort);
+        self.checkpointer.cancel_checkpoint(&mut context.shared.disk);
+        self.sender.iterate_images_mut().for_each(OutgoingImage::abort);
     }
 
     /// Ends the no-state mark once the committed configuration names this process (R5).

@@ -12,6 +12,7 @@ stampede_base::define_marks! {
     ForcedElectionWon = "forced election won",
     HandoverAbandoned = "handover abandoned",
     ImageExceedsMemory = "image exceeds the memory limit",
+    ImageExceedsDisk = "image exceeds the disk space",
     ImageInstalled = "image installed",
     ImageMemoryWithheld = "image memory withheld",
     ImageSourceFailed = "image source failed",

@@ -16,7 +16,7 @@ pub struct RecordWriter {
     last_batch: u64,
     /// The last entry of the newest record with entries, or 0 if a replay might not see that record.
     written_index: LogIndex,
-    /// The segment of the write-ahead log in which the newest complete image began.
+    /// A lower bound of the segment of the write-ahead log that has the last switch.
     checkpoint_segment: u32,
 }
 
@@ -92,14 +92,13 @@ impl RecordWriter {
         self.write_record(&record, disk);
     }
 
-    /// Writes what an image that ends at `index` lacks, so that the replica needs no record from
-    /// before `start_segment`.
+    /// Writes what an image that ends at `index` lacks, so that the replica needs no earlier record.
     pub fn finish_image(
         &mut self,
         log: &ReplicatedLog,
         hard_state: HardState,
         index: LogIndex,
-        start_segment: u64,
+
         context: &mut Context<'_>,
     ) {
         context.repeat_ceiling(self.partition);
@@ -107,11 +106,8 @@ impl RecordWriter {
         self.written_index = 0;
         self.write_entries(log, index, log.get_last_index(), disk);
         self.write_record(&DiskRecord::Election(hard_state), disk);
-        if disk.is_enabled() && start_segment > self.get_checkpoint_segment() {
-            self.checkpoint_segment =
-                start_segment.try_into().expect("a process logs fewer than 2^32 segments");
-            disk.batch.checkpoints.push((self.partition, start_segment));
-        }
+        self.checkpoint_segment =
+            disk.report.segment_number.try_into().expect("a process logs fewer than 2^32 segments");
     }
 
     /// Sends `message` once everything that the replica has written is durable.

@@ -1,6 +1,5 @@
 //! Rebuilds a replica from its disk records after a restart.
 
-use stampede_base::{ImageKind, ImageRecordKind};
 use stampede_protocol::frame::{FrameError, decode};
 use stampede_protocol::id::{LogIndex, LogPosition};
 use stampede_protocol::image::ImagePart;
@@ -12,7 +11,7 @@ use crate::log::continuation::Continuation;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, LocalCopy, Replica};
 
-/// The image in progress. An error counts only if it ends, because a compaction of the log removes parts
+/// The image in progress. An error counts only if it ends, because format 5 has removed parts
 /// of the others.
 type ImageSlot = Option<Result<IncomingImage, FrameError>>;
 
@@ -93,24 +92,6 @@ impl ReplicaReplay {
             DiskRecord::Uptime(_) | DiskRecord::Ceiling(_) => {}
         }
         Ok(())
-    }
-
-    /// Returns the role of the record with `body` in an image, if it is part of one.
-    pub fn decode_image_record(body: &[u8]) -> Option<(ImageKind, ImageRecordKind)> {
-        if Continuation::read_body(body).is_some() {
-            return None;
-        }
-        let (image_kind, part) = match decode(body).ok()? {
-            DiskRecord::Image(part) => (ImageKind::Fetched, part),
-            DiskRecord::Checkpoint(part) => (ImageKind::Checkpoint, part),
-            _ => return None,
-        };
-        let kind = match part {
-            ImagePart::Begin { .. } => ImageRecordKind::Begin,
-            ImagePart::Records { .. } | ImagePart::Aborted => ImageRecordKind::Content,
-            ImagePart::End(_) => ImageRecordKind::End,
-        };
-        Some((image_kind, kind))
     }
 
     /// Reads a record of the system partition on any worker, because some concern all replicas.

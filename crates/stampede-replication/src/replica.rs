@@ -356,7 +356,7 @@ impl Replica {
     /// Handles a part of the image that the replica is fetching.
     pub fn handle_image_message(&mut self, message: &ImageMessage<'_>, context: &mut Context<'_>) {
         let Self { consensus, copy } = self;
-        let Some(image) = copy.receiver.handle_part(message, &mut copy.records, context) else {
+        let Some(image) = copy.receiver.handle_part(message, &copy.records, context) else {
             return;
         };
         // No primary has asked for an image of a lineage that the source has entered since (R22).

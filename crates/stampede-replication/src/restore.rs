@@ -55,13 +55,11 @@ pub fn apply_restore_request(
 ) -> Result<(), Error> {
     let copy = &mut replica.copy;
     let epoch = copy.get_epoch();
-    if !copy.receiver.admit_restore_request(request, epoch, &mut copy.records, context)? {
+    if !copy.receiver.admit_restore_request(request, epoch, &copy.records, context)? {
         return Ok(());
     }
     let result = match request.part {
-        RestorePart::Records(records) => {
-            copy.receiver.stage_records(records, &mut copy.records, context)
-        }
+        RestorePart::Records(records) => copy.receiver.stage_records(records, context),
         RestorePart::End(position) => {
             start_election(replica, request.stream_id, position.index, context)
         }
@@ -93,7 +91,7 @@ fn start_election(
     };
     let mut record = Vec::new();
     VersionedMutation { version: index, mutation }.write(&mut record);
-    copy.receiver.stage_records(&record, &mut copy.records, context)?;
+    copy.receiver.stage_records(&record, context)?;
     consensus.step_down(copy, context);
     let candidate = Candidate {
         purpose: Purpose::Restore(index),

@@ -1,16 +1,16 @@
-//! Opens the data directory: the server id, and the parallel replay of the log.
+//! Opens the data directory: the server id, and the parallel load of the images and the log.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
-use stampede_core::replication::ReplicaReplay;
 use stampede_core::{Durability, ReplayError, Worker, WorkerOptions};
 use stampede_protocol::id::{Incarnation, ServerId};
 use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
-use stampede_wal::{LogOptions, OsFileSystem, Recovery, Segment, WalError};
+use stampede_wal::{LoadedChunk, LogOptions, OsFileSystem, Recovery, Segment, WalError};
 
 use crate::error::ServerError;
 use crate::options::ServerOptions;
@@ -22,6 +22,10 @@ const REPLAY_QUEUE_LENGTH: usize = 1;
 const MIN_READER_COUNT: usize = 2;
 const MAX_READER_COUNT: usize = 8;
 
+/// The threads that read and decompress images for one worker, and the chunks by which they may be ahead.
+const IMAGE_READER_COUNT: usize = 3;
+const CHUNK_QUEUE_LENGTH: usize = 8;
+
 /// Locks the data directory. Returns it with the id of its server.
 pub(crate) fn open_data_directory(
     options: &ServerOptions,
@@ -30,11 +34,8 @@ pub(crate) fn open_data_directory(
     let file_system = OsFileSystem::open(&options.data_directory)?;
     let reader_thread_count =
         usize::from(options.worker_count / 2).clamp(MIN_READER_COUNT, MAX_READER_COUNT);
-    let log_options = LogOptions {
-        reader_thread_count,
-        decode_image_record: ReplicaReplay::decode_image_record,
-        ..LogOptions::new(is_durable, rand::random())
-    };
+    let log_options =
+        LogOptions { reader_thread_count, ..LogOptions::new(is_durable, rand::random()) };
     let recovery = Recovery::open(file_system, log_options)?;
     if let Some(error) = recovery.get_watermark_error() {
         tracing::error!(%error, "the end of the log cannot be verified; the other servers supply any lost writes");
@@ -113,6 +114,7 @@ pub(crate) fn load_workers(
     loop {
         let mut workers =
             (0..info.worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
+        load_images(recovery, &mut workers)?;
         match replay_in_parallel(recovery, &mut workers) {
             (_, Err(error)) => return Err(ServerError::LogRecord(error)),
             (Ok(()), _) => return Ok(workers),
@@ -122,6 +124,47 @@ pub(crate) fn load_workers(
             (Err(error), _) => return Err(error.into()),
         }
     }
+}
+
+/// Loads the images, with one thread per worker.
+fn load_images(
+    recovery: &Recovery<OsFileSystem>,
+    workers: &mut [Worker],
+) -> Result<(), ServerError> {
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            workers.iter_mut().map(|worker| scope.spawn(|| load_worker_images(recovery, worker))),
+        );
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("a panic aborts the process"))
+    })
+}
+
+fn load_worker_images(
+    recovery: &Recovery<OsFileSystem>,
+    worker: &mut Worker,
+) -> Result<(), ServerError> {
+    let mut partitions = recovery.list_images();
+    partitions.retain(|&partition| worker.get_replica(partition).is_some());
+    let next_index = AtomicUsize::new(0);
+    let read_images = |sender: mpsc::SyncSender<LoadedChunk>| {
+        std::iter::from_fn(|| partitions.get(next_index.fetch_add(1, Ordering::Relaxed)))
+            .try_for_each(|&partition| {
+                recovery.read_image(partition, |chunk| drop(sender.send(chunk)))
+            })
+    };
+    std::thread::scope(|scope| {
+        let (sender, chunks) = mpsc::sync_channel(CHUNK_QUEUE_LENGTH);
+        let senders = std::iter::repeat_n(sender, IMAGE_READER_COUNT.min(partitions.len()));
+        let readers = Vec::from_iter(senders.map(|sender| scope.spawn(|| read_images(sender))));
+        for chunk in chunks {
+            worker.load_image_records(chunk.iterate_records()).map_err(ServerError::LogRecord)?;
+        }
+        Ok(readers
+            .into_iter()
+            .try_for_each(|reader| reader.join().expect("a panic aborts the process"))?)
+    })
 }
 
 /// Reads each segment once, while one thread per worker applies its share.

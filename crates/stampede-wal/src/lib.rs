@@ -1,7 +1,7 @@
-//! The write-ahead log of one server, over a pluggable file system.
+//! The write-ahead log and the partition images of one server, over a pluggable file system.
 //!
 //! A server starts with [`Recovery`], which replays the data directory and yields the [`WalWriter`].
-//! The writer has no thread and no clock, and does no I/O: it returns [`WriteRequest`]s and
+//! The writer has no thread and no clock, and does no I/O: it returns [`WriteRequest`]s, [`ImageWrite`]s and
 //! [`Maintenance`] for its driver to perform. `docs/storage.md` describes the files.
 //!
 //! ```
@@ -26,11 +26,11 @@
 //! # Ok::<(), stampede_wal::WalError>(())
 //! ```
 
-mod abandoned_images;
 mod batch;
 mod error;
 mod file_system;
 mod format;
+mod images;
 mod mirrored_file;
 mod options;
 mod recovery;
@@ -38,14 +38,14 @@ mod space;
 mod watermark;
 mod writer;
 
-pub use abandoned_images::ImageRecordDecoder;
-pub use batch::{DiskBatch, ImageKind, ImageRecordKind, LogPressure, Record, SyncReport};
+pub use batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, LogPressure, Record, SyncReport};
 pub use error::WalError;
 pub use file_system::memory::MemoryFileSystem;
 pub use file_system::os::OsFileSystem;
 pub use file_system::{BlockFile, DiskFeatures, FileSystem};
 pub use format::batch::EncodedBatch;
+pub use images::ImageWrite;
 pub use options::LogOptions;
-pub use recovery::{FinishError, ManifestRollback, Recovery, Segment};
+pub use recovery::{FinishError, LoadedChunk, ManifestRollback, Recovery, Segment};
 pub use space::{SpaceBudget, SpaceSample};
 pub use writer::{LogMetrics, Maintenance, MaintenanceResult, WalWriter, WriteRequest};

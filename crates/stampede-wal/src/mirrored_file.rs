@@ -4,7 +4,7 @@
 //! needs no free space, and damage to either loses nothing.
 
 use crate::error::{IoContext, WalError};
-use crate::file_system::{BlockFile, FileSystem, sync_existing_file};
+use crate::file_system::{BlockFile, FileSystem, allocate_file, sync_existing_file};
 use crate::format::envelope::{Envelope, encode_envelope};
 use crate::options::LogOptions;
 
@@ -51,6 +51,16 @@ impl MirroredFile {
             }
         }
         result
+    }
+
+    /// Extends both copies to `byte_count`, if the file system has the space, so that the content can grow
+    /// once it has none.
+    pub(crate) fn reserve_space(&mut self, file_system: &impl FileSystem, byte_count: u64) {
+        let length = byte_count.next_power_of_two();
+        let extend_copy = |name: &String| allocate_file(file_system, name, length).is_ok();
+        if byte_count > self.allocated_bytes && self.names.iter().all(extend_copy) {
+            self.allocated_bytes = length;
+        }
     }
 
     /// Replaces the content by `payload`, atomically and durably.

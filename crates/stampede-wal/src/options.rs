@@ -1,7 +1,5 @@
 //! The settings of the log.
 
-use crate::ImageRecordDecoder;
-
 /// The settings of a [`WalWriter`](crate::WalWriter). They may differ from those with which the directory was written.
 #[derive(Clone, Copy, Debug)]
 pub struct LogOptions {
@@ -10,20 +8,14 @@ pub struct LogOptions {
     pub is_durable: bool,
     /// A random number, from which the markers of the segments are derived.
     pub seed: u64,
-    /// The size of a segment file, unless one batch is larger.
+    /// The size of each file of the pool. A segment is larger if one batch is.
     pub segment_bytes: u64,
-    /// The log grows by at least this much between two checkpoint cycles.
+    /// A checkpoint cycle starts when the log has the size of the data, and at least this size if space allows.
     pub min_checkpoint_interval_bytes: u64,
-    /// A checkpoint cycle starts when the log has this multiple of the size of the data. A larger
-    /// ratio writes less, but takes more disk space and a longer replay.
-    pub max_log_ratio: u64,
     /// The size of the unsynced batches at which primaries stop writing. Followers stop at half of it.
     pub max_backlog_bytes: u32,
     /// The threads that read and verify segments ahead of a replay. With 0, the caller does that.
     pub reader_thread_count: usize,
-    /// Lets a compaction omit the images that never end. The end of an image must be in a batch that
-    /// lists its checkpoint, because a start counts it as one. By default no record is part of an image.
-    pub decode_image_record: ImageRecordDecoder,
 }
 
 impl LogOptions {
@@ -33,11 +25,9 @@ impl LogOptions {
             is_durable,
             seed,
             segment_bytes: 32 << 20,
-            min_checkpoint_interval_bytes: 64 << 20,
-            max_log_ratio: 4,
+            min_checkpoint_interval_bytes: 256 << 20,
             max_backlog_bytes: 128 << 20,
             reader_thread_count: 0,
-            decode_image_record: |_| None,
         }
     }
 }

@@ -1,37 +1,33 @@
-//! How much disk space the log takes, reserves and needs.
+//! How the files of the pool are divided between the images and the log.
 //!
-//! Only a checkpoint cycle frees space, and it needs space first. So the log keeps the space of one
-//! cycle in allocated spare files, which no other user of the file system can take.
+//! The pool keeps allocated what a checkpoint cycle needs, so that no other user of the file system can
+//! take it: room for a few unfinished images, and for what is logged meanwhile.
 
 use crate::options::LogOptions;
 
-/// Below this multiple of the data, the log could do little but write checkpoints.
-const MIN_LOG_RATIO: u64 = 3;
-/// An urgent cycle logs its checkpoint, and at most as many other bytes.
-const CYCLE_RATIO: u64 = 2;
-/// A cycle keeps a margin for the turns in progress and for unused ends of segments: this many
-/// segments and this part of the data, but at most this part of the capacity.
+/// The capacity must be this multiple of the data, plus [`MIN_LOG_FILE_COUNT`] files.
+const CAPACITY_RATIO: u64 = 3;
+/// The active segment, the next one, and the margin.
+const MIN_LOG_FILE_COUNT: u64 = 2 + MARGIN_SEGMENT_COUNT;
+/// Entries leave a margin for the turns in progress and for the switches of a cycle: this many segments, but at
+/// most this part of the log's capacity.
 const MARGIN_SEGMENT_COUNT: u64 = 2;
-const MARGIN_DATA_DIVISOR: u64 = 8;
-const MARGIN_CAPACITY_DIVISOR: u64 = 4;
-/// Entries have stopped when a fetch reaches the margin, so it keeps only this part of what their turns
-/// need. The allocated files then hold the segment in which the last cycle began, its checkpoint, a fetched
-/// image of the same size, and the checkpoint that follows if the fetch fails.
-const FETCH_MARGIN_DIVISOR: u64 = 2;
-
-/// The records for which free space is computed.
-#[derive(Clone, Copy)]
-pub(crate) enum SpaceUsage {
-    Entries,
-    Fetches,
-}
+const MARGIN_CAPACITY_DIVISOR: u64 = 3;
+/// The spare files let the log grow by this part of the data, too.
+const HEADROOM_DATA_DIVISOR: u64 = 8;
+/// An image also holds the changes during its pass, and so may have this multiple of its partition's size.
+const IMAGE_GROWTH_FACTOR: u64 = 2;
+/// While a cycle runs, the log grows by this share of the size at which the cycle starts.
+const CYCLE_GROWTH_PERCENT: u64 = 60;
 
 /// What the driver of the log measures.
 #[derive(Clone, Copy, Debug)]
 pub struct SpaceSample {
     /// The size of the data that a checkpoint cycle would write.
     pub data_bytes: u64,
-    /// What the log may occupy: its files and the free space, within any limit.
+    /// The size of the partitions that it writes at once: the largest one of each worker.
+    pub concurrent_bytes: u64,
+    /// What the pool may occupy: its files and the free space, within any limit.
     pub capacity_bytes: u64,
     /// The same without the limit.
     pub available_bytes: u64,
@@ -42,82 +38,82 @@ pub struct SpaceSample {
 pub struct SpaceBudget {
     pub(crate) options: LogOptions,
     pub(crate) sample: SpaceSample,
+    /// The stored size of the current images, and the files that they occupy.
+    pub(crate) image_bytes: u64,
+    pub(crate) image_file_count: u64,
+    /// The most that images lose by filling whole blocks.
+    pub(crate) padding_bytes: u64,
 }
 
 impl SpaceBudget {
     /// Returns the largest size of the data for which the capacity suffices.
     pub fn compute_max_data_bytes(&self) -> u64 {
-        let usable_bytes =
-            self.sample.capacity_bytes.saturating_sub(2 * self.options.segment_bytes);
-        let interval_bytes = self.options.min_checkpoint_interval_bytes;
-        let interval_limit = usable_bytes.saturating_sub(interval_bytes) / (1 + CYCLE_RATIO);
-        interval_limit.min(usable_bytes / (MIN_LOG_RATIO + CYCLE_RATIO))
+        let fixed_bytes = MIN_LOG_FILE_COUNT * self.options.segment_bytes;
+        self.sample.capacity_bytes.saturating_sub(fixed_bytes) / CAPACITY_RATIO
     }
 
-    /// Returns whether a log of `live_count` segments must complete a cycle as soon as it can.
-    pub(crate) fn is_space_low(&self, live_count: u64) -> bool {
-        live_count + self.compute_reserve_count() >= self.compute_capacity_count()
+    /// Returns the number of files that the pool may have.
+    pub(crate) fn compute_capacity_count(&self) -> u64 {
+        let SpaceSample { data_bytes, capacity_bytes, available_bytes, .. } = self.sample;
+        // A limit that is too low for the data refuses growth, but must not stop deletes.
+        let required_bytes =
+            CAPACITY_RATIO * data_bytes + MIN_LOG_FILE_COUNT * self.options.segment_bytes;
+        capacity_bytes.max(required_bytes).min(available_bytes) / self.options.segment_bytes
     }
 
-    /// Returns the space that a log of `used_bytes` does not need to end a cycle, which has written
-    /// `cycle_bytes` of its checkpoints.
-    pub(crate) fn compute_free_bytes(
-        &self,
-        used_bytes: u64,
-        cycle_bytes: u64,
-        usage: SpaceUsage,
-    ) -> u64 {
-        let (segment_bytes, data_bytes) = (self.options.segment_bytes, self.sample.data_bytes);
-        // Within a limit that is too low for the data, no copy could be fetched between two cycles.
-        let required_bytes = (MIN_LOG_RATIO + CYCLE_RATIO) * data_bytes + 4 * segment_bytes;
-        let capacity_bytes =
-            self.sample.capacity_bytes.max(required_bytes).min(self.sample.available_bytes);
-        let capacity_bytes = capacity_bytes - capacity_bytes % segment_bytes;
-        let divisor = match usage {
-            SpaceUsage::Entries => 1,
-            SpaceUsage::Fetches => FETCH_MARGIN_DIVISOR,
-        };
-        let margin_bytes = (MARGIN_SEGMENT_COUNT * segment_bytes / divisor
-            + data_bytes / MARGIN_DATA_DIVISOR)
-            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR / divisor);
-        capacity_bytes
-            .saturating_sub(used_bytes + data_bytes.saturating_sub(cycle_bytes) + margin_bytes)
+    /// Returns the number of files that the images have or may need during a cycle.
+    pub(crate) fn compute_image_file_count(&self) -> u64 {
+        let SpaceSample { data_bytes, concurrent_bytes, .. } = self.sample;
+        let complete_bytes = self.image_bytes.max(data_bytes + self.padding_bytes.min(data_bytes));
+        let byte_count = complete_bytes + IMAGE_GROWTH_FACTOR * concurrent_bytes;
+        (byte_count / self.options.segment_bytes + 1).max(self.image_file_count)
     }
 
-    /// Returns the number of sealed segments at which the log starts a cycle.
-    pub(crate) fn compute_cycle_threshold(&self, is_space_low: bool) -> u64 {
-        let LogOptions { segment_bytes, min_checkpoint_interval_bytes, max_log_ratio, .. } =
-            self.options;
-        let data_bytes = self.sample.data_bytes;
-        if is_space_low {
-            return data_bytes / segment_bytes + 1;
-        }
-        (data_bytes * max_log_ratio)
-            .max(data_bytes + min_checkpoint_interval_bytes)
-            .div_ceil(segment_bytes)
+    /// Returns the space for entries in a log of `used_bytes`.
+    pub(crate) fn compute_free_bytes(&self, used_bytes: u64) -> u64 {
+        let file_count =
+            self.compute_capacity_count().saturating_sub(self.compute_image_file_count());
+        let capacity_bytes = file_count * self.options.segment_bytes;
+        let margin_bytes = (MARGIN_SEGMENT_COUNT * self.options.segment_bytes)
+            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR);
+        (capacity_bytes - margin_bytes).saturating_sub(used_bytes)
     }
 
-    /// Returns how many files a log of `live_count` segments keeps allocated.
-    pub(crate) fn compute_min_file_count(&self, live_count: u64) -> u64 {
-        // The next cycle must fit beside what the first one leaves, too.
-        let reserve_count = self.compute_reserve_count();
-        (live_count.max(reserve_count + 1) + reserve_count).min(self.compute_capacity_count())
+    /// Returns whether a cycle is due in a log of `sealed_count` segments. The images of deleted data count
+    /// like segments.
+    pub(crate) fn is_cycle_due(&self, sealed_count: u64) -> bool {
+        let obsolete_bytes = self
+            .image_bytes
+            .saturating_sub(IMAGE_GROWTH_FACTOR * self.sample.data_bytes + self.padding_bytes);
+        let threshold_bytes = self.compute_cycle_threshold().saturating_sub(obsolete_bytes);
+        sealed_count >= (threshold_bytes / self.options.segment_bytes).max(1)
     }
 
-    /// Returns how many files a log of `live_count` segments uses up to the end of the next cycle.
-    /// Overwriting a file is cheaper to sync than filling a new one, and a removal can stall the whole
-    /// device while it discards the blocks.
-    pub(crate) fn compute_max_file_count(&self, live_count: u64) -> u64 {
-        let peak_count = live_count.max(self.compute_cycle_threshold(self.is_space_low(0)) + 2);
-        (peak_count + 2 * self.compute_reserve_count()).min(self.compute_capacity_count())
+    /// Returns how much is logged during a cycle at its ordinary pace.
+    pub(crate) fn compute_cycle_growth(&self) -> u64 {
+        self.compute_cycle_threshold() / 100 * CYCLE_GROWTH_PERCENT
     }
 
-    /// Returns the number of further segments that an urgent cycle can fill.
-    fn compute_reserve_count(&self) -> u64 {
-        CYCLE_RATIO * self.sample.data_bytes / self.options.segment_bytes + 1
+    /// Returns how many files the pool keeps allocated beside a log of `sealed_count` segments.
+    pub(crate) fn compute_min_file_count(&self, sealed_count: u64) -> u64 {
+        let headroom_count =
+            self.sample.data_bytes / HEADROOM_DATA_DIVISOR / self.options.segment_bytes;
+        let log_count = sealed_count + MIN_LOG_FILE_COUNT + headroom_count;
+        (self.compute_image_file_count() + log_count).min(self.compute_capacity_count())
     }
 
-    fn compute_capacity_count(&self) -> u64 {
-        self.sample.capacity_bytes / self.options.segment_bytes
+    /// Returns how many files the pool uses up to the end of the next cycle. Overwriting a file is cheaper to
+    /// sync than filling a new one, and a removal can stall the whole device while it discards the blocks.
+    pub(crate) fn compute_max_file_count(&self, sealed_count: u64) -> u64 {
+        let peak_bytes = self.compute_cycle_threshold() + self.compute_cycle_growth();
+        self.compute_min_file_count(
+            sealed_count.max(peak_bytes.div_ceil(self.options.segment_bytes)),
+        )
+    }
+
+    /// Returns the size of the log at which a cycle starts.
+    fn compute_cycle_threshold(&self) -> u64 {
+        let ample_bytes = self.sample.data_bytes.max(self.options.min_checkpoint_interval_bytes);
+        ample_bytes.min(self.compute_free_bytes(0) / 2)
     }
 }

@@ -1,18 +1,16 @@
 //! Bulk work, paced so that it adds little to any one turn: images, checkpoints, freeing and compaction.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use super::PartitionTable;
-use super::checkpoint_pace::CheckpointPace;
+use super::checkpoints::CheckpointQueue;
 use super::compaction::CompactionPass;
 use super::log_eviction::enforce_log_budget;
-use crate::replication::{CheckpointStep, FetchAdmission};
-use crate::{Environment, Replica};
+use crate::Environment;
+use crate::replication::FetchAdmission;
 
 /// The image parts that a worker sends in one turn.
 const CHUNKS_PER_TURN: u64 = 2;
@@ -24,8 +22,6 @@ const BACKLOGGED_CHUNKS_PER_TURN: u64 = 16;
 const HASHED_CHUNK_FACTOR: u64 = 2;
 /// The records that a worker frees in one turn.
 const FREED_RECORDS_PER_TURN: usize = 1024;
-/// How often a worker returns to a stream or a checkpoint that no message wakes.
-const POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The bounds of the pause after the second and each further fetch in a row for which the disk had no space.
 const MIN_FETCH_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_FETCH_BACKOFF: Duration = Duration::from_secs(10);
@@ -37,15 +33,7 @@ pub struct BackgroundWork {
     next_fetch_at: Timestamp,
     /// The pause after the next fetch for which the disk has no space.
     fetch_backoff: Duration,
-    /// The replicas that may owe a checkpoint, ordered by the oldest segment that each needs. The
-    /// first few write theirs.
-    checkpoints: VecDeque<(u64, PartitionId)>,
-    /// The segment in which the replay found the first record of each replica. By this order, a cycle
-    /// that a restart has interrupted frees space before it repeats any checkpoint.
-    pub first_replayed_segments: FxHashMap<PartitionId, u64>,
-    checkpoint_pace: CheckpointPace,
-    /// The logged bytes that earlier turns have accounted for.
-    paced_bytes: usize,
+    pub(super) checkpoints: CheckpointQueue,
     pub(super) compaction_pass: Option<CompactionPass>,
 }
 
@@ -55,10 +43,7 @@ impl BackgroundWork {
             running_fetches: Vec::new(),
             next_fetch_at: now,
             fetch_backoff: Duration::ZERO,
-            checkpoints: VecDeque::new(),
-            first_replayed_segments: FxHashMap::default(),
-            checkpoint_pace: CheckpointPace::new(now),
-            paced_bytes: 0,
+            checkpoints: CheckpointQueue::default(),
             compaction_pass: None,
         }
     }
@@ -67,21 +52,6 @@ impl BackgroundWork {
         if !self.running_fetches.contains(&id) {
             self.running_fetches.push(id);
         }
-    }
-
-    pub fn start_checkpoint_cycle(&mut self, partitions: &PartitionTable) {
-        self.checkpoints.clear();
-        for partition in partitions.iterate_ids().filter_map(|id| partitions.get(id)) {
-            self.queue_checkpoint(&partition.replica);
-        }
-    }
-
-    pub fn queue_checkpoint(&mut self, replica: &Replica) {
-        let id = replica.get_partition();
-        let replayed_segment = self.first_replayed_segments.get(&id).copied().unwrap_or_default();
-        let element = (replica.get_local_copy().get_checkpoint_segment().max(replayed_segment), id);
-        let index = self.checkpoints.partition_point(|other| *other <= element);
-        self.checkpoints.insert(index, element);
     }
 
     /// Does one turn's share of the work. Returns when more is due.
@@ -93,8 +63,7 @@ impl BackgroundWork {
         self.run_fetches(partitions, environment);
         enforce_log_budget(partitions, environment);
         let has_images = send_images(partitions, environment);
-        let has_checkpoints = self.write_checkpoints(partitions, environment);
-        self.paced_bytes = environment.replication.disk.count_logged_bytes();
+        let checkpoint_deadline = self.checkpoints.run_turn(partitions, environment);
         if environment.replication.comparisons.get_deadline() <= environment.turn.now {
             compare_copies(partitions, environment);
         }
@@ -107,14 +76,17 @@ impl BackgroundWork {
         stores.pop_if(|store| store.release_records(FREED_RECORDS_PER_TURN));
         let has_stores = has_waiting_fetch || !stores.is_empty();
         let uptime_deadline = environment.replication.disk.write_due_uptime(&environment.turn);
-        if has_images || has_checkpoints || has_stores || self.compaction_pass.is_some() {
+        if has_images || has_stores || self.compaction_pass.is_some() {
             environment.turn.now
-        } else if self.checkpoints.is_empty() {
-            environment.view.cluster.map_or(Timestamp::NEVER, |_| {
-                environment.replication.comparisons.get_deadline().min(uptime_deadline)
-            })
         } else {
-            environment.turn.now + POLL_INTERVAL
+            environment.view.cluster.map_or(Timestamp::NEVER, |_| {
+                environment
+                    .replication
+                    .comparisons
+                    .get_deadline()
+                    .min(uptime_deadline)
+                    .min(checkpoint_deadline)
+            })
         }
     }
 
@@ -126,7 +98,7 @@ impl BackgroundWork {
             })
         });
         if self.running_fetches.len() < running_count {
-            if environment.turn.pressure.log.is_space_exhausted {
+            if environment.turn.pressure.log.exclusive_image.is_some() {
                 self.next_fetch_at = environment.turn.now + self.fetch_backoff;
                 self.fetch_backoff =
                     (2 * self.fetch_backoff).clamp(MIN_FETCH_BACKOFF, MAX_FETCH_BACKOFF);
@@ -137,6 +109,7 @@ impl BackgroundWork {
         while self.running_fetches.len() < environment.turn.settings.max_concurrent_images
             && self.next_fetch_at <= environment.turn.now
             && !environment.turn.pressure.log.is_space_exhausted
+            && environment.turn.pressure.log.exclusive_image.is_none()
             && let Some(&id) = environment.replication.queued_fetches.front()
         {
             let running = self.running_fetches.iter().filter_map(|&id| partitions.get(id));
@@ -154,62 +127,6 @@ impl BackgroundWork {
             }
             environment.replication.queued_fetches.pop_front();
         }
-    }
-
-    /// Returns whether the turn's budget, and not the pace, stopped the checkpoints.
-    fn write_checkpoints(
-        &mut self,
-        partitions: &mut PartitionTable,
-        environment: &mut Environment,
-    ) -> bool {
-        if self.checkpoints.is_empty() {
-            return false;
-        }
-        let disk = &environment.replication.disk;
-        let start_bytes = disk.batch.records.len();
-        let logged_bytes = disk.count_logged_bytes() - self.paced_bytes;
-        let unsynced_count = disk.batch.sequence - disk.report.sequence;
-        let byte_budget =
-            self.checkpoint_pace.compute_budget(logged_bytes, unsynced_count, &environment.turn);
-        let image_bytes = self.write_checkpoint_parts(byte_budget, partitions, environment);
-        let batch = &mut environment.replication.disk.batch;
-        let repeated_bytes = batch.records.len() - start_bytes - image_bytes;
-        batch.checkpoint_bytes += image_bytes;
-        self.checkpoint_pace.record_bytes(image_bytes, repeated_bytes, &environment.turn)
-    }
-
-    /// Writes about `byte_budget` bytes, not counting repeated entries, and returns their number.
-    fn write_checkpoint_parts(
-        &mut self,
-        mut byte_budget: usize,
-        partitions: &mut PartitionTable,
-        environment: &mut Environment,
-    ) -> usize {
-        let (mut image_bytes, mut blocked_count) = (0, 0);
-        while image_bytes < byte_budget
-            && blocked_count < environment.turn.settings.max_concurrent_images
-            && let Some(&(_, id)) = self.checkpoints.get(blocked_count)
-        {
-            let start_bytes = environment.replication.disk.batch.records.len();
-            let partition = partitions.get_without_flush(id);
-            match partition.map(|partition| {
-                partition
-                    .replica
-                    .get_local_copy_mut()
-                    .write_checkpoint_part(&mut environment.borrow_context())
-            }) {
-                Some(CheckpointStep::Written { skip_work_bytes }) => {
-                    byte_budget = byte_budget.saturating_sub(skip_work_bytes);
-                    image_bytes += environment.replication.disk.batch.records.len() - start_bytes;
-                }
-                Some(CheckpointStep::Repeated) => {}
-                Some(CheckpointStep::Blocked) => blocked_count += 1,
-                Some(CheckpointStep::Complete) | None => {
-                    self.checkpoints.remove(blocked_count);
-                }
-            }
-        }
-        image_bytes
     }
 }
 

@@ -63,7 +63,7 @@ impl Worker {
             }
             LocalEvent::Adopt(partition, move_count, clock) => {
                 environment.turn.commit_clock.merge_clock(clock);
-                self.background.queue_checkpoint(&partition.replica);
+                self.background.checkpoints.add_replica(&partition.replica);
                 self.partitions.adopt_partition(partition, move_count, environment);
             }
             LocalEvent::Congestion(client, is_congested) => {

@@ -5,7 +5,7 @@ mod readiness;
 mod shutdown;
 
 use rustc_hash::FxHashMap;
-use stampede_base::{DiskBatch, Record};
+use stampede_base::{DiskBatch, LogPressure, Record};
 use stampede_protocol::cluster_version::UnsupportedVersion;
 use stampede_protocol::frame::FrameError;
 use stampede_protocol::id::PartitionId;
@@ -17,8 +17,6 @@ use super::Worker;
 use super::test_version::is_test_frame;
 use crate::replication::{CheckpointStep, ReplicaReplay};
 
-/// The size of the batches of a final checkpoint. Each segment can leave about that much unused.
-const FINAL_BATCH_BYTES: usize = 1 << 20;
 /// The records of one partition after which a replay applies their entries.
 const MAX_REPLAY_RUN_LENGTH: usize = 128;
 /// How many records ahead a replay prefetches, and how much of each.
@@ -48,6 +46,24 @@ pub struct Replay {
 }
 
 impl Worker {
+    /// Loads `records` of the images of partitions that this worker owns. They precede [`Self::replay`].
+    pub fn load_image_records<'a>(
+        &mut self,
+        records: impl Iterator<Item = Record<'a>>,
+    ) -> Result<(), ReplayError> {
+        let replay = self.replay.as_mut().expect("replay precedes the first turn");
+        for Record { partition: id, body } in records {
+            let partition =
+                self.partitions.get_without_flush(id).ok_or(ReplayError::UnknownPartition(id))?;
+            replay.replicas.entry(id).or_default().replay_record(
+                body,
+                &mut partition.replica,
+                &mut self.environment.borrow_context(),
+            )?;
+        }
+        Ok(())
+    }
+
     /// Loads this worker's share of `records`. Before its first turn, every worker is given every
     /// record of the log, in order. The earliest records of any partition may be missing.
     ///
@@ -65,10 +81,12 @@ impl Worker {
         for run in runs.flat_map(|run| run.chunks(MAX_REPLAY_RUN_LENGTH)) {
             let id = run[0].partition;
             let partition = self.partitions.get_without_flush(id).expect("the record is owned");
-            let replica_replay = replay.replicas.entry(id).or_insert_with(|| {
-                self.background.first_replayed_segments.insert(id, replay.segment_count);
-                ReplicaReplay::default()
-            });
+            self.background
+                .checkpoints
+                .first_replayed_segments
+                .entry(id)
+                .or_insert(replay.segment_count);
+            let replica_replay = replay.replicas.entry(id).or_default();
             for record in run {
                 if let Some(Record { body, .. }) = later_records.next() {
                     prefetch_all(&body[..body.len().min(REPLAY_PREFETCH_BYTES)]);
@@ -123,6 +141,7 @@ impl Worker {
             partition.replica.stop_activity(&mut environment.borrow_context())
         });
         environment.replication.disk.enable();
+        environment.turn.pressure.log = LogPressure::default();
         let report = &mut environment.replication.disk.report;
         report.segment_number += 1;
         report.cycle_start_segment = report.segment_number;
@@ -133,7 +152,8 @@ impl Worker {
                 .write_checkpoint_part(&mut environment.borrow_context())
                 != CheckpointStep::Complete
             {
-                if environment.replication.disk.batch.records.len() >= FINAL_BATCH_BYTES {
+                let batch = &environment.replication.disk.batch;
+                if !batch.image_events.is_empty() {
                     environment.replication.disk.take_batch(partition_total).map(&mut consume);
                 }
             }

@@ -35,6 +35,8 @@ pub struct WorkerMetrics {
     pub intent_count: u64,
     /// The memory that the replicated state of all copies occupies.
     pub byte_count: u64,
+    /// The size of the largest copy, or of the largest incoming image.
+    pub max_image_bytes: u64,
     /// The memory of the log that is retained for lagging followers and image streams.
     pub retained_log_bytes: u64,
     /// The memory of removed copies that is not freed yet.
@@ -111,6 +113,12 @@ impl Worker {
             }
         }
         for partition in self.partitions.iterate() {
+            let (replica, copy) = (&partition.replica, partition.replica.get_local_copy());
+            let incoming_bytes = copy.estimate_fetch_bytes().max(copy.count_staged_bytes());
+            metrics.max_image_bytes = metrics
+                .max_image_bytes
+                .max(replica.get_state().get_byte_count())
+                .max(incoming_bytes);
             if let Some(service) = partition.service.get_transactions() {
                 service.add_feed_metrics(&mut metrics.feeds, environment.turn.now);
             }

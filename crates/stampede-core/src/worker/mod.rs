@@ -4,7 +4,7 @@ mod admission;
 pub(crate) mod agent;
 mod background;
 mod capacity_limits;
-mod checkpoint_pace;
+mod checkpoints;
 mod cluster_record;
 mod cluster_version;
 mod compaction;
@@ -159,7 +159,7 @@ impl Worker {
     pub fn handle_synced(&mut self, report: SyncReport) {
         let environment = &mut self.environment;
         if report.cycle_start_segment > environment.replication.disk.report.cycle_start_segment {
-            self.background.start_checkpoint_cycle(&self.partitions);
+            self.background.checkpoints.start_cycle(&self.partitions, environment.turn.now);
         }
         environment.replication.disk.handle_synced(report, &mut environment.outbox);
         self.rounds.handle_synced(&mut self.partitions, environment);

@@ -12,8 +12,8 @@ use crate::transaction::{
 };
 use crate::{ClientHandle, Destination, Environment};
 
-/// The unsynced batches at which a restore is refused, so that the disk paces the client.
-const MAX_UNSYNCED_BATCH_COUNT: u64 = 32;
+/// The size of the unsynced images at which a restore is refused, so that the disk paces the client.
+const MAX_UNSYNCED_IMAGE_BYTES: u64 = 8 << 20;
 
 /// Handles one request of a restore, on a serving primary. Returns the response, or `None` if the
 /// image is installed and the response is held until a quorum has it (R2).
@@ -65,7 +65,9 @@ fn check_request(
         return Err(Error::new(ErrorCode::Overloaded, "a transaction is committing"));
     }
     let disk = &environment.replication.disk;
-    if disk.batch.sequence - disk.report.sequence > MAX_UNSYNCED_BATCH_COUNT {
+    if disk.count_unsynced_image_bytes() > MAX_UNSYNCED_IMAGE_BYTES
+        || environment.turn.pressure.log.is_congested
+    {
         return Err(Error::new(ErrorCode::Overloaded, "the disk is behind"));
     }
     let is_member = |server| replica.iterate_servers().any(|member| member == server);

@@ -35,7 +35,7 @@ impl Replica {
     /// An image that does not fit beside them runs alone, and in the memory of the outdated copy.
     pub fn start_fetch(&mut self, pending_bytes: u64, context: &mut Context<'_>) -> FetchAdmission {
         let Self { consensus, copy } = self;
-        let is_queued = copy.receiver.get_start_segment().is_none();
+        let is_queued = !copy.receiver.has_stream();
         let Some(demand) = copy.receiver.get_demand().filter(|_| is_queued) else {
             return FetchAdmission::Dropped;
         };

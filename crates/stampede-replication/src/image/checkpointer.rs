@@ -1,31 +1,33 @@
-//! A checkpoint: an image stream into the server's write-ahead log.
+//! A checkpoint: an image of a replica's own copy, which lets the server drop its earlier records.
 
-use stampede_base::SyncReport;
-use stampede_protocol::image::ImagePart;
+use stampede_protocol::image::{ImageEnd, ImagePart};
 
-use super::{ImageSource, OutgoingImage};
-use crate::Context;
-use crate::hard_state::HardState;
-use crate::record_writer::RecordWriter;
-use crate::shared::disk::DiskRecord;
+use super::{ImageSource, ImageWriter, OutgoingImage};
+use crate::marks::Mark;
+use crate::shared::disk::{DiskRecord, DiskWriter};
+use crate::{Context, LocalCopy};
 
-/// The result of one call of [`LocalCopy::write_checkpoint_part`](crate::LocalCopy).
+/// The result of one call of [`LocalCopy::write_checkpoint_part`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CheckpointStep {
-    /// A part was written, and more follow.
+    /// A part or the switch was written.
     Written {
         /// The work for the rows that the part has skipped.
         skip_work_bytes: usize,
     },
     /// The written part only repeats entries that were committed since the previous one.
     Repeated,
+    /// The image is complete, and its switch waits until the chunk with this sequence number is durable.
+    Syncing(u64),
     /// The checkpoint waits for a commit or for the end of a fetch.
     Blocked,
+    /// The checkpoint was cancelled, because the disk has no space for it now.
+    OutOfSpace,
     /// The replica needs no record from before the current cycle.
     Complete,
 }
 
-/// Writes the checkpoints of one replica.
+/// The checkpoint that one replica writes, if any.
 #[derive(Default)]
 pub struct Checkpointer {
     running: Option<Box<Checkpoint>>,
@@ -33,8 +35,8 @@ pub struct Checkpointer {
 
 struct Checkpoint {
     image: OutgoingImage,
-    /// The segment in which the stream began.
-    start_segment: u64,
+    writer: ImageWriter,
+    end: Option<ImageEnd>,
 }
 
 impl Checkpointer {
@@ -47,69 +49,84 @@ impl Checkpointer {
         self.running.as_mut().map(|checkpoint| &mut checkpoint.image)
     }
 
-    /// Writes the next part of the checkpoint that the current cycle asks for. A running fetch of the
-    /// replica began in `fetch_segment`.
-    pub fn write_part(
-        &mut self,
-        source: ImageSource<'_>,
-        hard_state: HardState,
-        fetch_segment: Option<u64>,
-        records: &mut RecordWriter,
-        context: &mut Context<'_>,
-    ) -> CheckpointStep {
-        let log = source.log;
+    pub fn cancel_checkpoint(&mut self, disk: &mut DiskWriter) {
+        if let Some(checkpoint) = self.running.take() {
+            checkpoint.writer.cancel_image(disk);
+        }
+    }
+}
+
+impl LocalCopy {
+    /// Returns whether a checkpoint has begun, and has neither switched nor been cancelled.
+    pub fn has_checkpoint(&self) -> bool {
+        self.checkpointer.running.is_some()
+    }
+
+    /// Takes the next step of the checkpoint that the current cycle asks for.
+    pub fn write_checkpoint_part(&mut self, context: &mut Context<'_>) -> CheckpointStep {
+        let (partition, pressure) = (self.get_partition(), context.turn.pressure.log);
         let disk = &mut context.shared.disk;
-        let SyncReport { segment_number, cycle_start_segment, .. } = disk.report;
-        if records.get_checkpoint_segment() >= cycle_start_segment {
-            self.running = None;
+        if self.get_checkpoint_segment() >= disk.report.cycle_start_segment {
             return CheckpointStep::Complete;
         }
-        if !log.has_copy() {
-            // The first parts of a running fetch must stay in the log.
-            let start_segment = fetch_segment.unwrap_or(segment_number);
-            if start_segment < cycle_start_segment {
-                return CheckpointStep::Blocked;
-            }
-            records.write_record(&DiskRecord::Tombstone(log.get_base()), disk);
-            records.finish_image(log, hard_state, log.get_last_index(), start_segment, context);
+        // The checkpoint would replace the copy on disk by a tombstone, which blocks a restart election.
+        if self.unloaded_bytes.is_some() && !pressure.is_space_exhausted {
+            return CheckpointStep::Blocked;
+        }
+        if !self.log.has_copy() {
+            let tombstone = DiskRecord::Tombstone(self.log.get_base());
+            self.switch_to_image(
+                ImageWriter::new(partition),
+                &tombstone,
+                self.log.get_last_index(),
+                context,
+            );
             return CheckpointStep::Written { skip_work_bytes: 0 };
         }
-        // The log may later begin between the start of the fetch and that of this checkpoint. A
-        // replay would then load the old copy, and miss the image that replaced it.
-        if fetch_segment.is_some() && self.running.is_none() {
-            return CheckpointStep::Blocked;
-        }
-        let checkpoint = self.running.get_or_insert_with(|| {
-            Box::new(Checkpoint {
-                image: OutgoingImage::new(source, false),
-                start_segment: segment_number,
-            })
+        let source = ImageSource { log: &self.log, state: &self.state };
+        let checkpoint = self.checkpointer.running.get_or_insert_with(|| {
+            let (image, writer) = (OutgoingImage::new(source, false), ImageWriter::new(partition));
+            Box::new(Checkpoint { image, writer, end: None })
         });
-        let covered_index = checkpoint.image.get_index();
-        let chunk_bytes = context.turn.settings.image_chunk_bytes;
-        let Some(part) = checkpoint.image.poll_part(source, chunk_bytes) else {
-            return CheckpointStep::Blocked;
-        };
-        // No message waits for the part, so it does not count as the replica's newest record.
-        disk.write_record(records.get_partition(), &DiskRecord::Checkpoint(part));
-        match part {
-            ImagePart::End(end) => {
-                records.finish_image(
-                    log,
-                    hard_state,
-                    end.position.index,
-                    checkpoint.start_segment,
-                    context,
-                );
-                self.running = None;
-            }
-            ImagePart::Aborted => self.running = None,
-            ImagePart::Records { index, .. } if index > covered_index => {
-                return CheckpointStep::Repeated;
-            }
-            _ => {}
+        let last_sequence = checkpoint.writer.get_last_sequence();
+        if let Some(end) = checkpoint.end.filter(|_| last_sequence <= disk.report.chunk_sequence) {
+            self.finish_checkpoint(end, context);
+            return CheckpointStep::Written { skip_work_bytes: 0 };
+        } else if !pressure.has_image_space(partition) {
+            self.checkpointer.cancel_checkpoint(disk);
+            context.record_mark(Mark::ImageExceedsDisk);
+            return CheckpointStep::OutOfSpace;
+        } else if checkpoint.end.is_some() {
+            return CheckpointStep::Syncing(last_sequence);
         }
-        let skip_work_bytes = self.get_image_mut().map_or(0, OutgoingImage::take_skip_work_bytes);
-        CheckpointStep::Written { skip_work_bytes }
+        let covered_index = checkpoint.image.get_index();
+        match checkpoint.image.poll_part(source, context.turn.settings.image_chunk_bytes) {
+            None => return CheckpointStep::Blocked,
+            Some(ImagePart::Aborted) => self.checkpointer.cancel_checkpoint(disk),
+            Some(ImagePart::End(end)) => {
+                checkpoint.writer.flush_records(disk);
+                checkpoint.end = Some(end);
+            }
+            Some(part) => {
+                checkpoint.writer.write_part(part, context);
+                if matches!(part, ImagePart::Records { index, .. } if index > covered_index) {
+                    return CheckpointStep::Repeated;
+                }
+            }
+        }
+        let image = self.checkpointer.get_image_mut();
+        CheckpointStep::Written {
+            skip_work_bytes: image.map_or(0, OutgoingImage::take_skip_work_bytes),
+        }
+    }
+
+    /// Switches to the durable checkpoint up to `end`, unless the entries after it were trimmed meanwhile.
+    fn finish_checkpoint(&mut self, end: ImageEnd, context: &mut Context<'_>) {
+        let (index, record) = (end.position.index, DiskRecord::Image(ImagePart::End(end)));
+        if index < self.log.get_base().index {
+            self.checkpointer.cancel_checkpoint(&mut context.shared.disk);
+        } else if let Some(checkpoint) = self.checkpointer.running.take() {
+            self.switch_to_image(checkpoint.writer, &record, index, context);
+        }
     }
 }

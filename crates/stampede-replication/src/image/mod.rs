@@ -12,6 +12,7 @@ mod outgoing;
 mod receiver;
 mod sender;
 mod window;
+mod writer;
 
 pub use self::admission::FetchAdmission;
 pub use self::checkpointer::{CheckpointStep, Checkpointer};
@@ -19,3 +20,4 @@ pub use self::incoming::IncomingImage;
 pub use self::outgoing::{ImageSource, OutgoingImage};
 pub use self::receiver::ImageReceiver;
 pub use self::sender::ImageSender;
+pub use self::writer::ImageWriter;

@@ -5,18 +5,17 @@ use stampede_base::Settings;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{Epoch, ServerId};
 use stampede_protocol::image::{ImageAction, ImageEnd, ImageMessage, ImagePart, ImageRequest};
-use stampede_protocol::peer::PeerMessage;
+
 use stampede_protocol::recovery::RestoreRequest;
 use stampede_protocol::replication::{ImageDemand, ImageProgress};
 use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
 
-use super::IncomingImage;
+use super::{ImageWriter, IncomingImage};
 use crate::Context;
 use crate::local_copy::LocalCopy;
 use crate::marks::Mark;
 use crate::record_writer::RecordWriter;
-use crate::shared::disk::DiskRecord;
 
 /// How many failure timeouts a receiver waits for the first part of an image.
 const START_TIMEOUT_FACTOR: u32 = 3;
@@ -38,6 +37,7 @@ struct Fetch {
     /// `None` while the fetch is queued.
     stream: Option<Stream>,
     image: IncomingImage,
+    writer: ImageWriter,
 }
 
 #[derive(Clone, Copy)]
@@ -51,14 +51,13 @@ enum Origin {
 struct Stream {
     id: u64,
     start_epoch: Epoch,
-    /// The segment of the write-ahead log in which the stream began.
-    start_segment: u64,
+
     last_activity: Timestamp,
-    /// The disk batches that hold the last parts of the pass, oldest first.
-    part_batches: [u64; UNSYNCED_PART_COUNT],
-    /// The disk batches that hold the last changes, sampled at equal byte intervals, oldest first.
-    change_batches: [u64; UNSYNCED_PART_COUNT],
-    /// The size of the changes since the last sample in `change_batches`.
+    /// The last disk chunks at the last parts of the pass, oldest first.
+    part_chunks: [u64; UNSYNCED_PART_COUNT],
+    /// The last disk chunks at the last changes, sampled at equal byte intervals, oldest first.
+    change_chunks: [u64; UNSYNCED_PART_COUNT],
+    /// The size of the changes since the last sample in `change_chunks`.
     unsampled_change_bytes: u64,
 }
 
@@ -73,37 +72,35 @@ pub struct CompleteImage {
 
 impl Stream {
     fn new(id: u64, start_epoch: Epoch, context: &Context<'_>) -> Self {
-        let start_segment = context.shared.disk.report.segment_number;
         Self {
             id,
             start_epoch,
-            start_segment,
             last_activity: context.turn.now,
-            part_batches: [0; UNSYNCED_PART_COUNT],
-            change_batches: [0; UNSYNCED_PART_COUNT],
+            part_chunks: [0; UNSYNCED_PART_COUNT],
+            change_chunks: [0; UNSYNCED_PART_COUNT],
             unsampled_change_bytes: 0,
         }
     }
 
-    /// Records that the disk `batch` holds a part of the pass.
-    fn record_pass_part(&mut self, batch: u64) {
-        self.part_batches[0] = batch;
-        self.part_batches.rotate_left(1);
+    /// Records that `chunk` was the last one after a part of the pass.
+    fn record_pass_part(&mut self, chunk: u64) {
+        self.part_chunks[0] = chunk;
+        self.part_chunks.rotate_left(1);
     }
 
-    /// Records that the disk `batch` holds `byte_count` bytes of changes.
-    fn record_changes(&mut self, batch: u64, byte_count: u64, settings: &Settings) {
+    /// Records that `chunk` was the last one after `byte_count` bytes of changes.
+    fn record_changes(&mut self, chunk: u64, byte_count: u64, settings: &Settings) {
         let max_bytes = UNSYNCED_WINDOW_COUNT * settings.replication_window_bytes;
         self.unsampled_change_bytes += byte_count;
         if self.unsampled_change_bytes >= max_bytes / UNSYNCED_PART_COUNT as u64 {
-            (self.change_batches[0], self.unsampled_change_bytes) = (batch, 0);
-            self.change_batches.rotate_left(1);
+            (self.change_chunks[0], self.unsampled_change_bytes) = (chunk, 0);
+            self.change_chunks.rotate_left(1);
         }
     }
 
-    /// Returns the disk batch that must be durable before the next acknowledgement.
-    fn get_awaited_batch(&self) -> u64 {
-        self.part_batches[0].max(self.change_batches[0])
+    /// Returns the disk chunk that must be durable before the next acknowledgement.
+    fn get_awaited_chunk(&self) -> u64 {
+        self.part_chunks[0].max(self.change_chunks[0])
     }
 }
 
@@ -142,9 +139,9 @@ impl ImageReceiver {
         self.fetch.as_ref().map(|fetch| fetch.image.progress)
     }
 
-    /// Returns the segment of the write-ahead log in which the running stream began.
-    pub fn get_start_segment(&self) -> Option<u64> {
-        self.get_stream().map(|stream| stream.start_segment)
+    /// Returns whether a fetch has left the queue.
+    pub fn has_stream(&self) -> bool {
+        self.get_stream().is_some()
     }
 
     /// Queues to copy the partition from `server`, as the primary has asked in `round`.
@@ -177,11 +174,11 @@ impl ImageReceiver {
     /// Gives up a fetch whose source has failed, or for which the disk has no space. Returns
     /// whether a fetch is still running.
     pub fn check_fetch(&mut self, records: &RecordWriter, context: &mut Context<'_>) -> bool {
-        let Some(Fetch { origin, stream: Some(stream), image }) = self.fetch.as_deref() else {
+        let Some(Fetch { origin, stream: Some(stream), image, .. }) = self.fetch.as_deref() else {
             return false;
         };
         let mut timeout = context.turn.settings.image_timeout;
-        let mut is_failed = context.turn.pressure.log.is_space_exhausted;
+        let mut is_failed = !context.turn.pressure.log.has_image_space(records.get_partition());
         if let Origin::Replica { server, .. } = *origin {
             context.watch_peers([server]);
             is_failed |= context.peers.is_suspected(server);
@@ -200,14 +197,15 @@ impl ImageReceiver {
 
     pub fn cancel_fetch(&mut self, records: &RecordWriter, context: &mut Context<'_>) {
         self.send_request(ImageAction::Cancel, records, context);
-        if let Some(state) = self.take_state() {
+        if let Some((state, writer)) = self.take_image() {
+            writer.cancel_image(&mut context.shared.disk);
             context.discard_state(state);
         }
     }
 
     /// Ends the fetch, and returns what it has received.
-    pub fn take_state(&mut self) -> Option<PartitionState> {
-        self.fetch.take().map(|fetch| fetch.image.state)
+    pub fn take_image(&mut self) -> Option<(PartitionState, ImageWriter)> {
+        self.fetch.take().map(|fetch| (fetch.image.state, fetch.writer))
     }
 
     /// Applies, writes and acknowledges a part from another replica. After the last part, the caller
@@ -215,10 +213,10 @@ impl ImageReceiver {
     pub fn handle_part(
         &mut self,
         message: &ImageMessage<'_>,
-        records: &mut RecordWriter,
+        records: &RecordWriter,
         context: &mut Context<'_>,
     ) -> Option<CompleteImage> {
-        let Fetch { origin: Origin::Replica { round, .. }, stream, image } =
+        let Fetch { origin: Origin::Replica { round, .. }, stream, image, writer } =
             self.fetch.as_deref_mut()?
         else {
             return None;
@@ -238,12 +236,12 @@ impl ImageReceiver {
         }
         stream.last_activity = context.turn.now;
         let action = ImageAction::Acknowledge(image.progress.received_bytes);
-        records.write_record(&DiskRecord::Image(message.part), &mut context.shared.disk);
-        let batch = records.get_last_batch();
+        writer.write_part(message.part, context);
+        let chunk = writer.get_last_sequence();
         if image.progress.index > previous_index {
-            stream.record_changes(batch, message.part.get_size(), &context.turn.settings);
+            stream.record_changes(chunk, message.part.get_size(), &context.turn.settings);
         } else {
-            stream.record_pass_part(batch);
+            stream.record_pass_part(chunk);
         }
         self.send_request(action, records, context);
         None
@@ -255,7 +253,7 @@ impl ImageReceiver {
         &mut self,
         request: &RestoreRequest<'_>,
         epoch: Epoch,
-        records: &mut RecordWriter,
+        records: &RecordWriter,
         context: &mut Context<'_>,
     ) -> Result<bool, Error> {
         if request.sequence == 0
@@ -268,8 +266,8 @@ impl ImageReceiver {
                 records,
                 context,
             );
-            let record = DiskRecord::Image(ImagePart::Begin { estimated_bytes: 0 });
-            records.write_record(&record, &mut context.shared.disk);
+            let fetch = self.fetch.as_mut().expect("the fetch was just created");
+            fetch.writer.write_part(ImagePart::Begin { estimated_bytes: 0 }, context);
         }
         match self.fetch.as_deref_mut() {
             Some(Fetch {
@@ -288,14 +286,13 @@ impl ImageReceiver {
     pub fn stage_records(
         &mut self,
         mutations: &[u8],
-        records: &mut RecordWriter,
         context: &mut Context<'_>,
     ) -> Result<(), Error> {
         let fetch = self.fetch.as_mut().expect("the request was admitted");
         let part = ImagePart::Records { index: 0, mutations };
         let result = fetch.image.apply_part(&part);
         result.map_err(|error| Error::new(ErrorCode::InvalidRequest, error.to_string()))?;
-        records.write_record(&DiskRecord::Image(part), &mut context.shared.disk);
+        fetch.writer.write_part(part, context);
         Ok(())
     }
 
@@ -312,7 +309,8 @@ impl ImageReceiver {
     ) {
         self.cancel_fetch(records, context);
         let image = IncomingImage::new(context.create_state());
-        self.fetch = Some(Box::new(Fetch { origin, stream, image }));
+        let writer = ImageWriter::new(records.get_partition());
+        self.fetch = Some(Box::new(Fetch { origin, stream, image, writer }));
     }
 
     /// Sends `action` for the running fetch.
@@ -321,13 +319,16 @@ impl ImageReceiver {
             origin: Origin::Replica { server, .. }, stream: Some(stream), ..
         }) = self.fetch.as_deref()
         {
-            let message = PeerMessage::ImageRequest(ImageRequest { stream_id: stream.id, action });
-            let (batch, partition) = (stream.get_awaited_batch(), records.get_partition());
-            context.shared.disk.send_after_sync(
-                batch,
+            // The chunks of a cancelled image never become durable.
+            let sequence =
+                if matches!(action, ImageAction::Cancel) { 0 } else { stream.get_awaited_chunk() };
+            let (request, disk) =
+                (ImageRequest { stream_id: stream.id, action }, &mut context.shared.disk);
+            disk.send_after_chunk_sync(
+                sequence,
                 *server,
-                partition,
-                &message,
+                records.get_partition(),
+                request,
                 context.outbox,
             );
         }

@@ -1,11 +1,14 @@
 //! The records that a worker logs, and the messages that wait for them to be durable.
 
+use std::collections::VecDeque;
+
 use serde::{Deserialize, Serialize};
-use stampede_base::{ByteQueue, DiskBatch, SyncReport, Turn};
+use stampede_base::{ByteQueue, DiskBatch, ImageChunk, SyncReport, Turn};
 use stampede_protocol::frame::{FrameBody, encode};
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
-use stampede_protocol::image::ImagePart;
+use stampede_protocol::image::{ImagePart, ImageRequest};
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ClockReading;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_transport::{Destination, Outbox};
@@ -30,7 +33,7 @@ pub enum DiskRecord<'a> {
     },
     /// A part of an image that replaces the replica's copy.
     Image(#[serde(borrow)] ImagePart<'a>),
-    /// A part of an image of the replica's own copy. It matters once earlier records are deleted.
+    /// A part of a checkpoint, which formats 3 to 5 have in the log. It matters once earlier records are deleted.
     Checkpoint(#[serde(borrow)] ImagePart<'a>),
     /// The replica holds no copy from here on, and votes with this position.
     Tombstone(LogPosition),
@@ -61,6 +64,13 @@ pub struct DiskWriter {
     pub(crate) replayed_clocks: ReplayedClocks,
     /// Frames, each with the batch that must be durable before it is sent.
     deferred: ByteQueue<(u64, ServerId, PartitionId)>,
+    /// The chunks of unfinished images that are not known to be durable, in order.
+    pub(crate) unsynced_chunks: VecDeque<ImageChunk>,
+    pub(crate) last_chunk_sequence: u64,
+    /// The size of the records that were written to images.
+    pub(crate) image_bytes: u64,
+    /// Each with the chunk that must be durable before it is sent.
+    deferred_image_requests: Vec<(u64, ServerId, PartitionId, ImageRequest)>,
     /// The rounds for which a follower's answer or an attachment waits for this server's disk.
     unsynced_parts: Vec<SentPart>,
 }
@@ -75,6 +85,10 @@ impl DiskWriter {
             replayed_clocks: ReplayedClocks::default(),
             uptime: UptimeTimer::default(),
             deferred: ByteQueue::default(),
+            unsynced_chunks: VecDeque::new(),
+            last_chunk_sequence: 0,
+            image_bytes: 0,
+            deferred_image_requests: Vec::new(),
             unsynced_parts: Vec::new(),
         }
     }
@@ -84,9 +98,11 @@ impl DiskWriter {
         self.is_enabled
     }
 
-    /// Starts logging under memory durability, for the checkpoint of a graceful stop.
+    /// Starts logging under memory durability, for the checkpoint of a graceful stop. No report follows, so the
+    /// log and not the worker makes each switch wait for its chunks.
     pub fn enable(&mut self) {
         self.is_enabled = true;
+        self.report.chunk_sequence = u64::MAX;
     }
 
     /// Logs `record`. Returns the sequence number of the batch that must be synced, 0 if none.
@@ -132,9 +148,49 @@ impl DiskWriter {
         }
     }
 
+    /// Sends `request` once the chunk `sequence` is durable.
+    pub(crate) fn send_after_chunk_sync(
+        &mut self,
+        sequence: u64,
+        server: ServerId,
+        partition: PartitionId,
+        request: ImageRequest,
+        outbox: &mut Outbox,
+    ) {
+        self.deferred_image_requests.push((sequence, server, partition, request));
+        self.release_durable_chunks(outbox);
+    }
+
+    fn release_durable_chunks(&mut self, outbox: &mut Outbox) {
+        let sequence = self.report.chunk_sequence;
+        while self.unsynced_chunks.pop_front_if(|chunk| chunk.sequence <= sequence).is_some() {}
+        for (_, server, partition, request) in
+            self.deferred_image_requests.extract_if(.., |(awaited, ..)| *awaited <= sequence)
+        {
+            outbox.send(
+                Destination::Server(server),
+                partition,
+                &PeerMessage::ImageRequest(request),
+            );
+        }
+    }
+
+    /// Returns the size of the chunks of images that are not durable.
+    pub fn count_unsynced_image_bytes(&self) -> u64 {
+        self.unsynced_chunks.iter().map(|chunk| chunk.records.len() as u64).sum()
+    }
+
+    /// Returns the size of the records of all images so far.
+    pub fn get_image_bytes(&self) -> u64 {
+        self.image_bytes
+    }
+
     /// Sends the messages whose batches `report` shows to be durable.
     pub fn handle_synced(&mut self, report: SyncReport, outbox: &mut Outbox) {
         self.report.merge_report(report);
+        if report.chunk_sequence > 0 {
+            self.release_durable_chunks(outbox);
+        }
         self.deferred.drain_while(
             |&(sequence, ..)| sequence <= report.sequence,
             |(_, server, partition), bytes| {
@@ -172,7 +228,10 @@ impl DiskWriter {
     /// Closes the open batch unless it is empty.
     pub fn take_batch(&mut self, partition_total: usize) -> Option<DiskBatch> {
         let batch = &mut self.batch;
-        if batch.records.is_empty() && batch.cluster_record.is_none() {
+        if batch.records.is_empty()
+            && batch.image_events.is_empty()
+            && batch.cluster_record.is_none()
+        {
             return None;
         }
         batch.partition_total = partition_total;

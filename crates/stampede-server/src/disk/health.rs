@@ -22,6 +22,9 @@ pub(crate) struct DiskStatus {
     has_write_failed: bool,
     /// For how long the health checks have observed no progress.
     stall_duration: Duration,
+    has_image_write_failed: bool,
+    /// For how long they have observed a log without space for entries.
+    exhaustion_duration: Duration,
 }
 
 impl DiskStatus {
@@ -69,6 +72,34 @@ impl DiskStatus {
             }
             _ => {}
         }
+    }
+
+    /// `was_blocking` tells whether batches were waiting, as those of a final checkpoint do.
+    pub(super) fn record_image_write(
+        &mut self,
+        result: Result<(), WalError>,
+        was_blocking: bool,
+        metrics: LogMetrics,
+    ) {
+        let is_repeated = std::mem::replace(&mut self.has_image_write_failed, result.is_err());
+        match result {
+            Ok(()) if was_blocking => self.record_progress(),
+            Err(error) if was_blocking => self.record_error(&error),
+            Err(error) if !is_repeated => tracing::warn!(%error, "cannot write an image; retrying"),
+            _ => {}
+        }
+        self.log = metrics;
+    }
+
+    /// Returns whether the log `is_exhausted`, and has been for as long as a stall. Each call counts as one
+    /// [`HEALTH_CHECK_INTERVAL`].
+    pub(super) fn check_exhaustion(&mut self, is_exhausted: bool) -> bool {
+        self.exhaustion_duration = if is_exhausted {
+            self.exhaustion_duration + HEALTH_CHECK_INTERVAL
+        } else {
+            Duration::ZERO
+        };
+        self.exhaustion_duration >= STALL_THRESHOLD
     }
 
     /// Fails once work has waited for longer than `timeout`.

@@ -2,7 +2,7 @@
 //!
 //! [`DiskQueue`] owns the [`WalWriter`], whose lock is never held during I/O. Each write request goes
 //! to one backend: the [`DiskRing`] of the worker that asks first, or the write thread. Another thread
-//! does the maintenance.
+//! does the maintenance, and a third one writes the images.
 //!
 //! A worker never waits for the disk. While the disk is slow, its [`LogPressure`] limits the writes.
 //! While it is stalled or failing, the server only withholds its acknowledgements and votes, and the
@@ -10,6 +10,7 @@
 //! abandoned and the server stops.
 
 mod health;
+mod images;
 mod ring;
 mod space;
 #[cfg(test)]
@@ -49,6 +50,8 @@ struct SharedLog<F: FileSystem> {
     delegated_request: Option<WriteRequest<F>>,
     /// When the last write began.
     write_start: Instant,
+    /// Whether that thread waits, and has not been notified.
+    is_image_thread_idle: bool,
     is_closed: bool,
 }
 
@@ -76,6 +79,7 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     log: OnceLock<Mutex<SharedLog<F>>>,
     write_signal: Condvar,
     maintenance_signal: Condvar,
+    image_signal: Condvar,
     /// Whether workers start the writes. Otherwise the write thread does.
     uses_rings: AtomicBool,
     /// The size of the batches that are submitted but not durable.
@@ -85,11 +89,11 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     abandonment: OnceLock<String>,
     status: Mutex<DiskStatus>,
     /// The [`LogPressure::to_bits`] of the writer.
-    pressure_bits: AtomicU64,
+    pressure_bits: [AtomicU64; 2],
     /// Whether writes fail or do not return. It is set until the first write or health check.
     is_stalled: AtomicBool,
-    /// The last [`WalWriter::is_reclaiming_space`].
-    is_reclaiming_space: AtomicBool,
+    /// Whether the log has had no space for entries for long.
+    is_exhaustion_lasting: AtomicBool,
     /// Whether the log of any more data would exceed the disk limit.
     pub is_out_of_space: AtomicBool,
     /// The sum of the workers' last [`stampede_core::Worker::count_stored_bytes`].
@@ -106,15 +110,16 @@ impl<F: FileSystem> DiskQueue<F> {
             log: OnceLock::new(),
             write_signal: Condvar::new(),
             maintenance_signal: Condvar::new(),
+            image_signal: Condvar::new(),
             uses_rings: AtomicBool::new(false),
             backlog_bytes: AtomicU64::new(0),
             backlog_limit_bytes: (memory_limit_bytes / BACKLOG_DIVISOR)
                 .clamp(MIN_BACKLOG_LIMIT_BYTES, MAX_BACKLOG_LIMIT_BYTES),
             abandonment: OnceLock::new(),
             status: Mutex::default(),
-            pressure_bits: AtomicU64::new(LogPressure::default().to_bits()),
+            pressure_bits: LogPressure::default().to_bits().map(AtomicU64::new),
             is_stalled: AtomicBool::new(true),
-            is_reclaiming_space: AtomicBool::new(false),
+            is_exhaustion_lasting: AtomicBool::new(false),
             is_out_of_space: AtomicBool::new(false),
             stored_bytes: AtomicU64::new(0),
             max_stored_bytes: AtomicU64::new(u64::MAX),
@@ -163,6 +168,7 @@ impl<F: FileSystem> DiskQueue<F> {
         self.lock_log().is_closed = true;
         self.write_signal.notify_one();
         self.maintenance_signal.notify_one();
+        self.image_signal.notify_one();
     }
 
     /// Abandons the disk if no write has succeeded within `timeout`. Returns the reason if the disk
@@ -179,19 +185,21 @@ impl<F: FileSystem> DiskQueue<F> {
         let mut status = self.lock_status();
         let result = status.check_progress(self.get_backlog_bytes(), timeout);
         self.is_stalled.store(status.is_stalled(), Ordering::Relaxed);
+        let is_lasting = status.check_exhaustion(self.get_pressure().is_space_exhausted);
+        self.is_exhaustion_lasting.store(is_lasting, Ordering::Relaxed);
         result
     }
 
     /// Returns what the workers may log now. A stalled disk does not limit the primaries, whose
-    /// followers commit without it. A log that reclaims space does, because its cycle needs that space.
+    /// followers commit without it. A lack of space does, because the running cycle needs the rest.
     pub fn get_pressure(&self) -> LogPressure {
-        let mut pressure = LogPressure::from_bits(self.pressure_bits.load(Ordering::Relaxed));
-        let is_reclaiming_space = self.is_reclaiming_space.load(Ordering::Acquire);
-        let is_stalled = self.is_stalled.load(Ordering::Relaxed);
-        if is_stalled && !is_reclaiming_space {
+        let bits = self.pressure_bits.each_ref().map(|bits| bits.load(Ordering::Relaxed));
+        let mut pressure = LogPressure::from_bits(bits);
+        if pressure.is_space_exhausted {
+            pressure.is_blocked = self.is_exhaustion_lasting.load(Ordering::Relaxed);
+        } else if self.is_stalled.load(Ordering::Relaxed) {
             pressure.credit_bytes = u32::MAX;
         }
-        pressure.is_blocked = is_stalled && pressure.credit_bytes == 0;
         pressure
     }
 
@@ -213,21 +221,26 @@ impl<F: FileSystem> DiskQueue<F> {
             worker_count,
             delegated_request: None,
             write_start,
+            is_image_thread_idle: false,
             is_closed: false,
         };
         self.log.get_or_init(|| Mutex::new(log));
     }
 
     /// Runs the disk threads from [`Self::open_log`] until [`Self::close`]. `report_start` receives
-    /// whether both exist. `report` is called with the index of each worker to notify.
+    /// whether all exist. `report` is called with the index of each worker to notify.
     pub fn run_disk_thread(
         &self,
         report_start: impl FnOnce(io::Result<()>),
         report: impl Fn(u16, SyncReport) + Sync,
     ) -> Result<(), WalError> {
         std::thread::scope(|scope| {
-            let builder = std::thread::Builder::new().name("disk-files".to_owned());
-            report_start(builder.spawn_scoped(scope, || self.run_maintenance(&report)).map(drop));
+            let create_builder = |name: &str| std::thread::Builder::new().name(name.to_owned());
+            let maintenance =
+                create_builder("disk-files").spawn_scoped(scope, || self.run_maintenance(&report));
+            let images = create_builder("disk-images")
+                .spawn_scoped(scope, || self.run_image_writes(&report));
+            report_start(maintenance.and(images).map(drop));
             self.run_writes(&report);
         });
         self.lock_log().writer.close()
@@ -354,13 +367,21 @@ impl<F: FileSystem> DiskQueue<F> {
             log.delegate_next_write();
         }
         self.backlog_bytes.store(log.writer.get_metrics().pending_bytes, Ordering::Relaxed);
-        self.pressure_bits.store(log.writer.compute_pressure(0).to_bits(), Ordering::Relaxed);
-        self.is_reclaiming_space.store(log.writer.is_reclaiming_space(), Ordering::Release);
+        for (shared, bits) in
+            self.pressure_bits.iter().zip(log.writer.compute_pressure(0).to_bits())
+        {
+            shared.store(bits, Ordering::Relaxed);
+        }
+        let needs_image_write =
+            log.writer.needs_image_write() && std::mem::take(&mut log.is_image_thread_idle);
         let has_request = log.delegated_request.is_some();
         let needs_maintenance = log.writer.needs_maintenance();
         drop(log);
         if has_request {
             self.write_signal.notify_one();
+        }
+        if needs_image_write {
+            self.image_signal.notify_one();
         }
         if needs_maintenance {
             self.maintenance_signal.notify_one();

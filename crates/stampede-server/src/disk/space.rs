@@ -40,15 +40,21 @@ fn sample_space(state: &ServerState) -> Duration {
     // Workers with long turns publish late, and the log then needs the sample most.
     let is_recent = read_data_bytes(state).is_some();
     let statuses = state.workers.iter().map(|worker| worker.lock_status());
-    let sizes = statuses.map(|status| status.published_at.map(|_| status.core.byte_count));
-    let Some(data_bytes) = sizes.sum() else { return FIRST_SAMPLE_INTERVAL };
+    let (mut data_bytes, mut concurrent_bytes) = (0, 0);
+    for status in statuses {
+        if status.published_at.is_none() {
+            return FIRST_SAMPLE_INTERVAL;
+        }
+        data_bytes += status.core.byte_count;
+        concurrent_bytes += status.core.max_image_bytes;
+    }
     let own_bytes = state.disk.lock_log().writer.get_metrics().disk_bytes;
     let free_bytes = read_free_bytes(&state.options.data_directory);
     let available_bytes = free_bytes.saturating_add(own_bytes);
     let capacity_bytes = available_bytes.min(state.options.disk_limit_bytes);
     let report = |index, report| state.send_message(index, Message::Synced(report));
     let max_data_bytes = state.disk.update_space(
-        SpaceSample { data_bytes, capacity_bytes, available_bytes },
+        SpaceSample { data_bytes, concurrent_bytes, capacity_bytes, available_bytes },
         state.options.settings.durability,
         report,
     );

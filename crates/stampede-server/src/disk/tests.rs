@@ -79,8 +79,7 @@ fn backlog_above_the_limit_abandons_the_disk() {
 }
 
 /// Returns a stalled queue without threads, whose batch waits for a segment on a full file system.
-fn create_full_queue() -> DiskQueue<MemoryFileSystem> {
-    let file_system = MemoryFileSystem::new(1);
+fn create_full_queue(file_system: &MemoryFileSystem) -> DiskQueue<MemoryFileSystem> {
     let open_log = || {
         let options = LogOptions { segment_bytes: 64 << 10, ..LogOptions::new(true, 1) };
         let mut recovery = Recovery::open(file_system.clone(), options).unwrap();
@@ -92,7 +91,12 @@ fn create_full_queue() -> DiskQueue<MemoryFileSystem> {
     log.close().unwrap();
     file_system.set_out_of_space(true);
     let (queue, mut log) = (DiskQueue::new(0), open_log());
-    log.update_space(SpaceSample { data_bytes: 0, capacity_bytes: 0, available_bytes: 0 });
+    log.update_space(SpaceSample {
+        data_bytes: 0,
+        concurrent_bytes: 0,
+        capacity_bytes: 0,
+        available_bytes: 0,
+    });
     queue.open_log(log, 1);
     queue.submit(0, create_batch(2000));
     (0..10).for_each(|_| queue.check_progress(Duration::MAX).unwrap());
@@ -111,34 +115,28 @@ fn run_maintenance_step(queue: &DiskQueue<MemoryFileSystem>) -> bool {
 }
 
 #[test]
-fn stalled_log_limits_the_primaries_only_while_it_can_reclaim_space() {
-    let queue = create_full_queue();
-    // These are two allocations, each with a save of the manifest, and the compaction.
-    for _ in 0..5 {
-        run_maintenance_step(&queue);
-        assert_eq!(queue.get_pressure().credit_bytes, 0);
-    }
-    // Later compactions free nothing.
-    (0..10).for_each(|_| _ = run_maintenance_step(&queue));
-    assert_eq!(queue.get_pressure().credit_bytes, u32::MAX);
-}
-
-#[test]
-fn log_is_blocked_only_while_it_stalls_in_a_compaction() {
-    let queue = create_full_queue();
-    run_maintenance_step(&queue);
-    for is_stalled in [false, true] {
-        queue.is_stalled.store(is_stalled, Ordering::Relaxed);
-        assert_eq!(queue.get_pressure().is_blocked, is_stalled);
-    }
-    (0..15).for_each(|_| _ = run_maintenance_step(&queue));
-    assert!(!queue.get_pressure().is_blocked);
+fn stalled_log_limits_and_blocks_the_primaries_only_while_it_lacks_space() {
+    let queue = create_full_queue(&MemoryFileSystem::new(1));
+    let get_limits = || (queue.get_pressure().credit_bytes, queue.get_pressure().is_blocked);
+    assert_eq!(get_limits(), (0, true));
+    let mut log = queue.lock_log();
+    let (capacity_bytes, available_bytes) = (1 << 30, 1 << 30);
+    log.writer.update_space(SpaceSample {
+        data_bytes: 0,
+        concurrent_bytes: 0,
+        capacity_bytes,
+        available_bytes,
+    });
+    queue.unlock_log(log);
+    assert_eq!(get_limits(), (u32::MAX, false));
 }
 
 #[test]
 fn maintenance_is_delayed_only_after_a_failure() {
-    let queue = create_full_queue();
-    for is_ok in [false, true, false, true] {
+    let file_system = MemoryFileSystem::new(1);
+    let queue = create_full_queue(&file_system);
+    for is_ok in [false, false, true] {
+        file_system.set_out_of_space(!is_ok);
         assert_eq!(run_maintenance_step(&queue), is_ok);
         assert_eq!(queue.lock_status().take_failure(), !is_ok);
     }

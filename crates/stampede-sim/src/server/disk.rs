@@ -5,12 +5,12 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use stampede_core::Worker;
-use stampede_core::replication::ReplicaReplay;
+
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{
-    DiskBatch, EncodedBatch, FileSystem, LogOptions, LogPressure, MemoryFileSystem, Recovery,
-    SpaceSample, SyncReport, WalError, WalWriter,
+    DiskBatch, EncodedBatch, FileSystem, ImageWrite, LoadedChunk, LogOptions, LogPressure,
+    MemoryFileSystem, Recovery, SpaceSample, WalError, WalWriter,
 };
 
 use crate::Options;
@@ -21,6 +21,7 @@ use crate::scheduler::{Event, Scheduler, Timer};
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A group commit that starts a segment takes about this many file operations.
 const SEGMENT_OPERATION_COUNT: u64 = 12;
+const MIN_IMAGE_LATENCY: Duration = Duration::from_micros(100);
 const WRITES_PER_WATERMARK: u64 = 8;
 const SPACE_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -100,18 +101,32 @@ pub(super) fn recover_workers(
     options: LogOptions,
     mut create_workers: impl FnMut(Option<Vec<u8>>) -> Option<Vec<Worker>>,
 ) -> Option<(WalWriter<MemoryFileSystem>, Vec<Worker>)> {
-    let options = LogOptions { decode_image_record: ReplicaReplay::decode_image_record, ..options };
     let mut recovery = Recovery::open(file_system.clone(), options).expect("the disk is readable");
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     loop {
         let mut workers = create_workers(cluster_record.clone())?;
+        for partition in recovery.list_images() {
+            let owner = workers.iter_mut().find(|worker| worker.get_replica(partition).is_some());
+            let Some(worker) = owner else { continue };
+            let load_chunk = |chunk: LoadedChunk| {
+                worker
+                    .load_image_records(chunk.iterate_records())
+                    .expect("checksummed records are valid")
+            };
+            recovery.read_image(partition, load_chunk).expect("the disk is readable");
+        }
         let result = recovery.replay(|segment| {
             for worker in &mut workers {
                 worker.replay(segment.iterate_records()).expect("checksummed records are valid");
             }
         });
         match result {
-            Ok(()) => return Some((recovery.finish().expect("the disk is writable"), workers)),
+            Ok(()) => {
+                let mut log = recovery.finish().expect("the disk is writable");
+                let free_bytes = if file_system.is_out_of_space() { 0 } else { u64::MAX };
+                log.reopen_last_segment(free_bytes).expect("the disk is writable");
+                return Some((log, workers));
+            }
             Err(error @ WalError::Damaged { .. }) => tracing::info!(%error, "repeating the replay"),
             Err(error) => panic!("the disk is not readable: {error}"),
         }
@@ -123,17 +138,23 @@ pub(super) fn recover_workers(
 pub(super) struct DiskThread {
     pub log: WalWriter<MemoryFileSystem>,
     pub timer: Timer,
+    /// Ends `image_write`, which runs beside the group commits.
+    pub image_timer: Timer,
+    image_write: Option<ImageWrite<MemoryFileSystem>>,
+    is_writing_images: bool,
+    /// Added to the time of each write of images.
+    pub image_delay: Duration,
     /// Added to the time of each group commit.
     pub sync_delay: Duration,
     /// See [`LogPressure::is_blocked`].
     pub is_blocked: bool,
-    worker_count: u16,
     max_sync_latency: Duration,
     byte_cost: Duration,
     /// The batches that arrived after the running group commit began.
     queued_batches: Vec<(u16, EncodedBatch)>,
     queued_bytes: u64,
     disk_limit_bytes: Option<u64>,
+    file_system: MemoryFileSystem,
     file_system_bytes: u64,
     next_sample_time: Timestamp,
     is_syncing: bool,
@@ -143,16 +164,20 @@ impl DiskThread {
     pub fn new(
         log: WalWriter<MemoryFileSystem>,
         server: ServerId,
-        worker_count: u16,
+        file_system: MemoryFileSystem,
         options: &Options,
     ) -> Self {
         let timer = Timer::new(Event::DiskSync(server));
         Self {
             log,
             timer,
+            image_timer: Timer::new(Event::DiskSync(server)),
+            image_write: None,
+            is_writing_images: false,
+            image_delay: Duration::ZERO,
             sync_delay: Duration::ZERO,
             is_blocked: false,
-            worker_count,
+            file_system,
             max_sync_latency: options.max_sync_latency,
             byte_cost: options.disk_byte_cost,
             queued_batches: Vec::new(),
@@ -192,11 +217,17 @@ impl DiskThread {
         if let Some(capacity_bytes) = self.disk_limit_bytes.filter(|_| now >= self.next_sample_time)
         {
             self.next_sample_time = now + SPACE_SAMPLE_INTERVAL;
-            let data_bytes = workers.map(|worker| worker.get_metrics().byte_count).sum();
+            let available_bytes = if self.file_system.is_out_of_space() {
+                self.log.get_metrics().disk_bytes
+            } else {
+                self.file_system_bytes
+            };
+            let metrics = Vec::from_iter(workers.map(Worker::get_metrics));
             self.log.update_space(SpaceSample {
-                data_bytes,
-                capacity_bytes,
-                available_bytes: self.file_system_bytes,
+                data_bytes: metrics.iter().map(|metrics| metrics.byte_count).sum(),
+                concurrent_bytes: metrics.iter().map(|metrics| metrics.max_image_bytes).sum(),
+                capacity_bytes: capacity_bytes.min(available_bytes),
+                available_bytes,
             });
         }
     }
@@ -206,29 +237,63 @@ impl DiskThread {
         self.log.close().expect("a graceful stop saves every partition");
     }
 
-    /// Performs the running group commit. Returns the new reports, by worker index.
-    pub fn finish_sync(
-        &mut self,
-        is_stalled: bool,
-        scheduler: &mut Scheduler,
-    ) -> Vec<(usize, SyncReport)> {
-        let mut reports = Vec::new();
-        if is_stalled || self.is_blocked || self.perform_requests().is_err() {
+    /// Performs the running group commit.
+    pub fn finish_sync(&mut self, is_stalled: bool, scheduler: &mut Scheduler) {
+        if is_stalled
+            || self.is_blocked
+            || self.perform_requests().is_err() && self.log.get_metrics().pending_bytes > 0
+        {
             self.timer.set_deadline(scheduler.now + RETRY_DELAY, scheduler);
-            return reports;
+        } else {
+            self.is_syncing = false;
+            self.start_sync(scheduler);
         }
-        self.is_syncing = false;
-        self.log
-            .drain_reports(self.worker_count, |index, report| reports.push((index.into(), report)));
-        self.start_sync(scheduler);
-        reports
     }
 
-    /// Performs a random prefix of the file operations of the running group commit.
+    /// Performs the running write of images, or the maintenance that the next one needs.
+    pub fn finish_image_write(&mut self, is_stalled: bool, scheduler: &mut Scheduler) {
+        if is_stalled || self.perform_image_write().is_err() {
+            self.image_timer.set_deadline(scheduler.now + RETRY_DELAY, scheduler);
+        } else {
+            self.is_writing_images = false;
+            self.start_image_write(scheduler);
+        }
+    }
+
+    fn start_image_write(&mut self, scheduler: &mut Scheduler) {
+        if !self.is_writing_images && self.log.get_metrics().pending_image_bytes > 0 {
+            (self.is_writing_images, self.image_write) = (true, self.log.poll_image_write());
+            let byte_count = self.image_write.as_ref().map_or(0, ImageWrite::count_bytes);
+            let latency = scheduler.draw_duration(self.max_sync_latency).max(MIN_IMAGE_LATENCY)
+                + self.sync_delay
+                + self.image_delay
+                + self.byte_cost * byte_count as u32;
+            self.image_timer.set_deadline(scheduler.now + latency, scheduler);
+        }
+    }
+
+    fn perform_image_write(&mut self) -> Result<(), WalError> {
+        if let Some(mut write) = self.image_write.take() {
+            let result = write.write_blocking();
+            return self.log.handle_image_write(write, result);
+        }
+        while !self.log.needs_image_write()
+            && let Some(maintenance) = self.log.poll_maintenance()
+        {
+            self.log.handle_maintenance(maintenance.change_files())?;
+        }
+        Ok(())
+    }
+
+    /// Performs a random prefix of the file operations of the running writes.
     pub fn interrupt_sync(mut self, file_system: &MemoryFileSystem, rng: &mut impl Rng) {
         let max_operation_count = choose_value(rng, [2, SEGMENT_OPERATION_COUNT]);
         file_system.fail_after(rng.random_range(0..=max_operation_count));
         self.perform_requests().ok();
+        if let Some(mut write) = self.image_write {
+            file_system.fail_after(rng.random_range(0..=max_operation_count));
+            write.write_blocking().ok();
+        }
         file_system.set_failing(false);
     }
 
@@ -241,6 +306,7 @@ impl DiskThread {
                 + self.byte_cost * self.log.get_metrics().pending_bytes as u32;
             self.timer.set_deadline(scheduler.now + latency, scheduler);
         }
+        self.start_image_write(scheduler);
     }
 
     fn append_queued_batches(&mut self) {

@@ -173,7 +173,7 @@ impl Server {
             is_paused: false,
             stop_deadline: None,
             threads: workers.into_iter().zip(0..).map(create_thread).collect(),
-            disk_thread: DiskThread::new(log, id, self.info.worker_count, options),
+            disk_thread: DiskThread::new(log, id, self.file_system.clone(), options),
             clock_origin: now,
             seeds,
             next_seed_time: now,
@@ -226,12 +226,14 @@ impl Server {
 
     pub fn handle_disk_timer(&mut self, io: &mut Io) {
         let Some(process) = &mut self.process else { return };
+        let is_stalled = process.is_paused || self.disk_condition == DiskCondition::Stalled;
         if process.disk_thread.timer.take_expiry(io.scheduler.now) {
-            let is_stalled = process.is_paused || self.disk_condition == DiskCondition::Stalled;
-            for (index, report) in process.disk_thread.finish_sync(is_stalled, &mut io.scheduler) {
-                process.threads[index].push_input(Input::Synced(report), io);
-            }
+            process.disk_thread.finish_sync(is_stalled, &mut io.scheduler);
         }
+        if process.disk_thread.image_timer.take_expiry(io.scheduler.now) {
+            process.disk_thread.finish_image_write(is_stalled, &mut io.scheduler);
+        }
+        process.send_sync_reports(io);
     }
 }
 
@@ -275,6 +277,10 @@ impl Process {
 
     pub fn set_sync_delay(&mut self, delay: Duration) {
         self.disk_thread.sync_delay = delay;
+    }
+
+    pub fn set_image_delay(&mut self, delay: Duration) {
+        self.disk_thread.image_delay = delay;
     }
 
     pub fn set_log_blocked(&mut self, is_blocked: bool) {
@@ -325,6 +331,11 @@ impl Process {
     fn sample_disk_space(&mut self, io: &mut Io) {
         let Self { disk_thread, threads, .. } = self;
         disk_thread.sample_space(threads.iter().map(|thread| &thread.worker), io.scheduler.now);
+        self.send_sync_reports(io);
+    }
+
+    fn send_sync_reports(&mut self, io: &mut Io) {
+        let Self { disk_thread, threads, .. } = self;
         disk_thread.log.drain_reports(threads.len() as u16, |index, report| {
             threads[usize::from(index)].push_input(Input::Synced(report), io);
         });

@@ -236,6 +236,7 @@ impl Simulation {
         for server in self.list_servers() {
             self.set_disk_condition(server, DiskCondition::Healthy);
             self.set_sync_delay(server, Duration::ZERO);
+            self.set_image_delay(server, Duration::ZERO);
             self.set_log_blocked(server, false);
             self.set_out_of_memory(server, false);
             self.resume_server(server);
@@ -252,12 +253,23 @@ impl Simulation {
         self.servers[get_index(server)].set_disk_condition(condition);
     }
 
+    /// Lets another program take all free space of the file system of `server`, also for its later processes.
+    pub fn fill_file_system(&mut self, server: ServerId) {
+        info!(time_us = self.get_time().0, "fill the file system of server {server}");
+        self.servers[get_index(server)].file_system.set_out_of_space(true);
+    }
+
     /// Adds `delay` to each group commit that the running process of `server` starts.
     pub fn set_sync_delay(&mut self, server: ServerId, delay: Duration) {
         self.update_process(server, |process| process.set_sync_delay(delay));
     }
 
-    /// Stalls the log of the running process of `server` without credit, as a long compaction does.
+    /// Adds `delay` to each write of images that the running process of `server` starts.
+    pub fn set_image_delay(&mut self, server: ServerId, delay: Duration) {
+        self.update_process(server, |process| process.set_image_delay(delay));
+    }
+
+    /// Stalls the log of the running process of `server` without credit, as a lasting lack of space does.
     pub fn set_log_blocked(&mut self, server: ServerId, is_blocked: bool) {
         self.update_process(server, |process| process.set_log_blocked(is_blocked));
     }

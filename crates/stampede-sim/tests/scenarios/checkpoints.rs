@@ -1,5 +1,7 @@
 //! The size of the log under load, and the replay of a log whose first segments were dropped.
 
+mod images;
+
 use stampede_protocol::id::ServerId;
 use stampede_protocol::image::{ImageMessage, ImagePart};
 use stampede_protocol::mutation::Space;
@@ -39,7 +41,7 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
         let metrics = get_metrics(&simulation);
         let live_bytes = metrics.disk_bytes - metrics.spare_bytes;
         let size_ratio = live_bytes as f64 / (ROW_COUNT * ROW_BYTES) as f64;
-        assert!(size_ratio < max_size_ratio, "the log has {size_ratio} times the data");
+        assert!(size_ratio < max_size_ratio, "the directory has {size_ratio} times the data");
     }
     let cycle_count = get_metrics(&simulation).checkpoint_count - first_count;
 
@@ -52,21 +54,21 @@ fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_rati
 }
 
 #[test]
-fn fast_disk_gets_a_log_of_about_five_times_the_data() {
-    let cycle_count = count_cycles_under_load(32, 1, 6.0);
-    assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
+fn fast_disk_holds_less_than_three_times_the_data() {
+    let cycle_count = count_cycles_under_load(32, 1, 3.0);
+    assert!(cycle_count.abs_diff(OVERWRITE_COUNT) <= 4, "{cycle_count} cycles");
 }
 
 #[test]
-fn slow_disk_gets_a_log_of_about_five_times_the_data() {
-    let cycle_count = count_cycles_under_load(32, 10, 6.0);
-    assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
+fn slow_disk_holds_less_than_three_times_the_data() {
+    let cycle_count = count_cycles_under_load(32, 10, 3.0);
+    assert!(cycle_count.abs_diff(OVERWRITE_COUNT) <= 4, "{cycle_count} cycles");
 }
 
 #[test]
 fn checkpoint_of_a_partition_that_takes_all_writes_completes() {
     // Its previous checkpoint is needed until the next one ends.
-    assert!(count_cycles_under_load(1, 10, 11.5) >= OVERWRITE_COUNT / 4);
+    assert!(count_cycles_under_load(1, 10, 6.0) >= OVERWRITE_COUNT / 4);
 }
 
 fn is_image_end(message: &Message) -> bool {
@@ -76,8 +78,7 @@ fn is_image_end(message: &Message) -> bool {
     )
 }
 
-/// A checkpoint of the old copy would let the log drop the start of the fetch. The replay would then
-/// load that copy, skip the incomplete image, and find a gap before the next entries.
+/// The checkpoint of the old copy switches first, and the fetched image then replaces it.
 #[test]
 fn log_replays_if_a_checkpoint_cycle_starts_during_a_fetch() {
     let mut options = Options::new(1, 3);

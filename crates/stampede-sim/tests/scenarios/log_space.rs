@@ -10,9 +10,7 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::image::{ImageAction, ImageRequest};
-use stampede_sim::{
-    DiskCondition, DiskDamage, Options, Simulation, Verdict, run_seed_with_options,
-};
+use stampede_sim::{DiskCondition, Options, Simulation, Verdict, run_seed_with_options};
 use stampede_wal::LogMetrics;
 
 use crate::support::*;
@@ -154,25 +152,6 @@ fn updates_commit_although_the_disk_limit_is_below_the_size_of_a_cycle() {
     let peak_bytes = measure_peak_under_updates(&mut simulation, 8, 200, measure_live_bytes);
     assert!(peak_bytes <= 2 * DATA_BYTES + 4 * SEGMENT_BYTES, "the log took {peak_bytes} bytes");
     simulation.audit();
-}
-
-#[test]
-fn copy_without_disk_space_pauses_between_its_fetches() {
-    let mut simulation = create_cluster(Options {
-        disk_limit_bytes: Some(4 * SEGMENT_BYTES),
-        file_system_bytes: 4 * SEGMENT_BYTES,
-        ..create_options()
-    });
-    // The image takes five segments. One of exactly four sometimes fits, and then no fetch fails.
-    simulation.load_rows(HOME, 80, ROW_BYTES as usize);
-    simulation.kill_server(ServerId(3));
-    simulation.damage_disk(ServerId(3), DiskDamage::Erase);
-    simulation.start_server(ServerId(3));
-    simulation.run_for(to_millis(15_000));
-    let start_count = simulation.count_marks("image source failed");
-    simulation.run_for(to_millis(25_000));
-    let fetch_count = simulation.count_marks("image source failed") - start_count;
-    assert!((2..=3).contains(&fetch_count), "{fetch_count} fetches were cancelled in 25 s");
 }
 
 #[test]

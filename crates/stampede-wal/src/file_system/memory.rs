@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::rngs::SmallRng;
@@ -146,6 +147,11 @@ impl MemoryFileSystem {
         self.lock_disk().is_out_of_space = is_out_of_space;
     }
 
+    /// Returns the last value of [`Self::set_out_of_space`].
+    pub fn is_out_of_space(&self) -> bool {
+        self.lock_disk().is_out_of_space
+    }
+
     /// Makes a [`FileSystem::open_file`] that fails for lack of space keep all free blocks, as on ext4.
     pub fn enable_partial_allocation(&self) {
         self.lock_disk().has_partial_allocation = true;
@@ -246,14 +252,21 @@ impl FileSystem for MemoryFileSystem {
         Ok(self.lock_disk().names.keys().cloned().collect())
     }
 
-    fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()> {
+    fn read_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        buffer: &mut BlockBuffer,
+    ) -> io::Result<()> {
         let disk = self.lock_disk();
         if disk.unreadable_names.contains(name) {
             return Err(io::Error::other("the file is unreadable"));
         }
         let content = &disk.files[&disk.find_inode(name)?].content;
         buffer.set_length(0);
-        buffer.extend_from_slice(&content[..content.len().min(max_length as usize)]);
+        let [start, end] =
+            [range.start, range.end].map(|offset| content.len().min(offset as usize));
+        buffer.extend_from_slice(&content[start..end]);
         Ok(())
     }
 

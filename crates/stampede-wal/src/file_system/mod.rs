@@ -5,6 +5,7 @@ pub(crate) mod memory;
 pub(crate) mod os;
 
 use std::io;
+use std::ops::Range;
 
 pub use self::block_buffer::BlockBuffer;
 use crate::error::{IoContext, WalError};
@@ -39,7 +40,13 @@ pub trait FileSystem: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<String>>;
 
     /// Replaces the content of `buffer` by the first `max_length` bytes of a file, or all it has.
-    fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()>;
+    fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()> {
+        self.read_range(name, 0..max_length, buffer)
+    }
+
+    /// Like [`Self::read_file`], for the bytes in `range`, whose start is a multiple of the block size.
+    fn read_range(&self, name: &str, range: Range<u64>, buffer: &mut BlockBuffer)
+    -> io::Result<()>;
 
     /// Returns the length of a file in bytes.
     fn get_file_length(&self, name: &str) -> io::Result<u64>;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -122,12 +123,19 @@ impl FileSystem for OsFileSystem {
         Ok(names)
     }
 
-    fn read_file(&self, name: &str, max_length: u64, buffer: &mut BlockBuffer) -> io::Result<()> {
+    fn read_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+        buffer: &mut BlockBuffer,
+    ) -> io::Result<()> {
         // A replay reads each block once, so the page cache would only take time and memory.
         let file = self.open_with_options(name, File::options().read(true))?;
-        let length = file.metadata()?.len().min(max_length) as usize;
+        let length = file.metadata()?.len().min(range.end).saturating_sub(range.start) as usize;
         buffer.set_length(length.next_multiple_of(MAX_BLOCK_BYTES));
-        read_blocks(name, buffer, length, |blocks, offset| file.read_at(blocks, offset))?;
+        read_blocks(name, buffer, length, |blocks, offset| {
+            file.read_at(blocks, range.start + offset)
+        })?;
         buffer.set_length(length);
         Ok(())
     }

@@ -37,7 +37,7 @@ impl Group {
     pub(crate) fn write_to(&self, blocks: &mut BlockBuffer, offset: u64) {
         let lengths = [
             self.iterate_batches().map(EncodedBatch::get_directory_bytes).sum(),
-            self.iterate_batches().map(|batch| batch.payload.len()).sum(),
+            self.iterate_batches().flat_map(EncodedBatch::iterate_payloads).map(<[u8]>::len).sum(),
             self.history.len(),
         ];
         blocks.set_length(0);
@@ -50,8 +50,8 @@ impl Group {
         }
         let checksum = xxh3_64_with_seed(&blocks[CHECKSUM_RANGE.end..], self.marker ^ offset);
         blocks[CHECKSUM_RANGE].copy_from_slice(&checksum.to_le_bytes());
-        for batch in self.iterate_batches() {
-            blocks.extend_from_slice(&batch.payload);
+        for payload in self.iterate_batches().flat_map(EncodedBatch::iterate_payloads) {
+            blocks.extend_from_slice(payload);
         }
         blocks.extend_from_slice(&self.history);
     }

@@ -1,12 +1,14 @@
-//! The list of the segments that make up the log.
+//! The list of the segments that make up the log, and of the images that it continues.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::frame::read_trailing_field;
 use stampede_protocol::id::PartitionId;
 
 use super::envelope::Envelope;
+use super::image::StoredImage;
 use super::version3;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockBuffer, FileSystem};
@@ -14,7 +16,7 @@ use crate::file_system::{BlockBuffer, FileSystem};
 pub(crate) const MANIFEST_FILE: &str = "manifest";
 pub(crate) const CLUSTER_FILE: &str = "cluster";
 
-/// A segment file that the manifest does not list holds nothing of value, and is reused.
+/// A file of the pool that has neither a segment nor an image holds nothing of value, and is reused.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// The number of the first group of the first segment.
@@ -27,14 +29,37 @@ pub(crate) struct Manifest {
     pub(crate) started_segment_count: u64,
     /// The last known size of the data.
     pub(crate) data_bytes: u64,
-    /// For each [`PartitionId::to_index`], how many of the first segments the partition does not need.
+    /// For each [`PartitionId::to_index`], how many of the first segments the partition does not need. Only
+    /// formats 4 and 5 have any, and [`Self::from_envelope`] converts them to `bases`.
     pub(crate) obsolete_segment_counts: Vec<usize>,
     /// In the order of their groups. Format 4 ends before this field.
     #[serde(deserialize_with = "read_trailing_field")]
     pub(crate) fragments: Vec<Fragment>,
+    /// For each [`PartitionId::to_index`], its last switch. A later one can only be in `open_segments`.
+    /// Format 5 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub(crate) bases: Vec<Option<Arc<PartitionBase>>>,
+    /// The group after the last switch in `bases`. No earlier group number may be used again.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub(crate) durable_end_group: u64,
 }
 
-/// A file to which a compaction has moved consecutive groups of a sealed segment. It has one group, with
+/// Identifies a record of the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct RecordPosition {
+    pub(crate) group: u64,
+    /// The index among all records of the group.
+    pub(crate) index: usize,
+}
+
+/// The records of a partition are those of `image`, and then those in the log from `start` on (R45).
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct PartitionBase {
+    pub(crate) start: RecordPosition,
+    pub(crate) image: StoredImage,
+}
+
+/// A file to which format 5 has moved consecutive groups of a sealed segment. It has one group, with
 /// their records and with the number and the history of the first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Fragment {
@@ -48,8 +73,7 @@ pub(crate) struct Fragment {
 pub(crate) struct LogFile {
     /// Describes only this file.
     pub(crate) sealed: SealedSegment,
-    /// The index in [`Manifest::sealed_segments`].
-    pub(crate) segment_index: usize,
+
     pub(crate) is_fragment: bool,
 }
 
@@ -80,7 +104,17 @@ impl Manifest {
         if envelope.version == version3::VERSION {
             return version3::convert_manifest(&envelope.payload, file_system);
         }
-        Ok(postcard::from_bytes(&envelope.payload)?)
+        let mut manifest: Self = postcard::from_bytes(&envelope.payload)?;
+        for (index, count) in
+            std::mem::take(&mut manifest.obsolete_segment_counts).into_iter().enumerate()
+        {
+            if let Some(last_obsolete) = manifest.sealed_segments.iter().take(count).next_back() {
+                let start = RecordPosition { group: last_obsolete.end_group, index: 0 };
+                let base = PartitionBase { start, image: StoredImage::default() };
+                manifest.replace_base(PartitionId::from_index(index), base);
+            }
+        }
+        Ok(manifest)
     }
 
     pub(crate) fn encode_payload(&self) -> Vec<u8> {
@@ -95,7 +129,7 @@ impl Manifest {
     /// Returns the files of the sealed segments, in the order of their groups.
     pub(crate) fn list_files(&self) -> Vec<LogFile> {
         let (mut files, mut remainder) = (Vec::new(), &self.fragments[..]);
-        for (segment_index, &segment) in self.sealed_segments.iter().enumerate() {
+        for &segment in &self.sealed_segments {
             let count =
                 remainder.partition_point(|fragment| fragment.end_group <= segment.end_group);
             let fragments;
@@ -103,34 +137,39 @@ impl Manifest {
             let end_group = fragments.first().map_or(segment.end_group, |first| first.first_group);
             files.push(LogFile {
                 sealed: SealedSegment { end_group, ..segment },
-                segment_index,
                 is_fragment: false,
             });
             for &Fragment { entry, end_group, .. } in fragments {
                 let sealed = SealedSegment { entry, end_group, is_version3: false };
-                files.push(LogFile { sealed, segment_index, is_fragment: true });
+                files.push(LogFile { sealed, is_fragment: true });
             }
         }
         files
     }
 
-    /// Returns whether a later checkpoint replaces the records of `partition` in a sealed segment.
-    pub(crate) fn is_obsolete(&self, partition: PartitionId, segment_index: usize) -> bool {
-        self.obsolete_segment_counts
-            .get(partition.to_index())
-            .is_some_and(|&count| segment_index < count)
+    /// Returns the position of the first record in the log that `partition` needs.
+    pub(crate) fn get_start(&self, partition: PartitionId) -> RecordPosition {
+        self.get_base(partition).map_or_else(RecordPosition::default, |base| base.start)
     }
 
-    /// Makes the segments before the one of `first_group` obsolete for `partition`, of which a complete
-    /// image begins in that group.
-    pub(crate) fn record_complete_image(&mut self, partition: PartitionId, first_group: u64) {
-        let count = self.sealed_segments.partition_point(|sealed| sealed.end_group <= first_group);
-        // A group number does not identify a segment of format 3.
-        if self.sealed_segments.get(count).is_some_and(|sealed| !sealed.is_version3) {
-            let (counts, index) = (&mut self.obsolete_segment_counts, partition.to_index());
-            counts.resize(counts.len().max(index + 1), 0);
-            counts[index] = counts[index].max(count);
-        }
+    pub(crate) fn get_base(&self, partition: PartitionId) -> Option<&PartitionBase> {
+        self.bases.get(partition.to_index())?.as_deref()
+    }
+
+    pub(crate) fn iterate_bases(&self) -> impl Iterator<Item = (PartitionId, &PartitionBase)> {
+        (self.bases.iter().enumerate())
+            .filter_map(|(index, base)| Some((PartitionId::from_index(index), base.as_deref()?)))
+    }
+
+    /// Makes `base` that of `partition`, and returns the previous one.
+    pub(crate) fn replace_base(
+        &mut self,
+        partition: PartitionId,
+        base: PartitionBase,
+    ) -> Option<Arc<PartitionBase>> {
+        let index = partition.to_index();
+        self.bases.resize(self.bases.len().max(index + 1), None);
+        self.bases[index].replace(Arc::new(base))
     }
 
     /// Appends a segment with the groups before `end_group`. Returns false if there are none.
@@ -150,13 +189,16 @@ impl Manifest {
         *current = end_group.max(*current);
     }
 
+    /// Removes all sealed segments and all images.
+    pub(crate) fn clear_content(&mut self) {
+        self.drop_segments(self.sealed_segments.len());
+        self.bases.clear();
+    }
+
     /// Removes the `count` oldest segments, and returns their file numbers.
     pub(crate) fn drop_segments(&mut self, count: usize) -> Vec<u64> {
         if let Some(last) = self.sealed_segments[..count].last() {
             self.first_group = last.end_group;
-            for obsolete_count in &mut self.obsolete_segment_counts {
-                *obsolete_count = obsolete_count.saturating_sub(count);
-            }
         }
         let fragment_count =
             self.fragments.partition_point(|fragment| fragment.end_group <= self.first_group);

@@ -1,12 +1,13 @@
 //! The byte layouts of the files. Integers are little-endian, and checksums are XXH3.
 //!
 //! A segment is a sequence of [`group`]s, each of which is one write. A group holds [`batch`]es, and
-//! the partition [`history`] of the groups before it.
+//! the partition [`history`] of the groups before it. An [`image`] is a sequence of chunks in other files.
 
 pub(crate) mod batch;
 pub(crate) mod envelope;
 pub(crate) mod group;
 pub(crate) mod history;
+pub(crate) mod image;
 pub(crate) mod manifest;
 pub(crate) mod version3;
 

@@ -64,13 +64,8 @@ impl DamageMap {
             return WalError::from_damage(&name, "any partition may have lost records");
         }
         let count = self.last_lost_groups.len();
-        let partitions = self.last_lost_groups.keys().take(MAX_LISTED_PARTITION_COUNT);
-        let list = partitions.map(ToString::to_string).collect::<Vec<_>>().join(", ");
-        let suffix = if count > MAX_LISTED_PARTITION_COUNT { ", ..." } else { "" };
-        WalError::from_damage(
-            &name,
-            format!("{count} of the partitions lost records: {list}{suffix}"),
-        )
+        let list = format_partitions(self.last_lost_groups.keys());
+        WalError::from_damage(&name, format!("{count} of the partitions lost records: {list}"))
     }
 
     fn add_partitions(&mut self, partitions: &[PartitionId], group: u64) {
@@ -79,4 +74,12 @@ impl DamageMap {
             *last_group = group.max(*last_group);
         }
     }
+}
+
+pub(super) fn format_partitions<'a>(
+    partitions: impl ExactSizeIterator<Item = &'a PartitionId>,
+) -> String {
+    let suffix = if partitions.len() > MAX_LISTED_PARTITION_COUNT { ", ..." } else { "" };
+    let listed = partitions.take(MAX_LISTED_PARTITION_COUNT).map(ToString::to_string);
+    listed.collect::<Vec<_>>().join(", ") + suffix
 }

@@ -1,17 +1,22 @@
 //! Reads a data directory at start.
 
 mod damage;
+mod images;
 mod reader;
 mod rollback;
 mod segment;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use stampede_protocol::id::PartitionId;
 
 use self::damage::DamageMap;
+pub use self::images::LoadedChunk;
 use self::reader::read_segments;
 pub use self::rollback::{FinishError, ManifestRollback};
 pub use self::segment::Segment;
-use crate::abandoned_images::AbandonedImages;
+
 use crate::error::{IoContext, WalError};
 use crate::file_system::{FileSystem, sync_existing_file};
 use crate::format::history::PartitionHistory;
@@ -21,15 +26,17 @@ use crate::format::manifest::{
 use crate::mirrored_file::MirroredFile;
 use crate::options::LogOptions;
 use crate::watermark::{Watermark, WatermarkFile};
-use crate::writer::{Directory, WalWriter, allocate_scratch_file};
+use crate::writer::{Directory, WalWriter};
 
 /// Starts the names of the segments that were set aside.
 const DAMAGED_PREFIX: &str = "damaged-";
+/// Format 5 reserved space in this file.
+const SCRATCH_FILE: &str = "scratch";
 const DIRECTORY: &str = ".";
 
 /// A data directory that has been opened but not yet written.
 ///
-/// Call [`Self::replay`] until it succeeds, then [`Self::finish`].
+/// Call [`Self::read_image`] for each image and then [`Self::replay`], until that succeeds. Then call [`Self::finish`].
 pub struct Recovery<F> {
     file_system: F,
     options: LogOptions,
@@ -44,7 +51,8 @@ pub struct Recovery<F> {
     lost_file_name: Option<&'static str>,
     /// What earlier calls of [`Self::replay`] have found.
     damage: DamageMap,
-    abandoned_images: AbandonedImages,
+    /// The images that have failed their verification since then, each with the name of the file.
+    damaged_images: Mutex<BTreeMap<PartitionId, String>>,
     /// The partitions of the last groups, once a replay has succeeded.
     history: Option<PartitionHistory>,
 }
@@ -83,7 +91,7 @@ impl<F: FileSystem> Recovery<F> {
             watermark_error,
             lost_file_name,
             damage: DamageMap::default(),
-            abandoned_images: AbandonedImages::new(options.decode_image_record),
+            damaged_images: Mutex::default(),
             history: None,
         })
     }
@@ -104,8 +112,8 @@ impl<F: FileSystem> Recovery<F> {
         self.manifest.sealed_segments.iter().any(|segment| segment.is_version3)
     }
 
-    /// Passes each segment to `consume`, in order. The records in them reach from before the
-    /// newest checkpoint of every partition to at least the last batch that was reported durable.
+    /// Passes each segment to `consume`, in order. The records in them reach from the end of each
+    /// partition's image to at least the last batch that was reported durable.
     /// `consume` may hand the segment to other threads, through bounded queues; its buffer is
     /// reused when they have dropped it.
     ///
@@ -116,21 +124,25 @@ impl<F: FileSystem> Recovery<F> {
             self.set_segments_aside()?;
             return Err(WalError::from_damage(name, "no copy is intact, so the whole log is lost"));
         }
+        self.discard_damaged_images()?;
         let mut damage = self.damage.clone();
         let last_damaged_group = damage.find_last_group();
         let end_group = self.manifest.get_end_group();
         let mut next_group = self.manifest.first_group;
         let mut history = PartitionHistory::default();
-        let max_obsolete_count = self.manifest.obsolete_segment_counts.iter().copied().max();
-        let mut images = AbandonedImages::new(self.options.decode_image_record);
+        let last_start_group =
+            self.manifest.iterate_bases().map(|(_, base)| base.start.group).max();
         let files = self.manifest.list_files();
         let inspect_segment = |file_index: usize, mut segment: Segment| {
-            let index = files[file_index].segment_index;
             if Some(next_group) <= last_damaged_group {
-                segment.skip_records(|partition, group| self.damage.is_lost(partition, group));
+                segment.skip_records(|partition, position| {
+                    self.damage.is_lost(partition, position.group)
+                });
             }
-            if Some(index) < max_obsolete_count {
-                segment.skip_records(|partition, _| self.manifest.is_obsolete(partition, index));
+            if Some(next_group) <= last_start_group {
+                segment.skip_records(|partition, position| {
+                    position < self.manifest.get_start(partition)
+                });
             }
             next_group = damage.inspect_segment(&segment, next_group);
             if file_index + 1 == files.len() {
@@ -139,9 +151,6 @@ impl<F: FileSystem> Recovery<F> {
             let segment = Arc::new(segment);
             if damage == self.damage {
                 consume(Arc::clone(&segment));
-                segment
-                    .iterate_numbered_records()
-                    .for_each(|(record, group)| images.inspect_record(record, group));
             }
             segment
         };
@@ -157,8 +166,7 @@ impl<F: FileSystem> Recovery<F> {
             self.damage = damage;
             return Err(self.damage.create_error(&self.manifest));
         }
-        images.finish_replay(end_group);
-        self.abandoned_images = images;
+
         self.history = Some(history);
         Ok(())
     }
@@ -175,25 +183,19 @@ impl<F: FileSystem> Recovery<F> {
         } = self;
         let history = self.history.expect("the log was replayed");
         let watermark_file = WatermarkFile::open(&file_system)?;
-        // Otherwise each crash just after a checkpoint would leave one more copy of the data in the log.
-        if options.is_durable {
-            for (partition, first_group) in self.abandoned_images.iterate_complete_images() {
-                manifest.record_complete_image(partition, first_group);
-            }
-        }
         // This also repairs a damaged or outdated copy.
         let saved_manifest = manifest.encode_payload();
         manifest_file.write_payload(&file_system, &saved_manifest)?;
         if let Some(cluster_record) = &self.cluster_record {
             cluster_file.write_payload(&file_system, cluster_record)?;
         }
-        if options.is_durable {
-            allocate_scratch_file(&file_system, &options);
+        if file_system.get_file_length(SCRATCH_FILE).is_ok() {
+            file_system.remove_file(SCRATCH_FILE).add_context("remove", SCRATCH_FILE)?;
         }
         let mut file_numbers = list_segment_files(&file_system)?;
         if !options.is_durable && !manifest.sealed_segments.is_empty() {
             // This is the last step that can fail. A failed write may still have reached one copy.
-            manifest.drop_segments(manifest.sealed_segments.len());
+            manifest.clear_content();
             if let Err(cause) =
                 manifest_file.write_payload(&file_system, &manifest.encode_payload())
             {
@@ -202,18 +204,12 @@ impl<F: FileSystem> Recovery<F> {
                 return Err(FinishError { cause, rollback });
             }
         }
+        let file_system = Arc::new(file_system);
         let directory = Directory { file_system, manifest_file, cluster_file, watermark_file };
         if !options.is_durable {
             file_numbers.drain(..).for_each(|number| directory.remove_segment_file(number));
         }
-        Ok(WalWriter::new(
-            directory,
-            options,
-            manifest,
-            file_numbers,
-            history,
-            self.abandoned_images,
-        ))
+        Ok(WalWriter::new(directory, options, manifest, file_numbers, history))
     }
 
     /// Removes the segments that were set aside, unless a log of twice their size fits `free_bytes`.
@@ -242,7 +238,7 @@ impl<F: FileSystem> Recovery<F> {
             let new_name = format!("{DAMAGED_PREFIX}{name}");
             self.file_system.rename_file(name, &new_name).add_context("rename", name)?;
         }
-        self.manifest.drop_segments(self.manifest.sealed_segments.len());
+        self.manifest.clear_content();
         self.lost_file_name = None;
         Ok(())
     }
@@ -253,7 +249,7 @@ fn list_segment_files(file_system: &impl FileSystem) -> Result<Vec<u64>, WalErro
     Ok(names.iter().filter_map(|name| parse_segment_name(name)).collect())
 }
 
-/// Ends the log after the last group that may have been reported durable.
+/// Ends the log after the last group that may have been reported durable, and applies the switches up to there.
 ///
 /// A group is written only after its predecessor is durable. So only the last one can be torn, and
 /// only if the watermark has not passed it. Any other defect is damage, which the replay finds.
@@ -266,7 +262,8 @@ fn seal_open_segments(
     let mut segment = Segment::default();
     let mut sealed_segments = Vec::new();
     // The groups before this one were durable, and no later segment has them.
-    let mut min_end_group = watermark.unwrap_or_default();
+    let durable_end_group = watermark.unwrap_or_default().max(manifest.durable_end_group);
+    let mut min_end_group = durable_end_group;
     let mut truncated_entry = None;
     while let Some(entry) = manifest.open_segments.pop() {
         sync_existing_file(file_system, &entry.get_file_name())?;
@@ -283,6 +280,11 @@ fn seal_open_segments(
             end_group = end_group.max(last.number + u64::from(may_be_durable));
         }
         groups.retain(|group| group.number < end_group);
+        for (partition, base) in groups.iter_mut().flat_map(|group| group.switches.drain(..)) {
+            if base.start > manifest.get_start(partition) {
+                manifest.replace_base(partition, base);
+            }
+        }
         let layout = groups.last().and_then(|group| group.layout.as_ref());
         let length = layout.map_or(0, |layout| layout.get_end_offset() as u64);
         if first_group.is_some() || manifest.open_segments.is_empty() {
@@ -293,7 +295,7 @@ fn seal_open_segments(
     for (entry, end_group) in sealed_segments.into_iter().rev() {
         manifest.seal_segment(entry, end_group);
     }
-    manifest.extend_to_group(watermark.unwrap_or_default());
+    manifest.extend_to_group(durable_end_group);
     // One missing group with unknown partitions stands for whatever the end of the log has lost.
     if let Some(entry) = truncated_entry {
         let end_group = manifest.get_end_group() + 1;

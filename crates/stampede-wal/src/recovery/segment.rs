@@ -2,16 +2,18 @@
 
 use std::ops::Range;
 
-use stampede_protocol::frame::Frame;
+use stampede_protocol::frame::{Frame, decode};
 use stampede_protocol::id::PartitionId;
 
 use crate::batch::Record;
 use crate::error::WalError;
 use crate::file_system::{BlockBuffer, FileSystem};
-use crate::format::batch::{DirectoryEntry, DirectoryHeader};
+use crate::format::batch::{DirectoryEntry, DirectoryHeader, SwitchRecord};
 use crate::format::group::GroupLayout;
 use crate::format::history::PartitionHistory;
-use crate::format::manifest::{LogFile, SealedSegment, SegmentEntry};
+use crate::format::manifest::{
+    LogFile, PartitionBase, RecordPosition, SealedSegment, SegmentEntry,
+};
 use crate::format::version3;
 
 /// The verified records of one segment. All workers can read it at the same time.
@@ -42,58 +44,30 @@ pub(super) struct LoadedGroup {
     pub(super) layout: Option<GroupLayout>,
     /// The partitions of the records that fail their checksum.
     pub(super) damaged_partitions: Vec<PartitionId>,
+    /// The intact switches, in order.
+    pub(super) switches: Vec<(PartitionId, PartitionBase)>,
     record_range: Range<usize>,
-}
-
-/// A group without damage.
-pub(crate) struct IntactGroup<'a> {
-    /// The groups that it stands for.
-    pub(crate) numbers: Range<u64>,
-    pub(crate) offsets: Range<usize>,
-    pub(crate) history: &'a [u8],
-    pub(crate) records: Vec<Record<'a>>,
 }
 
 impl Segment {
     /// Iterates over the records, in log order.
     pub fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.iterate_range(0..self.records.len())
-    }
-
-    /// Iterates over the records, each with the number of its group.
-    pub(super) fn iterate_numbered_records(&self) -> impl Iterator<Item = (Record<'_>, u64)> {
-        (self.groups.iter()).flat_map(|group| {
-            self.iterate_range(group.record_range.clone()).map(|record| (record, group.number))
-        })
-    }
-
-    /// Returns the groups of the file of `sealed`, or none if any is damaged or missing.
-    pub(crate) fn list_intact_groups(&self, sealed: SealedSegment) -> Vec<IntactGroup<'_>> {
-        let (mut groups, mut offset) = (Vec::<IntactGroup>::new(), 0);
-        for group in &self.groups {
-            let Some(layout) = &group.layout else { return Vec::new() };
-            if layout.get_start_offset() != offset || !group.damaged_partitions.is_empty() {
-                return Vec::new();
-            }
-            groups.push(IntactGroup {
-                numbers: group.number..group.end_number,
-                offsets: offset..layout.get_end_offset(),
-                history: self.get_history(group),
-                records: self.iterate_range(group.record_range.clone()).collect(),
-            });
-            offset = layout.get_end_offset();
-        }
-        let is_complete = groups.last().is_some_and(|last| last.numbers.end == sealed.end_group);
-        if is_complete { groups } else { Vec::new() }
-    }
-
-    fn iterate_range(&self, range: Range<usize>) -> impl Iterator<Item = Record<'_>> {
         let buffers = [&self.content[..], &self.decompressed[..]];
-        self.records[range].iter().filter(|location| !location.is_skipped).map(move |location| {
+        self.records.iter().filter(|location| !location.is_skipped).map(move |location| {
             let buffer = buffers[usize::from(location.is_decompressed)];
             let body = &buffer[location.start..][..location.length as usize];
             Record { partition: location.partition, body }
         })
+    }
+
+    /// Returns whether the file of `sealed` has all of its groups, in the current format and without damage.
+    pub(crate) fn is_intact(&self, sealed: SealedSegment) -> bool {
+        let end_offset = self.groups.iter().try_fold(0, |offset, group| {
+            let layout = group.layout.as_ref().filter(|_| group.damaged_partitions.is_empty())?;
+            (layout.get_start_offset() == offset).then(|| layout.get_end_offset())
+        });
+        end_offset.is_some()
+            && self.groups.last().is_some_and(|last| last.end_number == sealed.end_group)
     }
 
     pub(crate) fn load_sealed(
@@ -136,7 +110,7 @@ impl Segment {
     }
 
     /// Returns the number of bytes that were read from the file.
-    pub(super) fn get_length(&self) -> u64 {
+    pub fn get_length(&self) -> u64 {
         self.content.len() as u64
     }
 
@@ -159,11 +133,16 @@ impl Segment {
         history
     }
 
-    /// Omits the records for which `is_lost` holds, given their partition and their group number.
-    pub(super) fn skip_records(&mut self, is_lost: impl Fn(PartitionId, u64) -> bool) {
+    /// Omits the records for which `is_omitted` holds, given their partition and their position.
+    pub(super) fn skip_records(
+        &mut self,
+        is_omitted: impl Fn(PartitionId, RecordPosition) -> bool,
+    ) {
         for group in &self.groups {
-            for location in &mut self.records[group.record_range.clone()] {
-                location.is_skipped |= is_lost(location.partition, group.number);
+            for (index, location) in self.records[group.record_range.clone()].iter_mut().enumerate()
+            {
+                location.is_skipped |=
+                    is_omitted(location.partition, RecordPosition { group: group.number, index });
             }
         }
     }
@@ -182,7 +161,7 @@ impl Segment {
     fn add_group(&mut self, layout: GroupLayout) {
         let Self { content, decompressed, records, groups } = self;
         let first_record = records.len();
-        let mut damaged_partitions = Vec::new();
+        let (mut damaged_partitions, mut switches) = (Vec::new(), Vec::new());
         let mut directories = &content[layout.directory_range.clone()];
         let mut payload_start = layout.directory_range.end;
         while let Some(header) = DirectoryHeader::take_from(&mut directories) {
@@ -199,10 +178,21 @@ impl Segment {
             for entry in entries.take(header.record_count) {
                 let DirectoryEntry { partition, length, .. } = entry;
                 let body = buffer.get(start..start + length);
-                let is_skipped = !body.is_some_and(|body| entry.matches_body(body));
-                if is_skipped {
-                    damaged_partitions.push(partition);
+                match body.filter(|body| entry.matches_body(body)) {
+                    Some(_) if !header.has_switches => {}
+                    body => match body.and_then(|body| decode::<SwitchRecord>(body).ok()) {
+                        Some(switch) => {
+                            let position = RecordPosition {
+                                group: layout.number,
+                                index: records.len() - first_record,
+                            };
+                            switches.push((partition, switch.into_base(position)));
+                        }
+                        None => damaged_partitions.push(partition),
+                    },
                 }
+                let is_skipped =
+                    header.has_switches || damaged_partitions.last() == Some(&partition);
                 records.push(RecordLocation {
                     start,
                     length: length as u32,
@@ -219,6 +209,7 @@ impl Segment {
             number,
             end_number: number + 1,
             layout: Some(layout),
+            switches,
             damaged_partitions,
             record_range,
         });
@@ -242,6 +233,7 @@ impl Segment {
             number,
             end_number: number + 1,
             layout: None,
+            switches: Vec::new(),
             damaged_partitions,
             record_range,
         });

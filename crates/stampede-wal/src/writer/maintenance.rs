@@ -1,20 +1,25 @@
 //! Every change of the data directory other than the write of a group. These changes block, and
 //! take ten times as long as such a write, so they run beside the writes.
 
-use super::compaction::{Compaction, allocate_scratch_file};
+use std::sync::Arc;
+
+use super::pool::ClaimedFile;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockFile, FileSystem, allocate_file};
-use crate::format::manifest::{SegmentEntry, format_segment_name};
+use crate::format::manifest::{Manifest, SegmentEntry, format_segment_name};
 use crate::mirrored_file::MirroredFile;
-use crate::options::LogOptions;
+
 use crate::watermark::{Watermark, WatermarkFile};
+
+/// What the manifest file reserves for the base of each partition, beyond its present content.
+const RESERVED_BASE_BYTES: usize = 32;
 
 /// The right to change the directory. The writer lends it to one [`Maintenance`] at a time.
 pub(crate) struct Directory<F: FileSystem> {
     pub(crate) manifest_file: MirroredFile,
     pub(crate) cluster_file: MirroredFile,
     pub(crate) watermark_file: WatermarkFile<F>,
-    pub(crate) file_system: F,
+    pub(crate) file_system: Arc<F>,
 }
 
 impl<F: FileSystem> Directory<F> {
@@ -24,57 +29,47 @@ impl<F: FileSystem> Directory<F> {
         self.file_system.remove_file(&format_segment_name(file_number)).ok();
     }
 
-    /// Creates or extends a file durably, and leaves its content unchanged.
-    pub(super) fn open_segment_file(
-        &self,
-        file_number: u64,
-        length: u64,
-    ) -> Result<F::File, WalError> {
-        let name = format_segment_name(file_number);
-        let file = allocate_file(&self.file_system, &name, length).add_context("create", &name)?;
+    pub(super) fn save_manifest(&mut self, manifest: &Manifest) -> Result<(), WalError> {
+        let payload = manifest.encode_payload();
+        self.manifest_file.write_payload(&*self.file_system, &payload)?;
+        let reserved_bytes =
+            payload.len() + payload.len().max(RESERVED_BASE_BYTES * manifest.bases.len());
+        self.manifest_file.reserve_space(&*self.file_system, reserved_bytes as u64);
+        Ok(())
+    }
+
+    /// Creates or extends `claimed` durably, and leaves its content unchanged.
+    fn open_pool_file(&self, claimed: ClaimedFile, length: u64) -> Result<F::File, WalError> {
+        let name = format_segment_name(claimed.number);
+        let file = allocate_file(&*self.file_system, &name, length).add_context("create", &name)?;
         file.sync_content().add_context("create", &name)?;
         self.file_system.sync_directory().add_context("create", &name)?;
         Ok(file)
     }
 
-    /// Frees the space after the groups of a sealed segment.
-    pub(super) fn truncate_segment_file(&self, entry: &SegmentEntry) -> Result<(), WalError> {
-        let (name, length) =
-            (entry.get_file_name(), entry.length.next_multiple_of(F::BLOCK_BYTES as u64));
-        let file = self.file_system.open_file(&name, 0).add_context("truncate", &name)?;
-        file.truncate_content(length)
-            .and_then(|()| file.sync_content())
-            .add_context("truncate", &name)
-    }
-
-    /// Returns the file of the next segment, if `change` prepares one.
+    /// Returns the file that `change` prepares, if any.
     fn apply_change(&mut self, change: &mut FileChange) -> Result<Option<F::File>, WalError> {
         match change {
             FileChange::ClusterRecord(record) => {
-                self.cluster_file.write_payload(&self.file_system, record)?
+                self.cluster_file.write_payload(&*self.file_system, record)?
             }
             FileChange::Watermark(watermark) => self.watermark_file.write_watermark(watermark)?,
-            FileChange::Manifest { manifest, excess_file_number, truncated_segments } => {
-                self.manifest_file.write_payload(&self.file_system, manifest)?;
-                truncated_segments
-                    .iter()
-                    .try_for_each(|sealed| self.truncate_segment_file(sealed))?;
+            FileChange::Manifest { manifest, excess_file_number } => {
+                self.save_manifest(manifest)?;
                 if let Some(file_number) = *excess_file_number {
                     self.remove_segment_file(file_number);
                 }
             }
-            FileChange::Compaction(compaction) => compaction.compact_log(self)?,
-            FileChange::NextSegment { entry, manifest } => {
-                let file = self.open_segment_file(entry.file_number, entry.length)?;
-                if let Some(manifest) = manifest {
-                    self.manifest_file.write_payload(&self.file_system, manifest)?;
-                }
-                return Ok(Some(file));
-            }
-            &mut FileChange::ReserveFile { file_number, length } => {
+            FileChange::Preparation { file: claimed, length, manifest, .. } => {
+                let result = self.open_pool_file(*claimed, *length);
                 // The writer does not track the file of a failed allocation.
-                let result = self.open_segment_file(file_number, length);
-                result.inspect_err(|_| self.remove_segment_file(file_number))?;
+                if result.is_err() && claimed.is_new {
+                    self.remove_segment_file(claimed.number);
+                }
+                let file = result?;
+                claimed.is_new = false;
+                manifest.iter().try_for_each(|manifest| self.save_manifest(manifest))?;
+                return Ok(Some(file));
             }
         }
         Ok(None)
@@ -82,36 +77,34 @@ impl<F: FileSystem> Directory<F> {
 }
 
 /// The variants are in the order of their priority. Each succeeds or fails by itself, so a lack of
-/// space for the last two cannot hold the others up.
+/// space for the last one cannot hold the others up.
 pub(super) enum FileChange {
     ClusterRecord(Vec<u8>),
     Watermark(Watermark),
     /// Saves the manifest, and then removes a spare file, if one is given.
     Manifest {
-        manifest: Vec<u8>,
+        manifest: Manifest,
         excess_file_number: Option<u64>,
-        /// The segments whose unused ends are then freed. A short file that the manifest still lists
-        /// as open would count as damaged.
-        truncated_segments: Vec<SegmentEntry>,
     },
-    Compaction(Box<Compaction>),
-    /// `manifest` is `None` with memory durability, whose segments count only once the log is closed.
-    NextSegment {
-        entry: SegmentEntry,
-        manifest: Option<Vec<u8>>,
-    },
-    ReserveFile {
-        file_number: u64,
+    /// Allocates `file`, and then saves `manifest`. With memory durability that waits until the log is closed.
+    Preparation {
+        file: ClaimedFile,
         length: u64,
+        purpose: FilePurpose,
+        manifest: Option<Manifest>,
     },
+}
+
+pub(super) enum FilePurpose {
+    Segment(SegmentEntry),
+    Images,
+    Reserve,
 }
 
 /// A file change that does not need the [`WalWriter`](super::WalWriter) while it runs.
 pub struct Maintenance<F: FileSystem> {
     pub(super) directory: Directory<F>,
     pub(super) change: FileChange,
-    /// If set, a missing scratch file is allocated after `change` has succeeded.
-    pub(super) scratch_options: Option<LogOptions>,
 }
 
 /// For [`WalWriter::handle_maintenance`](super::WalWriter::handle_maintenance).
@@ -125,9 +118,6 @@ impl<F: FileSystem> Maintenance<F> {
     /// Performs the change. It blocks.
     pub fn change_files(mut self) -> MaintenanceResult<F> {
         let result = self.directory.apply_change(&mut self.change);
-        if let (Ok(_), Some(options)) = (&result, &self.scratch_options) {
-            allocate_scratch_file(&self.directory.file_system, options);
-        }
         MaintenanceResult { result, maintenance: self }
     }
 }

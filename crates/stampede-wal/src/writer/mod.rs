@@ -1,48 +1,49 @@
 //! Group commit, as a state machine without I/O.
 
 mod checkpoints;
-mod compaction;
+mod files;
 mod maintenance;
+mod pool;
 mod pressure;
 mod reopening;
 mod request;
 mod segments;
+mod switches;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use stampede_protocol::cluster_version::ClusterVersion;
 
 use self::checkpoints::CheckpointScheduler;
-pub(crate) use self::compaction::allocate_scratch_file;
+
 pub(crate) use self::maintenance::Directory;
-use self::maintenance::FileChange;
+
 pub use self::maintenance::{Maintenance, MaintenanceResult};
+use self::pool::SpareFiles;
+use self::pressure::MIN_CREDIT_DIVISOR;
 pub use self::request::WriteRequest;
 use self::segments::SegmentManager;
-use crate::abandoned_images::AbandonedImages;
+
 use crate::batch::SyncReport;
 use crate::error::{IoContext, WalError};
 use crate::file_system::{BlockBuffer, DiskFeatures, FileSystem};
 use crate::format::batch::EncodedBatch;
 use crate::format::group::{GROUP_HEADER_BYTES, Group};
 use crate::format::history::PartitionHistory;
-use crate::format::manifest::{Manifest, format_segment_name};
+use crate::format::manifest::{Manifest, RecordPosition, format_segment_name};
+use crate::images::ImageStore;
 use crate::options::LogOptions;
 use crate::space::{SpaceBudget, SpaceSample};
-use crate::watermark::Watermark;
 
 /// The size of a group, unless its first batch is larger.
 const MAX_GROUP_BYTES: usize = 4 << 20;
-/// While space is low, the manifest is saved after checkpoints of this part of a segment. A start repeats
-/// the checkpoints that it does not list.
-const UNSAVED_CHECKPOINT_DIVISOR: u64 = 8;
 
 /// The counters of a [`WalWriter`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LogMetrics {
-    /// The size of the batches that are appended but not durable.
+    /// The size of the batches that are appended but not durable, with the chunks that they wait for.
     pub pending_bytes: u64,
     /// The size of the groups that became durable since the start, with their padding.
     pub synced_bytes: u64,
@@ -50,52 +51,60 @@ pub struct LogMetrics {
     pub sync_count: u64,
     /// The number of checkpoint cycles that completed since the start.
     pub checkpoint_count: u64,
-    /// The approximate size of the segment files.
+    /// The size of the chunks of images that are appended but not durable.
+    pub pending_image_bytes: u64,
+    /// The stored size of the chunks that became durable since the start.
+    pub synced_image_bytes: u64,
+    /// The stored size of the current image of every partition.
+    pub image_bytes: u64,
+    /// The approximate size of the files of the pool.
     pub disk_bytes: u64,
-    /// The part of `disk_bytes` in spare files, which the log reuses before it creates others.
+    /// The part of `disk_bytes` in spare files, which are reused before others are created.
     pub spare_bytes: u64,
 }
 
 /// The writable log. [`Recovery::finish`](crate::Recovery::finish) creates it.
 ///
-/// One [`WriteRequest`] and one [`Maintenance`] can be in progress at a time. After each `append_*`
-/// or `handle_*` call, the driver calls [`Self::drain_reports`] and both `poll_*` methods.
+/// One [`WriteRequest`], one [`ImageWrite`](crate::ImageWrite) and one [`Maintenance`] can be in progress at a time. After each `append_*`
+/// or `handle_*` call, the driver calls [`Self::drain_reports`] and all `poll_*` methods.
 pub struct WalWriter<F: FileSystem> {
     options: LogOptions,
     features: DiskFeatures,
     segments: SegmentManager<F>,
     checkpoints: CheckpointScheduler,
-    space: SpaceBudget,
-    /// The segment number at the last sample. Without a sample, the last checkpoint stands for the
-    /// data, and the spare files are left alone.
-    sample_segment: Option<u64>,
+    images: ImageStore<F>,
+    sample: SpaceSample,
+    /// Without a sample, the spare files are left alone.
+    has_sample: bool,
     /// Cleared by a failed maintenance, until the next sample.
     can_extend_reserve: bool,
+    /// Set by an allocation that has found no space, until the next sample.
+    is_file_system_full: bool,
     history: PartitionHistory,
-    abandoned_images: Arc<AbandonedImages>,
+
     /// `None` during maintenance.
     directory: Option<Directory<F>>,
     /// `None` during a write.
     blocks: Option<BlockBuffer>,
-    /// The batches that are in no request yet, with their worker indexes.
+    /// The batches from the first one whose switch waits for a chunk, as in a final checkpoint.
+    waiting_batches: VecDeque<(u16, EncodedBatch)>,
+    /// The earlier batches that are in no request yet, with their worker indexes.
     queued_batches: VecDeque<(u16, EncodedBatch)>,
     /// The size of the batches that are not durable, without compression.
     pending_record_bytes: u64,
-    /// The size of the batches that were appended since the last cycle ended.
-    bytes_since_cycle: u64,
+    /// The [`SegmentManager::get_end_offset`] at which the last cycle started or ended.
+    cycle_boundary_offset: u64,
     /// No write starts until this is durable.
     unsaved_cluster_record: Option<Vec<u8>>,
     /// The highest version in a cluster record so far.
     cluster_version: ClusterVersion,
     /// Whether the manifest file must be saved, as after a checkpoint cycle.
     is_manifest_stale: bool,
-    /// The size of the checkpoints since the last one that made the manifest stale.
-    unsaved_checkpoint_bytes: u64,
     is_watermark_due: bool,
     /// The end of the log according to the last watermark.
     watermark_group: u64,
-    /// For each worker that has not been told, the sequence number of its last durable batch.
-    unreported_sequences: BTreeMap<u16, u64>,
+    /// For each worker that has not been told, the sequence numbers of its last durable batch and chunk.
+    unsent_reports: BTreeMap<u16, SyncReport>,
     /// The last [`DiskBatch::unstable_bytes`](crate::DiskBatch::unstable_bytes) of each worker.
     unstable_bytes: Vec<u64>,
     /// The last [`SyncReport::cycle_start_segment`] that all workers were told.
@@ -111,46 +120,61 @@ impl<F: FileSystem> WalWriter<F> {
         manifest: Manifest,
         file_numbers: Vec<u64>,
         history: PartitionHistory,
-        abandoned_images: AbandonedImages,
     ) -> Self {
-        let sample = SpaceSample {
-            data_bytes: manifest.data_bytes,
-            capacity_bytes: u64::MAX,
-            available_bytes: u64::MAX,
-        };
+        let images = ImageStore::new(Arc::clone(&directory.file_system), options, &manifest);
         let is_short = |&number: &u64| {
             let length = directory.file_system.get_file_length(&format_segment_name(number));
-            options.is_durable && length.is_ok_and(|length| length < options.segment_bytes)
+            length.is_ok_and(|length| length < options.segment_bytes)
         };
-        let short_file_numbers = file_numbers.iter().copied().filter(is_short).collect();
-        let mut writer = Self {
+        let segment_numbers = BTreeSet::from_iter(
+            manifest.list_files().iter().map(|file| file.sealed.entry.file_number),
+        );
+        let extents = manifest.iterate_bases().flat_map(|(_, base)| &base.image.extents);
+        // A file that the manifest lists may be missing.
+        let known_numbers =
+            extents.map(|extent| &extent.file_number).chain(&segment_numbers).chain(&file_numbers);
+        let next_file_number = known_numbers.max().map_or(1, |number| number + 1);
+        let mut spares = SpareFiles::new(
+            file_numbers.iter().copied().filter(is_short).collect(),
+            next_file_number,
+        );
+        spares.add_files(
+            file_numbers
+                .into_iter()
+                .filter(|number| !segment_numbers.contains(number) && !images.has_file(*number)),
+        );
+        Self {
             options,
-            space: SpaceBudget { options, sample },
-            sample_segment: None,
+            images,
+            sample: SpaceSample {
+                data_bytes: manifest.data_bytes,
+                concurrent_bytes: 0,
+                capacity_bytes: u64::MAX,
+                available_bytes: u64::MAX,
+            },
+            has_sample: false,
             can_extend_reserve: false,
+            is_file_system_full: false,
             features: directory.file_system.get_features(),
             checkpoints: CheckpointScheduler::new(options.is_durable, &manifest),
             watermark_group: manifest.get_end_group(),
-            segments: SegmentManager::new(options, manifest, file_numbers),
+            segments: SegmentManager::new(options, manifest, spares),
             history,
-            abandoned_images: Arc::new(abandoned_images),
             directory: Some(directory),
             blocks: Some(BlockBuffer::default()),
+            waiting_batches: VecDeque::new(),
             queued_batches: VecDeque::new(),
             pending_record_bytes: 0,
-            bytes_since_cycle: 0,
+            cycle_boundary_offset: 0,
             unsaved_cluster_record: None,
             cluster_version: ClusterVersion::default(),
             is_manifest_stale: false,
-            unsaved_checkpoint_bytes: 0,
             is_watermark_due: false,
-            unreported_sequences: BTreeMap::new(),
+            unsent_reports: BTreeMap::new(),
             unstable_bytes: Vec::new(),
             reported_cycle_segment: 0,
             metrics: LogMetrics::default(),
-        };
-        writer.segments.add_short_files(short_file_numbers);
-        writer
+        }
     }
 
     /// Queues a batch of the worker `worker_index`.
@@ -161,14 +185,21 @@ impl<F: FileSystem> WalWriter<F> {
             self.cluster_version = batch.source.cluster_version;
             self.unsaved_cluster_record = Some(cluster_record);
         }
-        self.metrics.pending_bytes += batch.get_stored_bytes() as u64;
+
         let index = usize::from(worker_index);
         self.unstable_bytes.resize(self.unstable_bytes.len().max(index + 1), 0);
         self.unstable_bytes[index] = batch.source.unstable_bytes;
+        if batch.source.image_events.is_empty() && self.waiting_batches.is_empty() {
+            self.queue_batch(worker_index, batch);
+        } else {
+            self.append_image_batch(worker_index, batch);
+        }
+    }
+
+    fn queue_batch(&mut self, worker_index: u16, batch: EncodedBatch) {
+        self.metrics.pending_bytes += batch.get_stored_bytes() as u64;
         self.pending_record_bytes += batch.get_uncompressed_bytes() as u64;
-        self.bytes_since_cycle += batch.get_uncompressed_bytes() as u64;
         self.queued_batches.push_back((worker_index, batch));
-        self.start_cycle_if_exhausted();
         self.complete_empty_batches();
     }
 
@@ -204,7 +235,7 @@ impl<F: FileSystem> WalWriter<F> {
         result: io::Result<()>,
     ) -> Result<(), WalError> {
         let WriteRequest { group, blocks, file_number, .. } = request;
-        self.segments.is_reclaiming_space = false;
+
         let length = blocks.len();
         self.blocks = Some(if length <= MAX_GROUP_BYTES { blocks } else { BlockBuffer::default() });
         if result.is_err() {
@@ -220,12 +251,14 @@ impl<F: FileSystem> WalWriter<F> {
             .record_group(group.iterate_batches().flat_map(EncodedBatch::iterate_partitions));
         self.metrics.sync_count += 1;
         self.metrics.synced_bytes += length as u64;
-        if request.offset == 0 {
-            self.start_cycle_if_due();
-        }
-        for (worker_index, batch) in group.batches {
+        let mut position = RecordPosition { group: group.number, index: 0 };
+        for (worker_index, mut batch) in group.batches {
+            let record_count = batch.count_records();
             self.complete_batch(worker_index, &batch);
+            self.complete_switches(&mut batch, position);
+            position.index += record_count;
         }
+        self.start_cycle_if_due();
         self.complete_empty_batches();
         Ok(())
     }
@@ -237,106 +270,14 @@ impl<F: FileSystem> WalWriter<F> {
             self.options.is_durable && self.segments.get_end_group() > self.watermark_group;
     }
 
-    /// Returns whether queued batches wait for maintenance.
+    /// Returns whether batches wait for maintenance or for the write of an image.
     pub fn is_blocked(&self) -> bool {
-        self.unsaved_cluster_record.is_some() || self.segments.is_exhausted()
+        self.unsaved_cluster_record.is_some()
+            || self.segments.is_exhausted()
+            || self.count_awaited_image_bytes() > 0
     }
 
-    /// Returns whether queued batches wait while the log frees space within its own files. That ends with
-    /// the next write, or once a compaction has failed or freed nothing.
-    pub fn is_reclaiming_space(&self) -> bool {
-        self.segments.is_reclaiming_space
-    }
-
-    /// Returns whether [`Self::poll_maintenance`] has work.
-    pub fn needs_maintenance(&self) -> bool {
-        self.directory.is_some()
-            && (self.is_manifest_stale
-                || self.segments.needs_next_segment()
-                || self.has_excess_file()
-                || self.unsaved_cluster_record.is_some()
-                || self.is_watermark_due
-                || self.needs_reserve_file())
-    }
-
-    /// Returns the most urgent file change, unless one is in progress.
-    pub fn poll_maintenance(&mut self) -> Option<Maintenance<F>> {
-        if !self.needs_maintenance() {
-            return None;
-        }
-        let change = if let Some(record) = &self.unsaved_cluster_record {
-            FileChange::ClusterRecord(record.clone())
-        } else if std::mem::take(&mut self.is_watermark_due) {
-            self.watermark_group = self.segments.get_end_group();
-            FileChange::Watermark(Watermark::new::<F>(self.watermark_group, &self.history))
-        } else if std::mem::take(&mut self.is_manifest_stale) || self.has_excess_file() {
-            let excess_file_number =
-                self.has_excess_file().then(|| self.segments.take_spare_file()).flatten();
-            FileChange::Manifest {
-                manifest: self.encode_manifest(),
-                excess_file_number,
-                truncated_segments: self.segments.select_truncated_segments(),
-            }
-        } else if self.segments.needs_compaction() {
-            let (manifest, images) = (self.copy_manifest(), Arc::clone(&self.abandoned_images));
-            FileChange::Compaction(Box::new(self.segments.start_compaction(manifest, images)))
-        } else if self.segments.needs_next_segment() {
-            let entry = self.segments.allocate_segment();
-            FileChange::NextSegment {
-                entry,
-                manifest: self.options.is_durable.then(|| self.encode_manifest()),
-            }
-        } else {
-            let file_number = self.segments.allocate_file_number();
-            FileChange::ReserveFile { file_number, length: self.options.segment_bytes }
-        };
-        // A cycle and a waiting group need the free space first, and watermarks are too frequent.
-        let can_allocate_scratch = self.options.is_durable
-            && !self.is_checkpointing()
-            && !self.is_blocked()
-            && !matches!(change, FileChange::Watermark(_));
-        let scratch_options = can_allocate_scratch.then_some(self.options);
-        Some(Maintenance { directory: self.directory.take()?, change, scratch_options })
-    }
-
-    /// Ends the maintenance in progress. After an error, a necessary change is due again.
-    pub fn handle_maintenance(&mut self, result: MaintenanceResult<F>) -> Result<(), WalError> {
-        let MaintenanceResult { maintenance: Maintenance { directory, change, .. }, mut result } =
-            result;
-        self.directory = Some(directory);
-        self.segments.is_reclaiming_space &= result.is_ok();
-        match change {
-            FileChange::NextSegment { entry, .. } => {
-                if self.options.is_durable && result.as_ref().is_err_and(WalError::is_out_of_space)
-                {
-                    if self.segments.has_spare_file_for(&entry) {
-                        // A checkpoint has freed it meanwhile, and the next preparation takes it.
-                        result = Ok(None);
-                    } else {
-                        self.segments.record_space_failure();
-                        self.is_manifest_stale |= self.segments.is_exhausted();
-                    }
-                }
-                self.segments
-                    .finish_preparation(entry, result.as_mut().ok().and_then(Option::take));
-            }
-            FileChange::Compaction(compaction) => {
-                self.segments.finish_compaction(*compaction, result.is_err())
-            }
-            _ if result.is_err() => self.can_extend_reserve = false,
-            FileChange::ClusterRecord(record) => {
-                self.unsaved_cluster_record.take_if(|unsaved| *unsaved == record);
-                self.complete_empty_batches();
-            }
-            FileChange::ReserveFile { file_number, .. } => {
-                self.segments.add_reserve_file(file_number)
-            }
-            FileChange::Watermark(_) | FileChange::Manifest { .. } => {}
-        }
-        result.map(drop)
-    }
-
-    /// Calls `report` for each worker that has newly durable batches. When a checkpoint cycle has
+    /// Calls `report` for each worker that has newly durable batches or chunks. When a checkpoint cycle has
     /// started, it does so for all `worker_count` workers.
     pub fn drain_reports(&mut self, worker_count: u16, mut report: impl FnMut(u16, SyncReport)) {
         let cycle_start_segment = self.checkpoints.get_cycle_start_segment();
@@ -344,12 +285,12 @@ impl<F: FileSystem> WalWriter<F> {
             < cycle_start_segment
         {
             for worker_index in 0..worker_count {
-                self.unreported_sequences.entry(worker_index).or_default();
+                self.unsent_reports.entry(worker_index).or_default();
             }
         }
         let segment_number = self.segments.get_segment_number();
-        while let Some((worker_index, sequence)) = self.unreported_sequences.pop_first() {
-            report(worker_index, SyncReport { sequence, segment_number, cycle_start_segment });
+        while let Some((worker_index, unsent)) = self.unsent_reports.pop_first() {
+            report(worker_index, SyncReport { segment_number, cycle_start_segment, ..unsent });
         }
     }
 
@@ -357,6 +298,14 @@ impl<F: FileSystem> WalWriter<F> {
     /// only if a batch is not durable.
     pub fn flush_blocking(&mut self) -> Result<(), WalError> {
         loop {
+            while let Some(mut write) = self.poll_image_write() {
+                let result = write.write_blocking();
+                match self.handle_image_write(write, result) {
+                    Err(error) if self.count_awaited_image_bytes() > 0 => return Err(error),
+                    Err(_) => break,
+                    Ok(()) => {}
+                }
+            }
             while let Some(mut request) = self.poll_write() {
                 let result = request.write_blocking();
                 self.handle_completion(request, result)?;
@@ -364,7 +313,7 @@ impl<F: FileSystem> WalWriter<F> {
             self.request_watermark();
             let Some(maintenance) = self.poll_maintenance() else { return Ok(()) };
             if let Err(error) = self.handle_maintenance(maintenance.change_files()) {
-                return if self.metrics.pending_bytes > 0 { Err(error) } else { Ok(()) };
+                return if self.get_metrics().pending_bytes > 0 { Err(error) } else { Ok(()) };
             }
         }
     }
@@ -378,14 +327,14 @@ impl<F: FileSystem> WalWriter<F> {
             return Err(WalError::IncompleteCheckpoint { missing_count });
         }
         self.segments.close_segments();
-        let manifest = self.encode_manifest();
+        let manifest = self.copy_manifest();
+        let kept_count =
+            self.get_space_budget().compute_min_file_count(self.segments.count_sealed_segments());
+        let excess_count =
+            self.count_files().saturating_sub(if self.options.is_durable { kept_count } else { 0 });
         let directory = self.directory.as_mut().expect("no maintenance is in progress");
-        directory.manifest_file.write_payload(&directory.file_system, &manifest)?;
-        let min_file_count =
-            self.space.compute_min_file_count(self.segments.count_live_segments() + 1);
-        while (!self.options.is_durable || self.segments.count_files() > min_file_count)
-            && let Some(file_number) = self.segments.take_spare_file()
-        {
+        directory.save_manifest(&manifest)?;
+        for file_number in (0..excess_count).map_while(|_| self.segments.spares.take_file()) {
             directory.remove_segment_file(file_number);
         }
         Ok(())
@@ -394,13 +343,12 @@ impl<F: FileSystem> WalWriter<F> {
     /// Adapts the checkpoints and the spare files to `sample`. The driver calls this periodically,
     /// and then [`Self::drain_reports`].
     pub fn update_space(&mut self, sample: SpaceSample) -> SpaceBudget {
-        self.space.sample = sample;
-        self.sample_segment = Some(self.segments.get_segment_number());
+        (self.sample, self.is_file_system_full) = (sample, false);
+        self.has_sample = true;
         self.can_extend_reserve = self.options.is_durable && self.features.has_preallocation;
-        if self.is_space_low() {
-            self.start_cycle_if_due();
-        }
-        self.space
+        self.start_cycle_if_due();
+        self.check_image_space();
+        self.get_space_budget()
     }
 
     /// Returns whether a checkpoint cycle has begun and is not complete.
@@ -415,20 +363,30 @@ impl<F: FileSystem> WalWriter<F> {
 
     /// Returns the current counters.
     pub fn get_metrics(&self) -> LogMetrics {
-        let disk_bytes = self.segments.count_usable_files() * self.options.segment_bytes;
-        let spare_bytes =
-            disk_bytes - self.segments.count_live_segments() * self.options.segment_bytes;
-        LogMetrics { disk_bytes, spare_bytes, ..self.metrics }
+        LogMetrics {
+            pending_bytes: self.metrics.pending_bytes + self.count_awaited_image_bytes(),
+            pending_image_bytes: self.images.pending_bytes,
+            synced_image_bytes: self.images.synced_bytes,
+            image_bytes: self.images.live_bytes,
+            disk_bytes: self.count_files() * self.options.segment_bytes,
+            spare_bytes: self.segments.spares.count_files() * self.options.segment_bytes,
+            ..self.metrics
+        }
     }
 
-    /// Unless space is low, a cycle starts with a segment, so that truncation drops whole files.
     fn start_cycle_if_due(&mut self) {
-        let threshold = self.space.compute_cycle_threshold(self.is_space_low());
-        let segment_number = self.segments.get_segment_number();
-        // The segments since the sample may hold nothing but new data.
-        let sample_segment = self.sample_segment.filter(|_| !self.is_space_low());
-        let unsampled_count = sample_segment.map_or(0, |sampled| segment_number - sampled);
-        self.checkpoints.start_cycle_if_due(segment_number, threshold + unsampled_count);
+        let (segment_number, end_offset) =
+            (self.segments.get_segment_number(), self.segments.get_end_offset());
+        let min_offset =
+            self.cycle_boundary_offset + self.options.segment_bytes / MIN_CREDIT_DIVISOR;
+        if self.options.is_durable
+            && !self.is_checkpointing()
+            && end_offset >= min_offset
+            && self.get_space_budget().is_cycle_due(self.segments.count_sealed_segments())
+        {
+            self.checkpoints.start_cycle(segment_number);
+            self.cycle_boundary_offset = end_offset;
+        }
     }
 
     fn can_start_write(&self) -> bool {
@@ -439,7 +397,7 @@ impl<F: FileSystem> WalWriter<F> {
     fn complete_empty_batches(&mut self) {
         while self.can_start_write()
             && let Some((worker_index, batch)) =
-                self.queued_batches.pop_front_if(|(_, batch)| !batch.has_records())
+                self.queued_batches.pop_front_if(|(_, batch)| batch.count_records() == 0)
         {
             self.complete_batch(worker_index, &batch);
         }
@@ -448,77 +406,7 @@ impl<F: FileSystem> WalWriter<F> {
     fn complete_batch(&mut self, worker_index: u16, batch: &EncodedBatch) {
         self.metrics.pending_bytes -= batch.get_stored_bytes() as u64;
         self.pending_record_bytes -= batch.get_uncompressed_bytes() as u64;
-        self.unreported_sequences.insert(worker_index, batch.source.sequence);
-        let was_checkpointing = self.is_checkpointing();
-        let old_first_segment = self.checkpoints.get_first_segment();
-        self.checkpoints.record_batch(&batch.source);
-        self.unsaved_checkpoint_bytes += batch.source.checkpoint_bytes as u64;
-        if batch.source.checkpoints.iter().any(|&(_, start_segment)| start_segment > 0) {
-            self.segments.allow_compaction();
-            let max_unsaved_bytes = self.options.segment_bytes / UNSAVED_CHECKPOINT_DIVISOR;
-            if was_checkpointing
-                && self.unsaved_checkpoint_bytes >= max_unsaved_bytes
-                && self.is_space_low()
-            {
-                (self.is_manifest_stale, self.unsaved_checkpoint_bytes) = (true, 0);
-            }
-        }
-        if self.checkpoints.get_first_segment() > old_first_segment {
-            self.drop_obsolete_segments();
-        }
-        if was_checkpointing && !self.is_checkpointing() {
-            self.is_manifest_stale = true;
-            self.metrics.checkpoint_count += 1;
-            self.bytes_since_cycle = 0;
-            let checkpoint_bytes =
-                self.checkpoints.finish_cycle(self.segments.get_segment_number());
-            if self.sample_segment.is_none() {
-                self.space.sample.data_bytes = checkpoint_bytes;
-            }
-        }
-    }
-
-    /// The sample counts a short segment as a whole one, which must not turn into free space.
-    fn drop_obsolete_segments(&mut self) {
-        let old_count = self.segments.count_usable_files();
-        self.segments.drop_segments_before(self.checkpoints.get_first_segment());
-        let short_count = old_count.saturating_sub(self.segments.count_usable_files());
-        let sample = &mut self.space.sample;
-        sample.available_bytes =
-            sample.available_bytes.saturating_sub(short_count * self.options.segment_bytes);
-        sample.capacity_bytes = sample.capacity_bytes.min(sample.available_bytes);
-    }
-
-    /// The files that a cycle frees are about to be reused.
-    fn has_excess_file(&self) -> bool {
-        if self.segments.has_short_spare_file() {
-            return true;
-        }
-        let live_count = self.segments.count_live_segments();
-        self.sample_segment.is_some()
-            && self.options.is_durable
-            && !self.segments.needs_next_segment()
-            && !self.is_checkpointing()
-            && self.segments.count_files()
-                > self.space.compute_max_file_count(live_count).max(live_count)
-    }
-
-    fn needs_reserve_file(&self) -> bool {
-        let live_count = self.segments.count_live_segments();
-        self.can_extend_reserve
-            && self.segments.count_files() < self.space.compute_min_file_count(live_count)
-    }
-
-    fn encode_manifest(&self) -> Vec<u8> {
-        self.copy_manifest().encode_payload()
-    }
-
-    fn copy_manifest(&self) -> Manifest {
-        Manifest {
-            data_bytes: self.space.sample.data_bytes,
-            obsolete_segment_counts: self.checkpoints.count_obsolete_segments(),
-            ..self.segments.get_manifest().clone()
-        }
+        self.unsent_reports.entry(worker_index).or_default().sequence = batch.source.sequence;
     }
 }
 

@@ -1,7 +1,6 @@
 //! Continues the last segment after a start, on a full file system.
 //!
-//! A new segment for each start would use up the reserve. The log would then have to return the unused
-//! ends of its segments to the file system, where any other program can take them.
+//! A new segment for each start would use up the reserve.
 
 use super::WalWriter;
 use super::segments::OpenSegment;
@@ -15,11 +14,11 @@ impl<F: FileSystem> WalWriter<F> {
     /// Makes the last segment the active one, if it is intact and has room, and `free_bytes` do not suffice
     /// for another. It blocks, and must precede all other calls. After an error the log starts a new segment.
     pub fn reopen_last_segment(&mut self, free_bytes: u64) -> Result<(), WalError> {
-        let manifest = self.segments.get_manifest();
+        let manifest = &self.segments.manifest;
         let Some(last) = manifest.list_files().pop() else { return Ok(()) };
         // A replay would skip the new records of a partition for which the segment is obsolete.
         let is_obsolete =
-            manifest.obsolete_segment_counts.iter().any(|&count| count > last.segment_index);
+            manifest.iterate_bases().any(|(_, base)| base.start.group >= last.sealed.end_group);
         if !self.options.is_durable
             || free_bytes >= self.options.segment_bytes
             || last.is_fragment
@@ -28,9 +27,9 @@ impl<F: FileSystem> WalWriter<F> {
             return Ok(());
         }
         let directory = self.directory.as_mut().expect("no maintenance is in progress");
-        let (file_system, mut segment) = (&directory.file_system, Segment::default());
+        let (file_system, mut segment) = (&*directory.file_system, Segment::default());
         segment.load_sealed(file_system, last)?;
-        if segment.list_intact_groups(last.sealed).is_empty() {
+        if !segment.is_intact(last.sealed) {
             return Ok(());
         }
         let (name, length) = (last.sealed.entry.get_file_name(), last.sealed.entry.length);

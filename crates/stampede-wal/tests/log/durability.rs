@@ -1,14 +1,12 @@
 //! Power losses, disk failures and truncation.
 
-use std::ops::RangeInclusive;
-
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
-    DiskBatch, FileSystem, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem,
-    OsFileSystem, Recovery, SpaceSample, SyncReport, WalError, WalWriter,
+    DiskBatch, LogOptions, Maintenance, MaintenanceResult, MemoryFileSystem, OsFileSystem,
+    Recovery, SpaceSample, SyncReport, WalError, WalWriter,
 };
 
 use crate::support::*;
@@ -66,8 +64,8 @@ struct Worker {
     durable_number: u64,
     /// Whether random samples make the log create and remove spare files.
     varies_space: bool,
-    /// For each partition, the first and the last batch of each of its checkpoints.
-    checkpoints: [Vec<RangeInclusive<u64>>; PARTITION_TOTAL],
+    /// For each partition, the batches of its switches.
+    checkpoints: [Vec<u64>; PARTITION_TOTAL],
 }
 
 impl Worker {
@@ -75,8 +73,8 @@ impl Worker {
     /// batch that the log must reach back to: the oldest start of a partition's newest checkpoint.
     fn recover_checkpoints(&mut self) -> u64 {
         let start_numbers = self.checkpoints.iter_mut().map(|checkpoints| {
-            checkpoints.retain(|numbers| *numbers.end() <= self.last_number);
-            checkpoints.last().map_or(1, |numbers| *numbers.start())
+            checkpoints.retain(|&number| number <= self.last_number);
+            checkpoints.last().copied().unwrap_or(1)
         });
         start_numbers.min().unwrap()
     }
@@ -87,23 +85,14 @@ impl Worker {
         disk: &MemoryFileSystem,
     ) {
         let (mut newest_report, mut next_partition) = (SyncReport::default(), PARTITION_TOTAL);
-        // The batch and the segment in which the running checkpoint began.
-        let mut checkpoint_start = None;
         let mut syncer = Syncer::default();
         loop {
             for _ in 0..self.rng.random_range(1..5) {
                 self.last_number += 1;
                 let mut batch = create_batch(self.last_number);
-                if next_partition < PARTITION_TOTAL {
-                    checkpoint_start
-                        .get_or_insert((self.last_number, newest_report.segment_number));
-                }
-                let ended_checkpoint = checkpoint_start.take_if(|_| self.rng.random_bool(0.3));
-                if let Some((start_number, start_segment)) = ended_checkpoint {
-                    let partition = PartitionId::from_index(next_partition);
-                    batch.checkpoints.push((partition, start_segment));
-                    batch.checkpoint_bytes = batch.records.len().min(300);
-                    self.checkpoints[next_partition].push(start_number..=self.last_number);
+                if next_partition < PARTITION_TOTAL && self.rng.random_bool(0.3) {
+                    batch = add_switch(batch, PartitionId::from_index(next_partition));
+                    self.checkpoints[next_partition].push(self.last_number);
                     next_partition += 1;
                 }
                 append_batch(log, batch);
@@ -113,6 +102,7 @@ impl Worker {
                 let capacity_bytes = self.rng.random_range(0..20 * SEGMENT_BYTES);
                 log.update_space(SpaceSample {
                     data_bytes,
+                    concurrent_bytes: data_bytes / 3,
                     capacity_bytes,
                     available_bytes: capacity_bytes,
                 });
@@ -185,51 +175,47 @@ fn check_failure_points(varies_space: bool, free_bytes: u64) {
 fn checkpoints_bound_the_size_of_the_directory() {
     let disk = MemoryFileSystem::new(0);
     let (mut log, _) = open_log(disk.clone(), create_options(true, 1)).unwrap();
-    let mut report = SyncReport::default();
     for number in 1..=5000 {
         let partition = PartitionId::from_index(number as usize % PARTITION_TOTAL);
-        let checkpoints = vec![(partition, report.cycle_start_segment)];
-        report = sync_batch(&mut log, DiskBatch { checkpoints, ..create_batch(number) });
-        let scratch_bytes = SEGMENT_BYTES as usize / 4;
-        assert_eq!(disk.get_file_length("scratch").unwrap(), scratch_bytes as u64);
-        assert!(disk.get_byte_count() - scratch_bytes < 12 * SEGMENT_BYTES as usize);
+        let batch = create_batch(number);
+        let batch = if log.is_checkpointing() { add_switch(batch, partition) } else { batch };
+        sync_batch(&mut log, batch);
+        assert!(disk.get_byte_count() < 12 * SEGMENT_BYTES as usize);
     }
     assert!(log.get_metrics().checkpoint_count > 100);
 }
 
 #[test]
-fn checkpoints_of_an_earlier_cycle_do_not_truncate() {
+fn partition_without_a_switch_prevents_any_truncation() {
     let disk = MemoryFileSystem::new(0);
     let mut log = write_batches(disk.clone(), true, 200);
     assert!(log.is_checkpointing());
-    let segment = sync_batch(&mut log, DiskBatch::default()).cycle_start_segment;
-    let checkpoints = PartitionId::iterate_all(2).zip([segment, segment, 0]).collect();
-    append_batch(&mut log, DiskBatch { checkpoints, ..create_batch(201) });
+    append_batch(&mut log, PartitionId::iterate_all(1).fold(create_batch(201), add_switch));
     log.close().unwrap();
     assert_eq!(read_numbers(&disk, true).unwrap(), Vec::from_iter(1..=201));
 }
 
 #[test]
-fn each_checkpoint_frees_the_segments_that_only_its_partition_needed() {
-    let disk = MemoryFileSystem::new(0);
-    let mut log = write_batches(disk.clone(), true, 200);
-    let mut segment_counts = Vec::new();
-    for (number, (index, segment)) in (201..).zip([(0, 2), (1, 5), (2, 9), (0, 9), (1, 9)]) {
-        let checkpoints = vec![(PartitionId::from_index(index), segment)];
-        sync_batch(&mut log, DiskBatch { checkpoints, sequence: number, ..DiskBatch::default() });
+fn each_switch_frees_the_segments_that_only_its_partition_needed() {
+    let mut log = write_batches(MemoryFileSystem::new(0), true, 1);
+    let mut first_segments = Vec::new();
+    for (index, segment) in [(0, 2), (1, 5), (2, 9), (0, 9), (1, 9)] {
+        while sync_batch(&mut log, create_batch(40)).segment_number < segment {}
+        sync_batch(&mut log, add_switch(DiskBatch::default(), PartitionId::from_index(index)));
         let metrics = log.get_metrics();
-        segment_counts.push((metrics.disk_bytes - metrics.spare_bytes) / SEGMENT_BYTES);
+        // The next segment may have been prepared.
+        let live_count = (metrics.disk_bytes - metrics.spare_bytes) / SEGMENT_BYTES;
+        first_segments.push((segment + 1).saturating_sub(live_count)..=segment + 2 - live_count);
     }
-    let freed_counts = segment_counts.iter().map(|count| segment_counts[0] - count);
-    assert_eq!(Vec::from_iter(freed_counts), [0, 0, 2, 5, 9]);
+    let mut pairs = first_segments.iter().zip([0, 0, 2, 5, 9]);
+    assert!(pairs.all(|(range, expected)| range.contains(&expected)), "{first_segments:?}");
 }
 
 #[test]
 fn replay_omits_the_records_that_a_checkpoint_of_an_incomplete_cycle_has_replaced() {
     let disk = MemoryFileSystem::new(0);
     let mut log = write_batches(disk.clone(), true, 30);
-    let checkpoints = vec![(PartitionId(1), 1)];
-    sync_batch(&mut log, DiskBatch { checkpoints, ..create_batch(31) });
+    sync_batch(&mut log, add_switch(create_batch(31), PartitionId(1)));
     log.close().unwrap();
     for _ in 0..2 {
         let (mut log, numbers) = open_log(disk.clone(), create_options(true, 2)).unwrap();

@@ -1,9 +1,9 @@
 //! The log under power losses, disk failures and damage.
 
-mod compaction;
 mod damage;
 mod durability;
+mod images;
+mod model;
 mod reopening;
 mod space;
 mod support;
-mod unlisted_checkpoints;

@@ -71,12 +71,11 @@ fn damage_to_the_last_group_of_a_reopened_segment_is_reported() {
 }
 
 #[test]
-fn segment_that_is_obsolete_for_a_partition_is_not_reopened() {
-    let disk = create_disk(1);
-    let (mut log, _) = open_log(disk.clone(), create_options(true, 1)).unwrap();
-    let checkpoints = vec![(PartitionId(2), 1)];
-    sync_batch(&mut log, DiskBatch { checkpoints, partition_total: 4, ..DiskBatch::default() });
-    log.close().unwrap();
+fn records_after_a_switch_in_a_reopened_segment_are_replayed() {
+    let disk = create_disk(2);
+    let batch = DiskBatch { partition_total: 4, ..DiskBatch::default() };
+    sync_batch(&mut reopen_log(&disk).0, add_switch(batch, PartitionId(2)));
+    assert_eq!(reopen_log(&disk).1, [1]);
     sync_batch(&mut reopen_log(&disk).0, create_batch(2));
     assert_eq!(reopen_log(&disk).1, [1, 2]);
 }

@@ -1,133 +1,137 @@
 //! The reserve of spare files, on a file system that another user fills.
 
-use stampede_protocol::frame::write_frame;
 use stampede_protocol::id::PartitionId;
-use stampede_wal::{
-    DiskBatch, EncodedBatch, LogOptions, Maintenance, MemoryFileSystem, Recovery, SpaceSample,
-    SyncReport, WalWriter,
-};
+use stampede_wal::{FileSystem, Maintenance, MemoryFileSystem, WalWriter};
 
+use crate::model::*;
 use crate::support::*;
 
-const RECORD_BYTES: u64 = 400;
+const AMPLE_BYTES: u64 = 1 << 30;
 
-/// A worker with `data_bytes` in one partition. During a cycle, two of three batches are checkpoint.
-struct Worker {
-    log: WalWriter<MemoryFileSystem>,
-    data_bytes: u64,
+/// Takes `step_count` steps over partitions of `record_count` records. Each writes the next checkpoint if
+/// the pace asks for it, and otherwise a batch of `batch_length` records.
+fn run_steps(
+    model: &mut Model,
+    step_count: usize,
+    record_count: usize,
+    batch_length: usize,
     free_bytes: u64,
-}
-
-impl Worker {
-    fn start(disk: &MemoryFileSystem, data_bytes: u64, free_bytes: u64) -> Self {
-        let mut recovery = Recovery::open(disk.clone(), create_options(true, 1)).unwrap();
-        recovery.replay(drop).unwrap();
-        Self { log: recovery.finish().unwrap(), data_bytes, free_bytes }
-    }
-
-    /// Writes `batch_count` batches, and completes each cycle that starts meanwhile.
-    fn write_batches(&mut self, batch_count: u64) {
-        for _ in 0..batch_count {
-            let report = self.write_batch(Vec::new());
-            if self.log.is_checkpointing() {
-                for _ in 0..self.data_bytes / RECORD_BYTES * 3 / 2 {
-                    self.write_batch(Vec::new());
-                }
-                self.write_batch(vec![(PartitionId::SYSTEM, report.segment_number)]);
-            }
+) {
+    for step in 0..step_count {
+        model.sample_space(record_count, free_bytes);
+        let pressure = model.log.compute_pressure(0);
+        let index = model.next_checkpoint_index;
+        if pressure.due_cycle_fraction * PARTITION_COUNT as f32 > index as f32 {
+            model.write_checkpoint(index, record_count);
+            model.next_checkpoint_index = (index + 1) % PARTITION_COUNT;
+        } else {
+            assert!(pressure.credit_bytes > 0, "neither a checkpoint nor a batch is allowed");
+            model.append_records(step % PARTITION_COUNT, batch_length);
+            model.flush_log();
         }
     }
+}
 
-    fn write_batch(&mut self, checkpoints: Vec<(PartitionId, u64)>) -> SyncReport {
-        let capacity_bytes = self.log.get_metrics().disk_bytes + self.free_bytes;
-        self.log.update_space(SpaceSample {
-            data_bytes: self.data_bytes,
-            capacity_bytes,
-            available_bytes: capacity_bytes,
-        });
-        let cluster_record = Some(Vec::new());
-        let mut batch =
-            DiskBatch { checkpoints, cluster_record, partition_total: 1, ..DiskBatch::default() };
-        write_frame(&mut batch.records, PartitionId::SYSTEM, &"x".repeat(RECORD_BYTES as usize));
-        sync_batch(&mut self.log, batch)
-    }
+fn restart_model(model: Model, disk: &MemoryFileSystem, seed: u64) -> Model {
+    disk.lose_power();
+    let restarted = Model::open(disk, seed).unwrap();
+    assert_eq!(restarted.get_contents(), model.get_contents());
+    restarted
 }
 
 #[test]
 fn log_continues_and_restarts_when_the_file_system_fills_at_any_point() {
-    for data_bytes in [0, SEGMENT_BYTES / 3, SEGMENT_BYTES, 7 * SEGMENT_BYTES] {
-        for batch_count in 1..100 {
-            let disk = MemoryFileSystem::new(batch_count);
-            let mut worker = Worker::start(&disk, data_bytes, 1 << 30);
-            worker.write_batches(batch_count);
+    // The largest batches take almost half of a segment.
+    for (record_count, batch_length) in [(0, 4), (3, 4), (8, 30), (56, 4), (56, 30)] {
+        for step_count in (1..200).step_by(7) {
+            let disk = MemoryFileSystem::new(step_count as u64);
+            let mut model = Model::open(&disk, 0).unwrap();
+            run_steps(&mut model, step_count, record_count, batch_length, AMPLE_BYTES);
             disk.set_out_of_space(true);
-            worker.free_bytes = 0;
-            for restart_index in 0..6 {
-                worker.write_batches(batch_count * restart_index % 23);
-                disk.lose_power();
-                worker = Worker::start(&disk, data_bytes, 0);
+            for restart_index in 1..6 {
+                run_steps(
+                    &mut model,
+                    step_count * restart_index % 23,
+                    record_count,
+                    batch_length,
+                    0,
+                );
+                model = restart_model(model, &disk, restart_index as u64);
             }
-            worker.write_batches(200);
-            assert!(worker.log.get_metrics().checkpoint_count > 0);
+            run_steps(&mut model, 200, record_count, batch_length, 0);
+            assert!(model.log.get_metrics().checkpoint_count > 0);
         }
     }
 }
 
 #[test]
-fn idle_log_completes_a_cycle_after_each_restart_on_a_full_file_system() {
-    let disk = MemoryFileSystem::new(0);
-    Worker::start(&disk, 0, 1 << 30).write_batches(1);
+fn directory_stays_within_three_times_the_data_and_shrinks_with_it() {
+    let (disk, record_count) = (MemoryFileSystem::new(0), 200);
+    let data_bytes = (PARTITION_COUNT * record_count) as u64 * RECORD_BYTES;
+    let mut model = Model::open(&disk, 0).unwrap();
+    while model.log.get_metrics().checkpoint_count < 4 {
+        let free_bytes = 3 * data_bytes + 4 * FILE_BYTES - model.log.get_metrics().disk_bytes;
+        run_steps(&mut model, 1, record_count, 8, free_bytes);
+        assert!(!model.log.compute_pressure(0).is_congested);
+    }
     disk.set_out_of_space(true);
-    for _ in 0..10 {
-        let mut worker = Worker::start(&disk, 0, 0);
-        // The first write of a server precedes its first sample.
-        sync_batch(&mut worker.log, DiskBatch { partition_total: 1, ..create_batch(0) });
-        worker.write_batches(1);
-    }
+    run_steps(&mut model, 100, 0, 4, 0);
+    assert!((disk.get_byte_count() as u64) < 10 * FILE_BYTES);
 }
 
-#[test]
-fn log_without_a_spare_file_continues_in_the_unused_ends_of_its_segments() {
+/// Returns a directory with its reserve for partitions of `record_count` records, on a full file system.
+fn create_full_disk(record_count: usize) -> (Model, MemoryFileSystem) {
     let disk = MemoryFileSystem::new(0);
-    let options = LogOptions { segment_bytes: 16 * SEGMENT_BYTES, ..create_options(true, 1) };
-    for number in 1..=20 {
-        disk.set_out_of_space(number > 2);
-        let (mut log, numbers) = open_log(disk.clone(), options).unwrap();
-        assert_eq!(numbers, Vec::from_iter(1..number));
-        append_batch(&mut log, create_batch(number));
-        assert!((0..5).any(|_| log.flush_blocking().is_ok()), "no space for batch {number}");
-        disk.lose_power();
+    let mut model = Model::open(&disk, 0).unwrap();
+    while model.log.get_metrics().checkpoint_count == 0 {
+        run_steps(&mut model, 1, record_count, 4, AMPLE_BYTES);
     }
-}
-
-#[test]
-fn log_without_free_space_starts_a_cycle_in_the_segment_in_which_the_last_one_ended() {
-    let options = LogOptions { segment_bytes: 16 * SEGMENT_BYTES, ..create_options(true, 1) };
-    let (mut log, _) = open_log(MemoryFileSystem::new(0), options).unwrap();
-    log.update_space(SpaceSample { data_bytes: 0, capacity_bytes: 0, available_bytes: 0 });
-    let mut write_batch = |checkpoints| {
-        sync_batch(&mut log, DiskBatch { checkpoints, partition_total: 1, ..create_batch(0) })
-    };
-    while write_batch(Vec::new()).segment_number < 2 {}
-    let mut report = write_batch(vec![(PartitionId::SYSTEM, 1)]);
-    while report.cycle_start_segment == 1 {
-        report = write_batch(Vec::new());
-    }
-    assert_eq!(report.cycle_start_segment, 2);
-}
-
-#[test]
-fn log_whose_segments_fill_the_file_system_starts() {
-    let disk = MemoryFileSystem::new(0);
-    let mut log = write_batches(disk.clone(), true, 40);
     disk.set_out_of_space(true);
-    let can_write = |log: &mut WalWriter<MemoryFileSystem>| {
-        append_batch(log, create_batch(0));
-        (0..9).any(|_| log.flush_blocking().is_ok())
-    };
-    while can_write(&mut log) {}
-    let (mut log, _) = open_log(disk, create_options(true, 2)).unwrap();
-    assert!(can_write(&mut log), "no space after the start");
+    model.sample_space(record_count, 0);
+    (model, disk)
+}
+
+#[test]
+fn crashes_during_one_checkpoint_leave_no_space_to_a_growing_file() {
+    let (mut model, disk) = create_full_disk(50);
+    let byte_count = disk.get_byte_count();
+    for seed in 1..100 {
+        model.append_records(1, 1);
+        model.append_image(0, 50);
+        model.flush_log();
+        assert_eq!(model.log.get_metrics().pending_image_bytes, 0, "no space after {seed} crashes");
+        model = restart_model(model, &disk, seed);
+    }
+    assert_eq!(disk.get_byte_count(), byte_count);
+    run_steps(&mut model, 300, 50, 4, 0);
+    assert!(model.log.get_metrics().checkpoint_count > 0);
+}
+
+#[test]
+fn oldest_image_continues_alone_if_several_do_not_fit_and_none_if_it_does_not() {
+    let (mut model, _) = create_full_disk(50);
+    let [first, second] = [3, 1].map(|index| model.append_image(index, 2000));
+    model.flush_log();
+    let get_exclusive = |model: &Model| model.log.compute_pressure(0).exclusive_image;
+    assert_eq!(get_exclusive(&model), Some(PartitionId::from_index(first.index)));
+    model.cancel_image(second);
+    assert_eq!(get_exclusive(&model), Some(PartitionId::NONE));
+    model.cancel_image(first);
+    assert_eq!(get_exclusive(&model), None);
+    run_steps(&mut model, 300, 50, 4, 0);
+    assert!(model.log.get_metrics().checkpoint_count > 1);
+}
+
+#[test]
+fn short_spare_files_and_the_scratch_file_of_format_5_are_removed() {
+    let disk = MemoryFileSystem::new(0);
+    write_batches(disk.clone(), true, 1).close().unwrap();
+    let names = disk.list_files().unwrap();
+    for name in ["scratch", "wal-000077.log"] {
+        disk.open_file(name, 128).unwrap();
+    }
+    open_log(disk.clone(), create_options(true, 2)).unwrap().0.flush_blocking().unwrap();
+    assert_eq!(disk.list_files().unwrap(), names);
 }
 
 /// Frees a file while the allocation of another is pending, and then fills the active segment. Returns the
@@ -143,9 +147,9 @@ fn create_log_with_pending_allocation(
     while is_in_first_segment() {}
     let first_number = number;
     disk.set_out_of_space(true);
-    let mut write_batch = |log: &mut WalWriter<MemoryFileSystem>, checkpoints| {
+    let mut write_batch = |log: &mut WalWriter<MemoryFileSystem>, switched: Vec<_>| {
         number += 1;
-        append_batch(log, DiskBatch { checkpoints, ..create_batch(number) });
+        append_batch(log, switched.into_iter().fold(create_batch(number), add_switch));
         if let Some(mut request) = log.poll_write() {
             let result = request.write_blocking();
             log.handle_completion(request, result).unwrap();
@@ -156,7 +160,7 @@ fn create_log_with_pending_allocation(
     }
     let allocation = log.poll_maintenance().unwrap();
     let partitions = (0..PARTITION_TOTAL).map(PartitionId::from_index);
-    write_batch(&mut log, partitions.map(|partition| (partition, 1)).collect());
+    write_batch(&mut log, partitions.collect());
     while !log.is_blocked() {
         write_batch(&mut log, Vec::new());
     }
@@ -164,15 +168,14 @@ fn create_log_with_pending_allocation(
 }
 
 #[test]
-fn file_that_is_freed_during_a_failed_allocation_prevents_the_truncation() {
+fn file_that_is_freed_during_a_failed_allocation_becomes_the_next_segment() {
     let disk = MemoryFileSystem::new(0);
     let (mut log, allocation, _) = create_log_with_pending_allocation(&disk);
     let byte_count = disk.get_byte_count();
-    let result = log.handle_maintenance(allocation.change_files());
+    log.handle_maintenance(allocation.change_files()).unwrap_err();
     assert!(log.poll_write().is_none(), "the allocation has succeeded");
     log.flush_blocking().unwrap();
     assert!(disk.get_byte_count() >= byte_count, "the log has given up a part of its reserve");
-    result.unwrap();
 }
 
 #[test]
@@ -193,49 +196,5 @@ fn power_cut_after_a_failed_allocation_loses_no_batch() {
                 "operation_count={operation_count}: {numbers:?} lacks some of {expected:?}"
             );
         }
-    }
-}
-
-#[test]
-fn files_are_removed_after_the_data_shrinks() {
-    let disk = MemoryFileSystem::new(0);
-    let mut worker = Worker::start(&disk, 10 * SEGMENT_BYTES, 1 << 30);
-    worker.write_batches(200);
-    assert!(disk.get_byte_count() as u64 > 40 * SEGMENT_BYTES);
-    disk.set_out_of_space(true);
-    worker = Worker::start(&disk, 0, 0);
-    worker.write_batches(10);
-    assert!((disk.get_byte_count() as u64) < 10 * SEGMENT_BYTES);
-}
-
-#[test]
-fn reserve_holds_a_fetched_image_and_the_checkpoint_after_its_failure() {
-    check_fetch_within_reserve(0);
-}
-
-#[test]
-#[should_panic = "no space for a fetch"]
-fn reserve_holds_a_fetched_image_beside_uncommitted_entries() {
-    check_fetch_within_reserve(SEGMENT_BYTES / 2);
-}
-
-fn check_fetch_within_reserve(unstable_bytes: u64) {
-    for data_bytes in (SEGMENT_BYTES / 2..6 * SEGMENT_BYTES).step_by(100) {
-        let mut worker = Worker::start(&MemoryFileSystem::new(0), data_bytes, 1 << 30);
-        worker.write_batch(Vec::new());
-        worker.free_bytes = 0;
-        let batch = DiskBatch { unstable_bytes, ..DiskBatch::default() };
-        worker.log.append_batch(1, EncodedBatch::new(batch));
-        while !worker.log.compute_pressure(0).is_space_exhausted {
-            worker.write_batch(Vec::new());
-        }
-        let metrics = worker.log.get_metrics();
-        // A cycle leaves its checkpoint, and the segment in which that began.
-        let min_bytes = SEGMENT_BYTES + 2 * data_bytes;
-        assert!(
-            metrics.synced_bytes > min_bytes + RECORD_BYTES
-                && metrics.synced_bytes + data_bytes <= metrics.disk_bytes,
-            "no space for a fetch and a checkpoint of data_bytes={data_bytes}: {metrics:?}"
-        );
     }
 }

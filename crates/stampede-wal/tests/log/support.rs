@@ -3,8 +3,8 @@
 use stampede_protocol::frame::{decode, write_frame};
 use stampede_protocol::id::PartitionId;
 use stampede_wal::{
-    DiskBatch, EncodedBatch, FileSystem, LogOptions, MemoryFileSystem, Recovery, SyncReport,
-    WalError, WalWriter,
+    DiskBatch, EncodedBatch, FileSystem, ImageEvent, ImageSwitch, LogOptions, MemoryFileSystem,
+    Recovery, SyncReport, WalError, WalWriter,
 };
 
 pub const PARTITION_TOTAL: usize = 3;
@@ -37,6 +37,13 @@ pub fn create_batch(number: u64) -> DiskBatch {
         ..DiskBatch::default()
     };
     write_frame(&mut batch.records, PartitionId(number as u16), &create_text(number));
+    batch
+}
+
+/// Lets `batch` replace the earlier records of `partition` by an empty image.
+pub fn add_switch(mut batch: DiskBatch, partition: PartitionId) -> DiskBatch {
+    let switch = ImageSwitch { partition, image_id: 0, chunk_count: 0, record_offset: 0 };
+    batch.image_events.push(ImageEvent::Switch(switch));
     batch
 }
 
@@ -86,11 +93,11 @@ pub fn open_log<F: FileSystem>(
 pub fn write_batches<F: FileSystem>(file_system: F, is_durable: bool, count: u64) -> WalWriter<F> {
     let (mut log, _) = open_log(file_system, create_options(is_durable, 1)).unwrap();
     for number in 1..=count {
-        let partition = PartitionId::from_index(number as usize - 1);
-        sync_batch(
-            &mut log,
-            DiskBatch { checkpoints: vec![(partition, 0)], ..create_batch(number) },
-        );
+        let mut batch = create_batch(number);
+        if !is_durable && let Some(index) = PARTITION_TOTAL.checked_sub(number as usize) {
+            batch = add_switch(batch, PartitionId::from_index(index));
+        }
+        sync_batch(&mut log, batch);
     }
     log
 }
