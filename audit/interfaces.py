@@ -108,7 +108,7 @@ def create_transaction(operations: list[Json]) -> stampede.Transaction:
     return transaction
 
 
-def encode_result(result: stampede.GetResult | stampede.ScanResult | None) -> Json:
+def encode_result(result: object) -> Json:
     """Convert a result of the Python client to the JSON form."""
     if isinstance(result, stampede.ScanResult):
         return {

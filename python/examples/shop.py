@@ -1,43 +1,43 @@
-"""A small shop on Stampede: browse, cart, reserve, pay, expire, and a lost answer.
+"""A small shop on Stampede: carts, holds over warehouses, limits, coupons, payments and refunds.
 
 Run it against a cluster, such as one from `stampede local`:
 
     STAMPEDE_CLUSTER=5e1f09c3@127.0.0.1:7400 python shop.py
 
-| Table    | Key     | Sort key | Row                                                    |
-|----------|---------|----------|--------------------------------------------------------|
-| stock    | sku     |          | price, and the units that are available, held and sold |
-| carts    | shopper |          | one field per sku, with its quantity; it expires       |
-| orders   | shopper | order id | items, total, state                                    |
-| receipts | shopper | order id | the payment id; it outlasts the order's archiving      |
-| leases   | shopper | order id | empty; it expires when the time to pay is over         |
-| holds    | sku     | order id | the shopper, so that a sku's holds can be listed       |
-
-Expiry only deletes a row. So the lease is the row that expires, and the hold stays until a
-transaction pays the order or, if the lease is gone and the order is still reserved, returns its
-units.
+| Table        | Key     | Sort key  | Row                                                 |
+|--------------|---------|-----------|-----------------------------------------------------|
+| products     | sku     |           | the price                                           |
+| stock        | sku     | warehouse | the available units                                 |
+| purchases    | sku     | shopper   | the units that the shopper holds or has bought      |
+| holds        | sku     | order id  | empty; its expiry reverts `stock` and `purchases`   |
+| coupons      | code    |           | the remaining uses                                  |
+| coupon_holds | code    | order id  | empty; its expiry returns the use                   |
+| carts        | shopper |           | one field per sku, with its quantity; it expires    |
+| orders       | shopper | order id  | items, warehouses, total, state; expires until paid |
+| receipts     | shopper | order id  | the payment id; it outlasts the order's archiving   |
 """
 
-import contextlib
-import itertools
-import multiprocessing
-import os
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
-import stampede
 from stampede import (
+    COMMIT_TIME,
+    Chosen,
     Client,
     ConditionFailedError,
+    ExpiryUpdate,
     IdempotencyKey,
-    InteractiveTransaction,
     Row,
     Transaction,
 )
 
+MAX_UNITS_PER_SHOPPER = 4
+"""The limit for each sku, over all orders."""
+COUPON_DISCOUNT_PERCENT = 10
 RECEIPT_SECONDS = 30 * 86_400
-"""No request of an order is repeated after this time."""
+"""No webhook of an order is repeated after this time."""
 CART_SECONDS = 7 * 86_400
 """A cart expires this long after its last addition."""
 
@@ -48,8 +48,13 @@ def validate_quantity(quantity: object) -> None:
         raise ValueError(f"quantity must be an integer >= 1, not {quantity!r}")
 
 
-class SoldOutError(Exception):
-    """The cart holds more units than are available."""
+@dataclass(frozen=True)
+class Line:
+    """One item of a checkout page, with the price that the shopper saw."""
+
+    sku: str
+    quantity: int
+    price: int
 
 
 class Shop:
@@ -59,14 +64,22 @@ class Shop:
         self.client = client
         self.hold_seconds = hold_seconds
 
-    def add_product(self, sku: str, price: int, quantity: int) -> None:
-        """Create a stock row."""
-        row = {"price": price, "available": quantity, "held": 0, "sold": 0}
-        self.client.execute(Transaction().insert("stock", sku, row=row))
+    def add_product(self, sku: str, price: int, stock: Mapping[str, int]) -> None:
+        """Create a product, with the units in each warehouse of `stock`."""
+        creation = Transaction().insert("products", sku, row={"price": price})
+        for warehouse, available in stock.items():
+            creation.insert("stock", sku, warehouse, row={"available": available})
+        self.client.execute(creation, until_settled=True)
 
-    def browse_product(self, sku: str) -> Row:
-        """Return the price and the stock of `sku`."""
-        return self.client.get("stock", sku) or {}
+    def add_coupon(self, code: str, use_count: int) -> None:
+        """Create a coupon that `use_count` orders can use."""
+        creation = Transaction().insert("coupons", code, row={"remaining": use_count})
+        self.client.execute(creation, until_settled=True)
+
+    def get_stock(self, sku: str) -> dict[str, int]:
+        """Return the available units of `sku` in each warehouse."""
+        page = self.client.scan("stock", sku, consistency="snapshot")
+        return {stock.sort_key.decode(): stock.row["available"] for stock in page.rows}
 
     def add_to_cart(
         self, shopper: str, sku: str, quantity: int, request_id: str | None = None
@@ -77,172 +90,204 @@ class Shop:
         key = IdempotencyKey(request_id or self.client.generate_key(shopper), scope=shopper)
         self.client.execute(addition, idempotency_key=key, until_settled=True)
 
-    def reserve_cart(self, shopper: str, order_id: str) -> None:
-        """Turn the cart into an order whose units are held until it is paid or expires.
+    def start_checkout(self, shopper: str) -> tuple[str, list[Line]]:
+        """Return what a checkout page submits: a new order id, and the cart's existing products."""
+        cart = self.client.get("carts", shopper) or {}
+        lines = [
+            Line(sku, quantity, product["price"])
+            for sku, quantity in cart.items()
+            if (product := self.client.get("products", sku))
+        ]
+        return self.client.generate_key(shopper), lines
 
-        After `RetryableError` or `OutcomeUnknownError`, repeat the call, in any process.
-        `SoldOutError` and `ValueError` are final for `order_id`: no earlier call can commit after
-        them, and the shopper's next checkout needs a new id.
+    def reserve_order(
+        self,
+        shopper: str,
+        order_id: str,
+        lines: Sequence[Line],
+        warehouses: Sequence[str],
+        coupon: str | None = None,
+    ) -> Row:
+        """Hold each line in the first of `warehouses` that has it, and return the order.
+
+        This is one request. A repeat with the same arguments gets the same order or the same error.
+
+        Raises:
+            ConditionFailedError: Its `label` is "price_changed", "limit_reached", "sold_out" or
+                "coupon_unavailable". After "sold_out", `rows` has the stock of each warehouse. The
+                shopper's next checkout needs a new `order_id`.
         """
+        if not lines or len({line.sku for line in lines}) < len(lines):
+            raise ValueError("lines must not be empty or repeat a sku")
+        checkout, sources = Transaction(), {}
+        for line in lines:
+            sources[line.sku] = self._hold_line(checkout, shopper, order_id, line, warehouses)
+        total = sum(line.price * line.quantity for line in lines)
+        if coupon is not None:
+            self._hold_coupon(checkout, order_id, coupon)
+            total -= total * COUPON_DISCOUNT_PERCENT // 100
+        order = {
+            "items": {line.sku: line.quantity for line in lines},
+            "warehouses": sources,
+            "coupon": coupon,
+            "total": total,
+            "state": "reserved",
+            "reserved_at": COMMIT_TIME,
+        }
+        checkout.put("orders", shopper, order_id, row=order, ttl=self.hold_seconds)
+        checkout.delete("carts", shopper)
+        checkout.get("orders", shopper, order_id)
+        commit = self.client.execute(
+            checkout, idempotency_key=order_id, until_settled=True, retain_results=True
+        )
+        return commit.get_row(-1) or {}
 
-        def reserve(transaction: InteractiveTransaction) -> None:
-            # The receipt makes a repeat harmless after its idempotency key has expired.
-            if transaction.get("receipts", shopper, order_id) is not None:
-                return
-            items = transaction.get("carts", shopper)
-            if not items:
-                raise ValueError(f"the cart of {shopper} is empty")
-            total = 0
-            for sku, quantity in items.items():
-                validate_quantity(quantity)
-                # The stock row is hot, so it is not read in the transaction, where every other
-                # sale would invalidate it. Conditions check the two fields that matter.
-                price = self.browse_product(sku)["price"]
-                total += price * quantity
-                transaction.check(
-                    "stock",
-                    sku,
-                    conditions=[{"field": "price", "eq": price}],
-                    label="price_changed",
-                )
-                transaction.update(
-                    "stock",
-                    sku,
-                    add={"available": -quantity, "held": quantity},
-                    conditions=[{"field": "available", "gte": quantity}],
-                    label="sold_out",
-                )
-                transaction.insert("holds", sku, order_id, row={"shopper": shopper})
-            order = {"items": items, "total": total, "state": "reserved"}
-            transaction.insert("orders", shopper, order_id, row=order)
-            transaction.insert("receipts", shopper, order_id, row={}, ttl=RECEIPT_SECONDS)
-            transaction.insert("leases", shopper, order_id, row={}, ttl=self.hold_seconds)
-            transaction.delete("carts", shopper)
+    def _hold_line(
+        self,
+        checkout: Transaction,
+        shopper: str,
+        order_id: str,
+        line: Line,
+        warehouses: Sequence[str],
+    ) -> Chosen:
+        """Append the operations of `line` to `checkout`. Return its warehouse."""
+        sku, quantity = line.sku, line.quantity
+        validate_quantity(quantity)
+        checkout.check(
+            "products",
+            sku,
+            conditions=[{"field": "price", "eq": line.price}],
+            label="price_changed",
+        )
+        checkout.update(
+            "purchases",
+            sku,
+            shopper,
+            add={"bought": quantity},
+            conditions=[{"field": "bought", "lte": MAX_UNITS_PER_SHOPPER - quantity, "default": 0}],
+            label="limit_reached",
+        )
+        warehouse = Chosen(len(checkout))
+        checkout.update(
+            "stock",
+            sku,
+            first_of=warehouses,
+            add={"available": -quantity},
+            conditions=[{"field": "available", "gte": quantity}],
+            label="sold_out",
+            return_on_failure=True,
+        )
+        reversal = [
+            ExpiryUpdate("stock", sku, warehouse, add={"available": quantity}),
+            ExpiryUpdate("purchases", sku, shopper, add={"bought": -quantity}),
+        ]
+        checkout.put("holds", sku, order_id, row={}, ttl=self.hold_seconds, on_expire=reversal)
+        return warehouse
 
-        # A key repeats its failure, so a changed price needs the next one. Every request of the
-        # order tries the same keys in the same order, and therefore gets the same answer.
-        for key_index in itertools.count():
-            key = IdempotencyKey(f"reserve-{order_id}-{key_index}", scope=shopper)
-            try:
-                return self.client.transact(reserve, idempotency_key=key)
-            except ConditionFailedError as error:
-                if error.label == "sold_out":
-                    raise SoldOutError(error.message) from error
-                if error.label != "price_changed":
-                    raise
-            except stampede.FunctionFailedError as error:
-                raise ValueError(f"the cart of order {order_id} was empty or invalid") from error
+    def _hold_coupon(self, checkout: Transaction, order_id: str, code: str) -> None:
+        checkout.update(
+            "coupons",
+            code,
+            add={"remaining": -1},
+            conditions=[{"field": "remaining", "gte": 1}],
+            label="coupon_unavailable",
+        )
+        reversal = [ExpiryUpdate("coupons", code, add={"remaining": 1})]
+        checkout.put(
+            "coupon_holds", code, order_id, row={}, ttl=self.hold_seconds, on_expire=reversal
+        )
 
     def pay_order(self, shopper: str, order_id: str, payment_id: str) -> bool:
-        """Sell the held units. Return False if the order has expired or has another payment."""
-        if payment := self._close_order(shopper, order_id, state="paid", destination="sold"):
-            payment.delete("leases", shopper, order_id, conditions=[{"exists": True}])
-            row = {"payment_id": payment_id}
-            payment.put("receipts", shopper, order_id, row=row, ttl=RECEIPT_SECONDS)
-            key = IdempotencyKey(payment_id, scope=shopper)
-            with contextlib.suppress(ConditionFailedError):
-                self.client.execute(payment, idempotency_key=key, until_settled=True)
-                return True
-        # This may be a repeat after the order was archived, or after its idempotency key expired.
-        receipt = self.client.get("receipts", shopper, order_id)
-        if receipt is None:
-            raise KeyError(f"{shopper} has no order {order_id}")
-        return receipt.get("payment_id") == payment_id
+        """Handle a payment webhook, which may arrive several times, and at once.
 
-    def expire_holds(self, sku: str) -> int:
-        """Return the units of each order of `sku` whose lease has expired. Return their count."""
-        expired_count = 0
-        for hold in self._iterate_holds(sku):
-            shopper, order_id = hold.row["shopper"], hold.sort_key.decode()
-            expiry = self._close_order(shopper, order_id, state="expired", destination="available")
-            if expiry is None:
-                continue
-            expiry.check("leases", shopper, order_id, conditions=[{"exists": False}])
-            try:
-                self.client.execute(expiry)
-            except ConditionFailedError:
-                continue  # The lease is still running, or another process closed the order.
-            expired_count += 1
-        return expired_count
-
-    def list_orders(self, shopper: str) -> dict[str, str]:
-        """Return the state of each of the shopper's orders."""
-        page = self.client.scan("orders", shopper)
-        return {order.sort_key.decode(): order.row["state"] for order in page.rows}
-
-    def _close_order(
-        self, shopper: str, order_id: str, state: str, destination: str
-    ) -> Transaction | None:
-        """Return a transaction that moves an order's held units to the field `destination`.
-
-        Return None if the order is absent, as it is once it has been archived.
+        Return False if the payment must be returned: the order has expired or has another payment.
         """
         order = self.client.get("orders", shopper, order_id)
         if order is None:
-            return None
-        is_reserved: stampede.Condition = {"field": "state", "eq": "reserved"}
-        transaction = Transaction()
-        transaction.update(
-            "orders", shopper, order_id, set={"state": state}, conditions=[is_reserved]
+            receipt = self.client.get("receipts", shopper, order_id)
+            return receipt == {"payment_id": payment_id}
+        payment = Transaction().insert(
+            "receipts",
+            shopper,
+            order_id,
+            row={"payment_id": payment_id},
+            ttl=RECEIPT_SECONDS,
+            label="already_paid",
+            return_on_failure=True,
+        )
+        # Deleting a hold cancels its `on_expire`, and a `put` without `ttl` is permanent.
+        for sku in order["items"]:
+            payment.delete("holds", sku, order_id, conditions=[{"exists": True}])
+        if order["coupon"] is not None:
+            payment.delete("coupon_holds", order["coupon"], order_id, conditions=[{"exists": True}])
+        paid_order = {**order, "state": "paid", "paid_at": COMMIT_TIME}
+        payment.put("orders", shopper, order_id, row=paid_order)
+        try:
+            self.client.execute(payment, until_settled=True)
+        except ConditionFailedError as error:
+            return error.row == {"payment_id": payment_id}
+        return True
+
+    def refund_order(self, shopper: str, order_id: str) -> bool:
+        """Restock a paid order that is not shipped. Return True for exactly one such call."""
+        order = self.client.get("orders", shopper, order_id)
+        if order is None:
+            return False
+        refund = Transaction().update(
+            "orders",
+            shopper,
+            order_id,
+            set={"state": "refunded", "refunded_at": COMMIT_TIME},
+            conditions=[{"field": "state", "eq": "paid"}],
         )
         for sku, quantity in order["items"].items():
-            transaction.update("stock", sku, add={"held": -quantity, destination: quantity})
-            transaction.delete("holds", sku, order_id)
-        return transaction
-
-    def _iterate_holds(self, sku: str) -> Iterator[stampede.ScannedRow]:
-        page = self.client.scan("holds", sku, limit=100)
-        yield from page.rows
-        while page.cursor is not None:
-            page = self.client.scan("holds", sku, limit=100, cursor=page.cursor)
-            yield from page.rows
-
-
-def pay_and_crash(shopper: str, order_id: str, payment_id: str) -> None:
-    """Act as a web server that dies before it has told the shopper about the payment."""
-    Shop(Client()).pay_order(shopper, order_id, payment_id)
-    os._exit(1)
+            refund.update("stock", sku, order["warehouses"][sku], add={"available": quantity})
+            refund.update("purchases", sku, shopper, add={"bought": -quantity})
+        try:
+            self.client.execute(refund, until_settled=True)
+        except ConditionFailedError:
+            return False
+        return True
 
 
 def main() -> None:
-    """Sell three lamps to three shoppers."""
+    """Sell three lamps from two warehouses to three shoppers."""
     run_id = uuid.uuid4().hex[:8]
-    sku, ada, bob, eve = (f"{name}-{run_id}" for name in ("lamp", "ada", "bob", "eve"))
+    sku, coupon, ada, bob, eve = (
+        f"{name}-{run_id}" for name in ("lamp", "launch", "ada", "bob", "eve")
+    )
+    warehouses = ["east", "north"]
     with Client() as client:
         shop = Shop(client)
-        shop.add_product(sku, price=40, quantity=3)
-        print("In stock:", shop.browse_product(sku))
+        shop.add_product(sku, price=40, stock={"east": 1, "north": 2})
+        shop.add_coupon(coupon, use_count=1)
+        print("In stock:", shop.get_stock(sku))
 
         shop.add_to_cart(ada, sku, 1)
-        shop.reserve_cart(ada, f"{ada}-1")
-        print("Ada pays:", shop.pay_order(ada, f"{ada}-1", client.generate_key(ada)))
+        order_id, lines = shop.start_checkout(ada)
+        order = shop.reserve_order(ada, order_id, lines, warehouses, coupon)
+        print("Ada holds one in", order["warehouses"][sku], "for", order["total"])
+        repeated_order = shop.reserve_order(ada, order_id, lines, warehouses, coupon)
+        print("Her second submission gets the same order:", repeated_order == order)
+        answers = [shop.pay_order(ada, order_id, "payment-1") for _ in range(2)]
+        print("Her payment webhook arrives twice:", answers)
+
+        shop.add_to_cart(eve, sku, 3)
+        try:
+            shop.reserve_order(eve, *shop.start_checkout(eve), warehouses)
+        except ConditionFailedError as error:
+            print("Eve asks for three:", error.label, error.rows)
 
         shop.add_to_cart(bob, sku, 2)
-        Shop(client, hold_seconds=0.5).reserve_cart(bob, f"{bob}-1")
-        print("Bob holds two:", shop.browse_product(sku))
+        late_order_id, lines = shop.start_checkout(bob)
+        order = Shop(client, hold_seconds=0.2).reserve_order(bob, late_order_id, lines, warehouses)
+        print("Bob holds two in", order["warehouses"][sku])
+        time.sleep(1.5)
+        print("Bob pays too late:", shop.pay_order(bob, late_order_id, "payment-2"))
+        print("In stock:", shop.get_stock(sku))
 
-        shop.add_to_cart(eve, sku, 1)
-        try:
-            shop.reserve_cart(eve, f"{eve}-1")
-        except SoldOutError:
-            print("Eve is told: sold out")
-
-        while not shop.expire_holds(sku):
-            time.sleep(0.1)
-        print("Bob's hold has expired:", shop.browse_product(sku))
-        print("Bob pays too late:", shop.pay_order(bob, f"{bob}-1", client.generate_key(bob)))
-
-        order_id, payment_id = f"{eve}-2", client.generate_key(eve)
-        shop.reserve_cart(eve, order_id)
-        server = multiprocessing.get_context("spawn").Process(
-            target=pay_and_crash, args=(eve, order_id, payment_id)
-        )
-        server.start()
-        server.join()
-        print("Eve's lost answer:", client.get_status(idempotency_key=payment_id).status)
-        print("Eve resends her payment:", shop.pay_order(eve, order_id, payment_id))
-        print("Eve's orders:", list(shop.list_orders(eve).values()))
-        print("In stock:", shop.browse_product(sku))
+        print("Ada gets a refund:", shop.refund_order(ada, order_id))
+        print("In stock:", shop.get_stock(sku))
 
 
 if __name__ == "__main__":

@@ -87,8 +87,14 @@ impl Client {
         self.runtime.create_request(future, |py, ()| Ok(py.None().into_bound(py)))
     }
 
-    fn execute(&self, operations: &Operations, options: &Options) -> PyResult<Request> {
-        let (client, transaction) = (self.client.clone(), operations.copy_transaction()?);
+    fn execute(
+        &self,
+        operations: &Operations,
+        options: &Options,
+        retain_results: bool,
+    ) -> PyResult<Request> {
+        let (client, mut transaction) = (self.client.clone(), operations.copy_transaction()?);
+        transaction.set_retain_results(retain_results);
         let (options, started_at) = (options.0.clone(), options.1);
         Ok(create_commit_request(&self.runtime, async move {
             let request = client.execute_since(&transaction, &options, started_at);

@@ -26,6 +26,8 @@ mod _native {
     use crate::process::get_process_identity;
     #[pymodule_export]
     use crate::request::{CompletionQueue, Request};
+    #[pymodule_export]
+    use crate::value::PlaceholderObject;
 
     #[pymodule_init]
     fn initialize_module(_module: &pyo3::Bound<pyo3::types::PyModule>) -> pyo3::PyResult<()> {

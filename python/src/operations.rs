@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use stampede_client::{Error, ErrorCode};
-use stampede_protocol::operation::OperationBuilder;
+use stampede_protocol::operation::{OnExpire, OperationBuilder};
 use stampede_protocol::{Comparison, Consistency, Row, Scan, Transaction, Value, quote_bytes};
 
 use crate::outcome::create_exception;
@@ -86,8 +86,15 @@ impl Operations {
         sort_key: Key,
         conditions: &Object,
         label: Option<&str>,
+        return_on_failure: bool,
     ) -> PyResult<()> {
-        let options = WriteOptions { conditions: Some(conditions), ttl: None, label };
+        let options = WriteOptions {
+            conditions: Some(conditions),
+            ttl: None,
+            on_expire: None,
+            label,
+            return_on_failure,
+        };
         self.append(|output| options.add_to(&mut output.check((table, &key.0, &sort_key.0))))
     }
 
@@ -99,10 +106,20 @@ impl Operations {
         row: &Object,
         conditions: &Object,
         ttl: Option<f64>,
+        on_expire: Option<&Object>,
         label: Option<&str>,
+        return_on_failure: bool,
     ) -> PyResult<()> {
-        let (row, options) =
-            (convert_row(row)?, WriteOptions { conditions: Some(conditions), ttl, label });
+        let (row, options) = (
+            convert_row(row)?,
+            WriteOptions {
+                conditions: Some(conditions),
+                ttl,
+                on_expire: convert_on_expire(on_expire, &key)?,
+                label,
+                return_on_failure,
+            },
+        );
         self.append(|output| options.add_to(&mut output.put((table, &key.0, &sort_key.0), &row)))
     }
 
@@ -113,9 +130,20 @@ impl Operations {
         sort_key: Key,
         row: &Object,
         ttl: Option<f64>,
+        on_expire: Option<&Object>,
         label: Option<&str>,
+        return_on_failure: bool,
     ) -> PyResult<()> {
-        let (row, options) = (convert_row(row)?, WriteOptions { conditions: None, ttl, label });
+        let (row, options) = (
+            convert_row(row)?,
+            WriteOptions {
+                conditions: None,
+                ttl,
+                on_expire: convert_on_expire(on_expire, &key)?,
+                label,
+                return_on_failure,
+            },
+        );
         self.append(|output| options.add_to(&mut output.insert((table, &key.0, &sort_key.0), &row)))
     }
 
@@ -124,19 +152,32 @@ impl Operations {
         table: &str,
         key: Key,
         sort_key: Key,
+        first_of: Option<Vec<Key>>,
         set: Option<Object<'py>>,
         add: Option<Object<'py>>,
         remove: Vec<String>,
         append: Option<Object<'py>>,
         conditions: &Object,
         ttl: Option<f64>,
+        on_expire: Option<&Object>,
         label: Option<&str>,
+        return_on_failure: bool,
     ) -> PyResult<()> {
         let list_changes = |name, changes: Option<_>| {
             changes.map_or(Ok(Vec::new()), |changes| list_entries(name, &changes))
         };
         self.append(|output| {
-            let mut builder = output.update((table, &key.0, &sort_key.0));
+            let mut builder = match first_of {
+                None => output.update((table, &key.0, &sort_key.0)),
+                Some(_) if !sort_key.0.is_empty() => {
+                    return Err(PyValueError::new_err("first_of excludes sort_key"));
+                }
+                Some(sort_keys) => output.update_first_of(
+                    table,
+                    &key.0,
+                    sort_keys.iter().map(|sort_key| &sort_key.0),
+                ),
+            };
             for (field, value) in list_changes("set", set)? {
                 builder.set(&field, convert_value(&field, &value, 0)?);
             }
@@ -158,7 +199,14 @@ impl Operations {
                     }
                 };
             }
-            WriteOptions { conditions: Some(conditions), ttl, label }.add_to(&mut builder)
+            WriteOptions {
+                conditions: Some(conditions),
+                ttl,
+                on_expire: convert_on_expire(on_expire, &key)?,
+                label,
+                return_on_failure,
+            }
+            .add_to(&mut builder)
         })
     }
 
@@ -169,8 +217,15 @@ impl Operations {
         sort_key: Key,
         conditions: &Object,
         label: Option<&str>,
+        return_on_failure: bool,
     ) -> PyResult<()> {
-        let options = WriteOptions { conditions: Some(conditions), ttl: None, label };
+        let options = WriteOptions {
+            conditions: Some(conditions),
+            ttl: None,
+            on_expire: None,
+            label,
+            return_on_failure,
+        };
         self.append(|output| options.add_to(&mut output.delete((table, &key.0, &sort_key.0))))
     }
 }
@@ -212,11 +267,41 @@ fn convert_row(row: &Object) -> PyResult<Row> {
     fields.map(|(name, value)| convert_value(&name, &value, 0).map(|value| (name, value))).collect()
 }
 
+/// Converts the `stampede.ExpiryUpdate`s of a row with the partition key `key`.
+fn convert_on_expire(updates: Option<&Object>, key: &Key) -> PyResult<Option<OnExpire>> {
+    let Some(updates) = updates else { return Ok(None) };
+    let mut on_expire = OnExpire::new();
+    for update in updates.try_iter()? {
+        let update = update?;
+        if !update.hasattr("add")? {
+            return Err(create_type_error("each item of on_expire", "an ExpiryUpdate", &update));
+        }
+        let update_key: Key = update.getattr("key")?.extract()?;
+        if update_key.0 != key.0 {
+            let (actual, expected) = (quote_bytes(&update_key.0), quote_bytes(&key.0));
+            return Err(PyValueError::new_err(format!(
+                "key in on_expire is {actual}: expected {expected}, the key of the expiring row"
+            )));
+        }
+        let entries = list_entries("add", &update.getattr("add")?)?;
+        let adds =
+            entries.iter().map(|(field, delta)| Ok((&**field, convert_integer(field, delta)?)));
+        on_expire = on_expire.with_update(
+            update.getattr("table")?.extract()?,
+            convert_value("sort_key", &update.getattr("sort_key")?, 0)?,
+            adds.collect::<PyResult<Vec<_>>>()?,
+        );
+    }
+    Ok(Some(on_expire))
+}
+
 /// The arguments that writes and checks share.
 struct WriteOptions<'a, 'py> {
     conditions: Option<&'a Object<'py>>,
     ttl: Option<f64>,
+    on_expire: Option<OnExpire>,
     label: Option<&'a str>,
+    return_on_failure: bool,
 }
 
 impl WriteOptions<'_, '_> {
@@ -226,6 +311,12 @@ impl WriteOptions<'_, '_> {
     ) -> PyResult<()> {
         if let Some(ttl) = convert_seconds("ttl", self.ttl)? {
             builder.set_ttl(ttl);
+        }
+        if let Some(on_expire) = &self.on_expire {
+            builder.set_on_expire(on_expire);
+        }
+        if self.return_on_failure {
+            builder.return_on_failure();
         }
         if let Some(label) = self.label {
             builder.set_label(label);
@@ -241,7 +332,7 @@ fn add_conditions<const IS_UPDATE: bool>(
     for condition in conditions.try_iter()? {
         let condition = condition?;
         let mut entries = list_entries("each of the conditions", &condition)?;
-        entries.sort_by_key(|(name, _)| name != "field");
+        entries.sort_by_key(|(name, _)| (name != "field", name == "default"));
         let find_comparison =
             |name| Comparison::ALL.into_iter().find(|item| item.get_name() == name);
         match &entries[..] {
@@ -254,8 +345,21 @@ fn add_conditions<const IS_UPDATE: bool>(
                 let field: &str = field.extract()?;
                 builder.if_field(field, comparison, convert_value(field, operand, 0)?)
             }
+            [(first, field), (name, operand), (last, default)]
+                if first == "field"
+                    && last == "default"
+                    && let Some(comparison) = find_comparison(name.as_str()) =>
+            {
+                let field: &str = field.extract()?;
+                builder.if_field_or(
+                    field,
+                    comparison,
+                    convert_value(field, operand, 0)?,
+                    convert_value(field, default, 0)?,
+                )
+            }
             _ => {
-                let expected = "exists, version, or field with one of eq, ne, lt, lte, gt, gte";
+                let expected = "exists, version, or field with one of eq, ne, lt, lte, gt, gte and optionally default";
                 return Err(PyValueError::new_err(format!(
                     "condition {condition} must have {expected}"
                 )));

@@ -27,6 +27,8 @@ fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
     let Failure { error, attempt_count, transaction_id, label, idempotency_key, is_key_closed } =
         failure;
     let id = transaction_id.map(|id| id.to_string());
+    let rows = error.rows.iter().flat_map(|rows| &rows.0);
+    let rows = rows.map(|row| row.as_ref().map(|row| export_row(py, row.to_ref())).transpose());
     let arguments = (
         error.code.to_string(),
         error.message,
@@ -39,6 +41,7 @@ fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
             (key.get_name(), key.get_scope(), retention)
         }),
         is_key_closed,
+        rows.collect::<PyResult<Vec<_>>>()?,
     );
     py.import("stampede._errors")?.call_method1("create_error", arguments)
 }
@@ -71,6 +74,7 @@ pub fn export_results<'py>(py: Python<'py>, results: &[OperationResult]) -> PyRe
 fn export_result<'py>(py: Python<'py>, result: &OperationResult) -> PyResult<Object<'py>> {
     match result {
         OperationResult::Done => Ok(py.None().into_bound(py)),
+        OperationResult::Chosen(sort_key) => call_constructor(py, "ChosenResult", (sort_key,)),
         OperationResult::Get { row, version } => {
             let row = row.as_ref().map(|row| export_row(py, row.to_ref())).transpose()?;
             call_constructor(py, "GetResult", (row, version))

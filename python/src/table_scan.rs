@@ -31,12 +31,13 @@ impl TableScan {
             running_scan.get_or_insert_with(|| client.scan_table(query, pace)).read_rows().await
         };
         self.runtime.create_request(future, |py, rows| {
-            let rows =
-                rows.iter().flatten().map(|TableRow { key, sort_key, row, version, ttl_ms }| {
+            let rows = rows.iter().flatten().map(
+                |TableRow { key, sort_key, row, version, ttl_ms, .. }| {
                     let (row, ttl) =
                         (export_row(py, row.to_ref())?, ttl_ms.map(|ttl_ms| ttl_ms as f64 / 1e3));
                     call_constructor(py, "TableRow", (key, sort_key, row, version, ttl))
-                });
+                },
+            );
             rows.collect::<PyResult<Vec<_>>>()?.into_bound_py_any(py)
         })
     }

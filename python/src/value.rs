@@ -11,7 +11,7 @@ use pyo3::types::{
 };
 use stampede_client::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_NESTING_DEPTH;
-use stampede_protocol::{RowRef, Value, ValueRef};
+use stampede_protocol::{Placeholder, RowRef, Value, ValueRef};
 
 use crate::outcome::create_exception;
 
@@ -30,6 +30,23 @@ impl FromPyObject<'_, '_> for Key {
             Ok(bytes) => Ok(Self(bytes.as_bytes().into())),
             Err(_) => Err(create_type_error("a key", "str or bytes", &object)),
         }
+    }
+}
+
+/// A value that the commit supplies.
+#[pyclass(name = "Placeholder", module = "stampede._native", frozen, subclass)]
+pub struct PlaceholderObject(Placeholder);
+
+#[pymethods]
+impl PlaceholderObject {
+    /// Stands for the choice of the `first_of` at `operation_index`, or else for the commit time.
+    #[new]
+    fn new(operation_index: Option<u32>) -> Self {
+        Self(operation_index.map_or(Placeholder::CommitTime, Placeholder::Chosen))
+    }
+
+    fn __repr__(&self) -> String {
+        format!("<{}>", self.0)
     }
 }
 
@@ -108,6 +125,8 @@ pub fn convert_value(field: &str, object: &Bound<PyAny>, depth: usize) -> PyResu
             map.insert(name, convert_value(field, &value, depth + 1)?);
         }
         Value::Map(map)
+    } else if let Ok(placeholder) = object.cast::<PlaceholderObject>() {
+        Value::Placeholder(placeholder.get().0)
     } else {
         let expected = "None, bool, int, float, str, bytes, a list or a mapping";
         return Err(create_type_error(&format!("the value of {field:?}"), expected, object));
@@ -124,7 +143,7 @@ pub fn export_row<'py>(py: Python<'py>, row: RowRef) -> PyResult<Bound<'py, PyAn
 
 fn export_value<'py>(py: Python<'py>, value: ValueRef) -> PyResult<Bound<'py, PyAny>> {
     match value {
-        ValueRef::Null => Ok(py.None().into_bound(py)),
+        ValueRef::Null | ValueRef::Placeholder(_) => Ok(py.None().into_bound(py)),
         ValueRef::Boolean(boolean) => boolean.into_bound_py_any(py),
         ValueRef::Integer(integer) => integer.into_bound_py_any(py),
         ValueRef::Float(float) => float.into_bound_py_any(py),

@@ -30,9 +30,20 @@ from stampede._errors import (
     TransactionCancelledError,
 )
 from stampede._native import generate_key
-from stampede._operations import Condition, Consistency, IdempotencyKey, Key, Transaction
+from stampede._operations import (
+    COMMIT_TIME,
+    Chosen,
+    Condition,
+    Consistency,
+    ExpiryUpdate,
+    IdempotencyKey,
+    Key,
+    Placeholder,
+    Transaction,
+)
 from stampede._results import (
     Change,
+    ChosenResult,
     Commit,
     FeedPage,
     GetResult,
@@ -44,6 +55,7 @@ from stampede._results import (
 )
 
 __all__ = [
+    "COMMIT_TIME",
     "AbortedError",
     "AccessDeniedError",
     "AlreadyCommittedError",
@@ -51,12 +63,15 @@ __all__ = [
     "AsyncInteractiveTransaction",
     "AsyncPreparedTransaction",
     "Change",
+    "Chosen",
+    "ChosenResult",
     "Client",
     "ClusterChangedError",
     "Commit",
     "Condition",
     "ConditionFailedError",
     "Consistency",
+    "ExpiryUpdate",
     "FeedPage",
     "FeedSuspendedError",
     "FunctionFailedError",
@@ -67,6 +82,7 @@ __all__ = [
     "Key",
     "KeyExpiredError",
     "OutcomeUnknownError",
+    "Placeholder",
     "PreparedTransaction",
     "RetryableError",
     "Row",

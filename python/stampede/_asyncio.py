@@ -136,11 +136,14 @@ class AsyncClient(BaseClient):
         idempotency_key: Key | IdempotencyKey | None = None,
         timeout: float | None = None,
         until_settled: bool = False,
+        retain_results: bool = False,
     ) -> Commit:
         """Run a one-shot transaction: see `Client.execute`."""
         call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return await self._send_request(
-            lambda options: _run_request(self._client.execute(transaction._operations, options)),
+            lambda options: _run_request(
+                self._client.execute(transaction._operations, options, retain_results)
+            ),
             call,
         )
 

@@ -88,15 +88,19 @@ class Client(BaseClient):
         idempotency_key: Key | IdempotencyKey | None = None,
         timeout: float | None = None,
         until_settled: bool = False,
+        retain_results: bool = False,
     ) -> Commit:
         """Run a one-shot transaction. It is retried until its timeout and applies at most once.
 
         With `until_settled`, it is also resent after overloads, outages and lost answers, under
         `idempotency_key` or a new key, for up to `timeout` or else half of the key's retention.
+        `retain_results` stores the results with the key, so that a replay returns them too.
         """
         call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
         return self._send_request(
-            lambda options: self._client.execute(transaction._operations, options).wait(),
+            lambda options: self._client.execute(
+                transaction._operations, options, retain_results
+            ).wait(),
             call,
         )
 

@@ -1,5 +1,8 @@
 """The exceptions, by what the caller should do next."""
 
+from collections.abc import Sequence
+from typing import Any
+
 from stampede._operations import IdempotencyKey, Key
 
 
@@ -16,9 +19,13 @@ class StampedeError(Exception):
             may have committed.
         idempotency_key: The key of the request, a generated one too, for a status query or a
             resend.
+        row: With `return_on_failure`, the committed row of the failed operation, if it exists.
+        rows: With `return_on_failure`, that row or None for each sort key of a `first_of`.
     """
 
     idempotency_key: Key | IdempotencyKey | None = None
+    row: dict[str, Any] | None = None
+    rows: Sequence[dict[str, Any] | None] = ()
     _is_key_closed = False
 
     def __init__(
@@ -120,12 +127,14 @@ def create_error(
     label: str | None,
     key: tuple[bytes, bytes | None, float | None] | None,
     is_key_closed: bool,
+    rows: list[dict[str, Any] | None],
 ) -> StampedeError:
     """Return the exception for `code`. The native module calls this."""
     error_class = _ERROR_CLASSES.get(code, StampedeError)
     error = error_class(code, message, operation_index, attempt_count, transaction_id, label)
     error.idempotency_key = key and _create_key(*key)
     error._is_key_closed = is_key_closed
+    error.rows, error.row = rows, rows[0] if rows else None
     return error
 
 

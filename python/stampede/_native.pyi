@@ -2,7 +2,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
-from stampede._operations import Condition, IdempotencyKey, Key
+from stampede._operations import Condition, ExpiryUpdate, IdempotencyKey, Key
 from stampede._results import Commit, FeedPage, Results, Status, TableRow
 
 _T = TypeVar("_T")
@@ -12,6 +12,9 @@ _Fields: TypeAlias = Mapping[str, object]
 
 def generate_key() -> str: ...
 def get_process_identity() -> tuple[int, int]: ...
+
+class Placeholder:
+    def __init__(self, operation_index: int | None) -> None: ...
 
 class Operations:
     def __len__(self) -> int: ...
@@ -29,7 +32,13 @@ class Operations:
         reverse: bool,
     ) -> None: ...
     def check(
-        self, table: str, key: Key, sort_key: Key, conditions: _Conditions, label: str | None
+        self,
+        table: str,
+        key: Key,
+        sort_key: Key,
+        conditions: _Conditions,
+        label: str | None,
+        return_on_failure: bool,
     ) -> None: ...
     def put(
         self,
@@ -39,7 +48,9 @@ class Operations:
         row: _Fields,
         conditions: _Conditions,
         ttl: float | None,
+        on_expire: Iterable[ExpiryUpdate] | None,
         label: str | None,
+        return_on_failure: bool,
     ) -> None: ...
     def insert(
         self,
@@ -48,23 +59,34 @@ class Operations:
         sort_key: Key,
         row: _Fields,
         ttl: float | None,
+        on_expire: Iterable[ExpiryUpdate] | None,
         label: str | None,
+        return_on_failure: bool,
     ) -> None: ...
     def update(
         self,
         table: str,
         key: Key,
         sort_key: Key,
+        first_of: Sequence[Key] | None,
         set: _Fields | None,
         add: _Fields | None,
         remove: Sequence[str],
         append: _Fields | None,
         conditions: _Conditions,
         ttl: float | None,
+        on_expire: Iterable[ExpiryUpdate] | None,
         label: str | None,
+        return_on_failure: bool,
     ) -> None: ...
     def delete(
-        self, table: str, key: Key, sort_key: Key, conditions: _Conditions, label: str | None
+        self,
+        table: str,
+        key: Key,
+        sort_key: Key,
+        conditions: _Conditions,
+        label: str | None,
+        return_on_failure: bool,
     ) -> None: ...
 
 class Options:
@@ -122,7 +144,9 @@ class Client:
     ) -> None: ...
     def close(self) -> None: ...
     def connect(self) -> Request[None]: ...
-    def execute(self, operations: Operations, options: Options) -> Request[Commit]: ...
+    def execute(
+        self, operations: Operations, options: Options, retain_results: bool
+    ) -> Request[Commit]: ...
     def prepare(self, operations: Operations) -> Request[Prepared]: ...
     def generate_key(self, scope: Key, timeout: float | None) -> Request[Key]: ...
     def get_status(

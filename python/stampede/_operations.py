@@ -33,8 +33,33 @@ class IdempotencyKey:
     retention: float | None = None
 
 
+Placeholder: TypeAlias = _native.Placeholder
+"""Stands for a value that the commit supplies, at any depth of a written value."""
+
+COMMIT_TIME = Placeholder(None)
+"""The commit timestamp, as an int in microseconds since 1970."""
+
+
+class Chosen(Placeholder):
+    """`Chosen(index)` is the sort key that the `first_of` of the operation at `index` chooses."""
+
+
+@dataclass(frozen=True, slots=True)
+class ExpiryUpdate:
+    """An item of `on_expire`: additions to another row with the `key` of the expiring row."""
+
+    table: str
+    key: Key
+    sort_key: Key | Placeholder = b""
+    _: KW_ONLY
+    add: Mapping[str, int]
+
+
 class Condition(TypedDict, total=False):
-    """`{"exists": bool}`, `{"version": int}`, or `{"field": name}` with one comparison."""
+    """`{"exists": bool}`, `{"version": int}`, or `{"field": name}` with one comparison.
+
+    A comparison with an absent field is false, unless `default` gives that a value.
+    """
 
     exists: bool
     version: int
@@ -45,6 +70,7 @@ class Condition(TypedDict, total=False):
     lte: object
     gt: object
     gte: object
+    default: object
 
 
 class ScanOptions(TypedDict, total=False):
@@ -62,7 +88,9 @@ class WriteBuffer:
     """The operations without a result.
 
     `ttl` is the lifetime of the written row in seconds. `label` becomes the `label` of the error
-    if the operation is the first one that fails.
+    if the operation is the first one that fails. With `return_on_failure`, the error of a false
+    condition has the `row`. `on_expire` applies atomically with the expiry of the row, and needs
+    `ttl`. Deleting or replacing the row cancels it, and an `update` without it keeps it.
     """
 
     def __init__(self) -> None:
@@ -76,9 +104,10 @@ class WriteBuffer:
         *,
         conditions: Iterable[Condition],
         label: str | None = None,
+        return_on_failure: bool = False,
     ) -> Self:
         """Require that `conditions` hold for a row."""
-        self._operations.check(table, key, sort_key, conditions, label)
+        self._operations.check(table, key, sort_key, conditions, label, return_on_failure)
         return self
 
     def put(
@@ -90,10 +119,14 @@ class WriteBuffer:
         row: Mapping[str, object],
         conditions: Iterable[Condition] = (),
         ttl: float | None = None,
+        on_expire: Iterable[ExpiryUpdate] | None = None,
         label: str | None = None,
+        return_on_failure: bool = False,
     ) -> Self:
         """Create or replace a row."""
-        self._operations.put(table, key, sort_key, row, conditions, ttl, label)
+        self._operations.put(
+            table, key, sort_key, row, conditions, ttl, on_expire, label, return_on_failure
+        )
         return self
 
     def insert(
@@ -104,10 +137,12 @@ class WriteBuffer:
         *,
         row: Mapping[str, object],
         ttl: float | None = None,
+        on_expire: Iterable[ExpiryUpdate] | None = None,
         label: str | None = None,
+        return_on_failure: bool = False,
     ) -> Self:
         """Create a row, which must be absent."""
-        self._operations.insert(table, key, sort_key, row, ttl, label)
+        self._operations.insert(table, key, sort_key, row, ttl, on_expire, label, return_on_failure)
         return self
 
     def update(
@@ -116,17 +151,36 @@ class WriteBuffer:
         key: Key,
         sort_key: Key = b"",
         *,
+        first_of: Sequence[Key] | None = None,
         set: Mapping[str, object] | None = None,
         add: Mapping[str, int] | None = None,
         remove: Sequence[str] = (),
         append: Mapping[str, Sequence[object]] | None = None,
         conditions: Iterable[Condition] = (),
         ttl: float | None = None,
+        on_expire: Iterable[ExpiryUpdate] | None = None,
         label: str | None = None,
+        return_on_failure: bool = False,
     ) -> Self:
-        """Change fields, and create the row if it is absent."""
+        """Change fields, and create the row if it is absent.
+
+        `first_of` lists sort keys in place of `sort_key`. The update applies to the first row for
+        which `conditions` hold, and its result is that sort key.
+        """
         self._operations.update(
-            table, key, sort_key, set, add, remove, append, conditions, ttl, label
+            table,
+            key,
+            sort_key,
+            first_of,
+            set,
+            add,
+            remove,
+            append,
+            conditions,
+            ttl,
+            on_expire,
+            label,
+            return_on_failure,
         )
         return self
 
@@ -138,9 +192,10 @@ class WriteBuffer:
         *,
         conditions: Iterable[Condition] = (),
         label: str | None = None,
+        return_on_failure: bool = False,
     ) -> Self:
         """Delete a row if it exists."""
-        self._operations.delete(table, key, sort_key, conditions, label)
+        self._operations.delete(table, key, sort_key, conditions, label, return_on_failure)
         return self
 
 

@@ -18,6 +18,13 @@ class GetResult:
 
 
 @dataclass(frozen=True, slots=True)
+class ChosenResult:
+    """The result of an `update` with `first_of`."""
+
+    sort_key: bytes
+
+
+@dataclass(frozen=True, slots=True)
 class ScannedRow:
     """One row of a scan."""
 
@@ -87,7 +94,7 @@ class FeedPage:
     resolved_time_us: int | None = None
 
 
-Results: TypeAlias = tuple[GetResult | ScanResult | None, ...]
+Results: TypeAlias = tuple[GetResult | ScanResult | ChosenResult | None, ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,7 +102,8 @@ class Commit:
     """A committed transaction.
 
     Attributes:
-        results: One result per operation: None for all but `get` and `scan`. Empty for a replay.
+        results: One result per operation: None for all but `get`, `scan` and `first_of`. Empty
+            for a replay, unless `retain_results` has stored any.
         is_replay: Whether an earlier request committed under the idempotency key.
         attempt_count: The number of attempts.
         transaction_id: The id that committed. None for a read-only transaction or a replay.
@@ -119,6 +127,13 @@ class Commit:
         if not isinstance(result, ScanResult):
             raise TypeError(f"operation {operation_index} is not a scan")
         return result
+
+    def get_sort_key(self, operation_index: int) -> bytes:
+        """Return the sort key that the `first_of` at `operation_index` chose."""
+        result = self.results[operation_index]
+        if not isinstance(result, ChosenResult):
+            raise TypeError(f"operation {operation_index} has no first_of")
+        return result.sort_key
 
 
 @dataclass(frozen=True, slots=True)

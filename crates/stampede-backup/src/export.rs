@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::StreamExt;
 use stampede_core::transaction::{Snapshot, SnapshotError, SnapshotRow};
-use stampede_json::{RowLine, RowView};
+use stampede_json::{OnExpireView, RowLine, RowView};
 use stampede_protocol::RowRef;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{is_reserved_table, split_group};
@@ -95,7 +95,7 @@ fn format_rows<'a>(
         && let Some(row) = rows.next()
     {
         buffer.visited_row_count += 1;
-        let SnapshotRow { key, row, ttl_ms } =
+        let SnapshotRow { key, row, ttl_ms, on_expire } =
             row.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
         let (table, partition_key) = split_group(key.group)
             .ok_or_else(|| BackupError::from_bad_record(partition, "a row has no table"))?;
@@ -109,6 +109,7 @@ fn format_rows<'a>(
             sort_key: key.sort_key.into(),
             row: RowView(RowRef::from_trusted_bytes(row)),
             ttl_ms,
+            on_expire: OnExpireView::new(partition_key, on_expire),
             version: None,
         };
         serde_json::to_writer(&mut buffer.lines, &line)

@@ -59,12 +59,13 @@ pub use stampede_protocol::connection_string::{ClusterName, ConnectionString, va
 pub use stampede_protocol::error::{Error, ErrorCode};
 pub use stampede_protocol::feed::{ChangeKind, ChangePosition, FeedDefinition, FeedStatus};
 pub use stampede_protocol::id::{LogIndex, PartitionId, ServerId, TransactionId};
-pub use stampede_protocol::operation::{OperationBuilder, TransactionSummary};
+pub use stampede_protocol::operation::{OnExpire, OperationBuilder, TransactionSummary};
 pub use stampede_protocol::result::MalformedResults;
 pub use stampede_protocol::routing::{Route, RoutingTable, ServerInfo};
 pub use stampede_protocol::value::ListRef;
 pub use stampede_protocol::{
     self as protocol, Comparison, Condition, Consistency, EncodeValue, Operation, OperationKind,
-    OperationResult, Row, RowKey, RowRef, Scan, ScanPage, ScannedRow, Transaction, Value, ValueRef,
+    OperationResult, Placeholder, Row, RowKey, RowRef, Scan, ScanPage, ScannedRow, Transaction,
+    Value, ValueRef,
 };
 pub use table_scan::{ScanPace, Segment, TablePage, TableQuery, TableRow, TableScan};

@@ -15,10 +15,10 @@ use crate::key::IdempotencyKey;
 /// A committed transaction.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Commit {
-    /// The [encoded results](stampede_protocol::result) of the `get` and `scan` operations.
+    /// The [encoded results](stampede_protocol::result) of the `get`, `scan` and `first_of` operations.
     pub results: Vec<u8>,
     /// Whether an earlier request committed under the idempotency key. This request then changed
-    /// nothing and has no results.
+    /// nothing, and has only [retained results](Transaction::set_retain_results).
     pub is_replay: bool,
     /// The number of attempts, or for an interactive transaction the runs of its closure.
     pub attempt_count: u32,
@@ -38,12 +38,12 @@ impl Commit {
         self.is_timestamp_exact.then_some(self.timestamp)
     }
 
-    /// Returns one result per operation of `transaction`, or none for a replay.
+    /// Returns one result per operation of `transaction`, or none for a replay without retained results.
     pub fn decode_results(
         &self,
         transaction: &Transaction,
     ) -> Result<Vec<OperationResult>, MalformedResults> {
-        if self.is_replay {
+        if self.is_replay && self.results.is_empty() {
             return Ok(Vec::new());
         }
         decode_results(transaction.as_bytes(), &self.results)

@@ -12,6 +12,7 @@ use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, decode_next};
 use stampede_protocol::id::{LogIndex, PartitionId};
+use stampede_protocol::operation::OnExpire;
 use stampede_protocol::table_scan::{
     MAX_SCAN_CURSOR_BYTES, PageRow, PartitionPage, TableScanRequest, decode_scan_check,
 };
@@ -102,6 +103,8 @@ pub struct TableRow {
     pub version: LogIndex,
     /// The remaining lifetime, if the row expires.
     pub ttl_ms: Option<u64>,
+    /// The updates that the expiry applies.
+    pub on_expire: OnExpire,
 }
 
 /// The next rows of one segment.
@@ -290,7 +293,7 @@ impl Client {
             });
             for results in BTreeMap::from_iter(reads.await?).into_values() {
                 let page: PartitionPage = decode(&results).map_err(create_transport_error)?;
-                decode_rows(page.rows, &mut rows)?;
+                decode_rows(&page, &mut rows)?;
                 (request_count, byte_count) = (request_count + 1, byte_count + page.rows.len());
                 page.cursor.clone_into(&mut partition_cursor);
                 if !page.cursor.is_empty() {
@@ -374,17 +377,22 @@ impl Client {
     }
 }
 
-fn decode_rows(mut bytes: &[u8], rows: &mut Vec<TableRow>) -> Result<(), Error> {
+fn decode_rows(page: &PartitionPage, rows: &mut Vec<TableRow>) -> Result<(), Error> {
+    let (mut bytes, mut on_expires) = (page.rows, page.on_expires);
+    let mut on_expires =
+        std::iter::from_fn(|| decode_next::<(usize, &[u8])>(&mut on_expires).ok()).peekable();
     while !bytes.is_empty() {
         let PageRow { key, sort_key, version, ttl_ms, row } =
             decode_next(&mut bytes).map_err(create_transport_error)?;
         let row = RowRef::from_trusted_bytes(row).to_row();
+        let on_expire = on_expires.next_if(|(end, _)| *end == page.rows.len() - bytes.len());
         rows.push(TableRow {
             key: key.to_vec(),
             sort_key: sort_key.to_vec(),
             row,
             version,
             ttl_ms,
+            on_expire: OnExpire::from_bytes(on_expire.unwrap_or_default().1),
         });
     }
     Ok(())

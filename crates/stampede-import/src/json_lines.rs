@@ -38,6 +38,17 @@ impl<R: Read> JsonLinesReader<R> {
         if let Some(ttl_ms) = parsed.ttl_ms {
             builder.set_ttl_ms(ttl_ms);
         }
+        if let Some(on_expire) = &parsed.on_expire {
+            let on_expire = on_expire.encode(parsed.key.as_ref());
+            builder.set_on_expire(
+                &on_expire.map_err(|error| ImportError::at_line(self.line, error.message))?,
+            );
+        }
+        if put.iterate().any(|operation| operation.has_placeholders()) {
+            let message =
+                "an import takes no $chosen or $commit_time; write such a map as {\"$map\": ...}";
+            return Err(ImportError::at_line(self.line, message.to_owned()));
+        }
         validate_put(put, self.line)
     }
 }

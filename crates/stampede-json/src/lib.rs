@@ -7,6 +7,7 @@ mod bytes;
 mod collections;
 mod feed;
 mod line;
+mod on_expire;
 mod operation;
 mod raw;
 mod request;
@@ -25,6 +26,7 @@ pub use feed::{
     FeedReadRequest, FeedReadResponse, FeedResumeRequest, FeedResumeResponse, JsonChange,
 };
 pub use line::RowLine;
+pub use on_expire::{JsonExpiryUpdate, JsonOnExpire, OnExpireView};
 pub use operation::{JsonCondition, JsonOperation, OperationName};
 pub use request::{StatusRequest, TransactionRequest};
 pub use response::{

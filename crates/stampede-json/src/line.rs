@@ -5,12 +5,13 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::bytes::JsonBytes;
+use crate::on_expire::JsonOnExpire;
 
-/// One row with its address. `R` is [`JsonRow`](crate::JsonRow) to parse a line, and
-/// [`RowView`](crate::RowView) to write one.
+/// One row with its address. `R` and `U` are [`JsonRow`](crate::JsonRow) and [`JsonOnExpire`] to parse a
+/// line, and [`RowView`](crate::RowView) and [`OnExpireView`](crate::OnExpireView) to write one.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an object with `table`, `key` and `row`")]
-pub struct RowLine<'a, R> {
+pub struct RowLine<'a, R, U = JsonOnExpire<'a>> {
     /// The table.
     #[serde(borrow)]
     pub table: Cow<'a, str>,
@@ -25,6 +26,9 @@ pub struct RowLine<'a, R> {
     /// The remaining lifetime of a row that expires.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u64>,
+    /// The updates that the expiry applies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub on_expire: Option<U>,
     /// The version that a table scan read. An import ignores it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<u64>,

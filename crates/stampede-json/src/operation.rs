@@ -6,7 +6,9 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Deserializer};
 use smallvec::SmallVec;
 use stampede_protocol::error::Error;
-use stampede_protocol::limits::{MAX_CONDITION_COUNT, MAX_TRANSACTION_BYTES};
+use stampede_protocol::limits::{
+    MAX_ALTERNATIVE_COUNT, MAX_CONDITION_COUNT, MAX_TRANSACTION_BYTES,
+};
 use stampede_protocol::operation::OperationBuilder;
 use stampede_protocol::{Comparison, OperationKind, RowKey, Scan, Transaction};
 use utoipa::ToSchema;
@@ -14,6 +16,7 @@ use utoipa::ToSchema;
 use crate::bytes::{JsonBytes, decode_cursor};
 use crate::collections::{BoundedList, MAX_FIELD_COUNT, Members, Text, sort_by_name, visit_items};
 use crate::create_invalid_error;
+use crate::on_expire::{JsonExpiryUpdate, JsonOnExpire};
 use crate::value::{CompactValue, EncodedItems, JsonRow, JsonValue};
 
 const MAX_LABEL_BYTES: usize = 255;
@@ -68,6 +71,10 @@ pub struct JsonOperation<'a> {
     /// Orders the rows with one table and key. Empty by default.
     #[serde(borrow)]
     sort_key: Option<JsonBytes<'a>>,
+    /// For `update`, in place of `sort_key`: it applies to the first of these rows for which `if` holds.
+    #[serde(borrow)]
+    #[schema(value_type = Option<Vec<JsonBytes>>, min_items = 1, max_items = 64)]
+    first_of: Option<Box<BoundedList<JsonBytes<'a>, MAX_ALTERNATIVE_COUNT>>>,
     /// For `check`, `put`, `update` and `delete`: conditions that must all hold.
     #[serde(borrow, rename = "if")]
     #[schema(value_type = Option<Vec<JsonCondition>>)]
@@ -75,11 +82,18 @@ pub struct JsonOperation<'a> {
     /// For a write or `check`: a name that the error repeats if this is the first failing operation.
     #[schema(max_length = 255)]
     label: Option<String>,
+    /// For a write or `check`: whether the error of a false condition has the `row`.
+    return_on_failure: Option<bool>,
     /// For `put` and `insert`: the new row.
     row: Option<JsonRow>,
     /// For `put`, `insert` and `update`: the lifetime of the row.
     #[schema(minimum = 1)]
     ttl_ms: Option<u64>,
+    /// With `ttl_ms`: additions under the same `key` that apply atomically with the expiry of the row.
+    /// Deleting or replacing the row cancels them, and an `update` without `on_expire` keeps them.
+    #[serde(borrow)]
+    #[schema(value_type = Option<Vec<JsonExpiryUpdate>>, max_items = 16)]
+    on_expire: Option<Box<JsonOnExpire<'a>>>,
     /// For `update`: the new values of fields.
     #[schema(value_type = Option<JsonRow>)]
     #[serde(borrow)]
@@ -163,7 +177,15 @@ impl JsonOperation<'_> {
             OperationName::Insert => self.add_options(&mut transaction.insert(key, get_row()?))?,
             OperationName::Delete => self.add_options(&mut transaction.delete(key))?,
             OperationName::Update => {
-                let mut update = transaction.update(key);
+                let mut update = match &self.first_of {
+                    None => transaction.update(key),
+                    Some(_) if self.sort_key.is_some() => {
+                        return Err(create_invalid_error("`first_of` excludes `sort_key`"));
+                    }
+                    Some(sort_keys) => {
+                        transaction.update_first_of(key.table, key.key, &sort_keys.0)
+                    }
+                };
                 self.add_options(&mut update)?;
                 self.add_changes(&mut update)?;
             }
@@ -178,6 +200,13 @@ impl JsonOperation<'_> {
             ("sort_key", has_sort_key, &[Get, Check, Put, Insert, Update, Delete]),
             ("if", self.conditions.is_some(), &[Check, Put, Update, Delete]),
             ("label", self.label.is_some(), &[Check, Put, Insert, Update, Delete]),
+            (
+                "return_on_failure",
+                self.return_on_failure.is_some(),
+                &[Check, Put, Insert, Update, Delete],
+            ),
+            ("first_of", self.first_of.is_some(), &[Update]),
+            ("on_expire", self.on_expire.is_some(), &[Put, Insert, Update]),
             ("row", self.row.is_some(), &[Put, Insert]),
             ("ttl_ms", self.ttl_ms.is_some(), &[Put, Insert, Update]),
             ("set", self.set.is_some(), &[Update]),
@@ -210,6 +239,12 @@ impl JsonOperation<'_> {
     ) -> Result<(), Error> {
         if let Some(ttl_ms) = self.ttl_ms {
             builder.set_ttl_ms(ttl_ms);
+        }
+        if let Some(on_expire) = &self.on_expire {
+            builder.set_on_expire(&on_expire.encode(self.key.as_ref())?);
+        }
+        if self.return_on_failure == Some(true) {
+            builder.return_on_failure();
         }
         if let Some(label) = &self.label {
             if label.len() > MAX_LABEL_BYTES {
@@ -276,7 +311,7 @@ impl JsonOperation<'_> {
 }
 
 /// One of `exists`, `version`, and `field` with one comparison. A comparison with an absent field
-/// is false.
+/// is false, unless it has a `default`.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields, expecting = "a condition object")]
 pub struct JsonCondition<'a> {
@@ -302,6 +337,10 @@ pub struct JsonCondition<'a> {
     gt: Option<CompactValue<'a>>,
     #[schema(value_type = JsonValue, required = false)]
     gte: Option<CompactValue<'a>>,
+    /// The value to compare if the row or the field is absent.
+    #[serde(default, deserialize_with = "deserialize_operand")]
+    #[schema(value_type = JsonValue, required = false)]
+    default: Option<CompactValue<'a>>,
 }
 
 /// Distinguishes an operand of `null` from an absent one.
@@ -321,15 +360,20 @@ impl JsonCondition<'_> {
         let mut comparisons = (Comparison::ALL.into_iter().zip(operands))
             .filter_map(|(comparison, operand)| Some((comparison, operand.as_ref()?)));
         match (self.exists, self.version, &self.field, comparisons.next(), comparisons.next()) {
-            (Some(exists), None, None, None, _) => builder.if_exists(exists),
-            (None, Some(version), None, None, _) => builder.if_version(version),
-            (None, None, Some(field), Some((comparison, operand)), None) => {
-                builder.if_field(&field.0, comparison, operand)
+            (Some(exists), None, None, None, _) if self.default.is_none() => {
+                builder.if_exists(exists)
             }
+            (None, Some(version), None, None, _) if self.default.is_none() => {
+                builder.if_version(version)
+            }
+            (None, None, Some(field), Some((comparison, operand)), None) => match &self.default {
+                None => builder.if_field(&field.0, comparison, operand),
+                Some(default) => builder.if_field_or(&field.0, comparison, operand, default),
+            },
             _ => {
                 return Err(create_invalid_error(
                     "a condition in `if` must have only `exists`, only `version`, or `field` with \
-                     exactly one of `eq`, `ne`, `lt`, `lte`, `gt` and `gte`",
+                     exactly one of `eq`, `ne`, `lt`, `lte`, `gt` and `gte`, and optionally `default`",
                 ));
             }
         };

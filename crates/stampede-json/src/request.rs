@@ -28,6 +28,8 @@ pub struct TransactionRequest {
     /// How long an undated key is kept. The default is 24 hours.
     #[schema(minimum = 1000)]
     pub key_retention_ms: Option<u64>,
+    /// Stores the results, of at most 64 KiB, with the idempotency key, so that a replay returns them too.
+    pub retain_results: Option<bool>,
     /// The time after which the request is answered, whatever is known of its outcome.
     #[schema(minimum = 1)]
     pub timeout_ms: Option<u32>,
@@ -54,6 +56,7 @@ impl TransactionRequest {
     pub fn into_transaction(self) -> Result<Transaction, Error> {
         let mut transaction = self.operations.0?;
         transaction.set_consistency(self.consistency.unwrap_or_default());
+        transaction.set_retain_results(self.retain_results == Some(true));
         transaction.get_consistency().validate(transaction.can_write())?;
         Ok(transaction)
     }

@@ -28,7 +28,7 @@ pub enum Status {
 pub struct Outcome {
     /// One result per operation.
     pub results: Vec<OperationResult>,
-    /// Whether an earlier request committed under the idempotency key. Reads are not replayed.
+    /// Whether an earlier request committed under the idempotency key.
     pub is_replay: bool,
 }
 
@@ -51,7 +51,7 @@ pub struct TransactionResponse<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub results: Option<Vec<JsonResult<'a>>>,
     /// Present if an earlier request with the same idempotency key committed and this one changed
-    /// nothing. Every result is then empty.
+    /// nothing. Every result is then empty, unless that request had `retain_results`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub replayed: Option<bool>,
     /// The cause of an abort or of an unknown outcome.
@@ -142,6 +142,15 @@ pub struct JsonError<'a> {
     /// The `label` of that operation.
     #[serde(skip_serializing_if = "Option::is_none")]
     label: Option<&'a str>,
+    /// With `return_on_failure`: the committed row of that operation, or null if it is absent. For a
+    /// `first_of`, that of the first alternative.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<JsonRow>)]
+    row: Option<Option<RowView<'a>>>,
+    /// With `return_on_failure` on a `first_of` of several alternatives: the row of each.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<Option<JsonRow>>>)]
+    rows: Option<Vec<Option<RowView<'a>>>>,
     /// Whether the same request may succeed if it is sent again.
     retryable: bool,
     /// A human-readable description of the cause.
@@ -150,8 +159,19 @@ pub struct JsonError<'a> {
 
 impl<'a> From<&'a Error> for JsonError<'a> {
     fn from(error: &'a Error) -> Self {
-        let Error { code, operation_index, ref message } = *error;
-        Self { code, operation_index, label: None, retryable: code.is_retryable(), message }
+        let Error { code, operation_index, ref message, ref rows } = *error;
+        let rows = rows.iter().flat_map(|rows| &rows.0);
+        let rows = Vec::from_iter(rows.map(|row| row.as_ref().map(|row| RowView(row.to_ref()))));
+        let (row, rows) = (rows.first().copied(), Some(rows).filter(|rows| rows.len() > 1));
+        Self {
+            code,
+            operation_index,
+            label: None,
+            row,
+            rows,
+            retryable: code.is_retryable(),
+            message,
+        }
     }
 }
 
@@ -175,6 +195,11 @@ pub enum JsonResult<'a> {
         #[serde(skip_serializing_if = "Option::is_none")]
         cursor: Option<String>,
     },
+    /// The result of an `update` with `first_of`.
+    Chosen {
+        /// The sort key of the updated row.
+        sort_key: JsonBytes<'a>,
+    },
     /// The result of any other operation.
     Done(EmptyResult),
 }
@@ -188,6 +213,7 @@ impl<'a> From<&'a OperationResult> for JsonResult<'a> {
     fn from(result: &'a OperationResult) -> Self {
         match result {
             OperationResult::Done => Self::Done(EmptyResult {}),
+            OperationResult::Chosen(sort_key) => Self::Chosen { sort_key: sort_key[..].into() },
             OperationResult::Get { row, version } => {
                 Self::Get { row: row.as_ref().map(|row| RowView(row.to_ref())), version: *version }
             }

@@ -8,7 +8,10 @@ use stampede_protocol::limits::MAX_CONDITION_COUNT;
 use utoipa::ToSchema;
 
 use crate::collections::BoundedList;
-use crate::{JsonBytes, JsonCondition, JsonRow, RowLine, RowView, decode_cursor, encode_cursor};
+use crate::{
+    JsonBytes, JsonCondition, JsonExpiryUpdate, JsonRow, OnExpireView, RowLine, RowView,
+    decode_cursor, encode_cursor,
+};
 
 /// Asks for the next rows of a table.
 #[derive(Debug, Deserialize, ToSchema)]
@@ -76,6 +79,10 @@ struct JsonTableRow<'a> {
     /// The remaining lifetime of a row that expires.
     #[serde(skip_serializing_if = "Option::is_none")]
     ttl_ms: Option<u64>,
+    /// The updates that the expiry applies.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<JsonExpiryUpdate>>)]
+    on_expire: Option<OnExpireView<'a>>,
 }
 
 impl<'a> From<&'a TablePage> for TableScanResponse<'a> {
@@ -86,6 +93,7 @@ impl<'a> From<&'a TablePage> for TableScanResponse<'a> {
             row: RowView(row.row.to_ref()),
             version: row.version,
             ttl_ms: row.ttl_ms,
+            on_expire: OnExpireView::new(&row.key, row.on_expire.as_bytes()),
         };
         let rows = page.rows.iter().map(convert_row).collect();
         Self { rows, cursor: page.cursor.as_deref().map(encode_cursor) }
@@ -101,6 +109,7 @@ pub fn write_row_lines(output: &mut Vec<u8>, table: &str, rows: &[TableRow]) {
             sort_key: row.sort_key[..].into(),
             row: RowView(row.row.to_ref()),
             ttl_ms: row.ttl_ms,
+            on_expire: OnExpireView::new(&row.key, row.on_expire.as_bytes()),
             version: Some(row.version),
         };
         serde_json::to_writer(&mut *output, &line).expect("every row has a JSON form");

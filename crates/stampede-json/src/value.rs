@@ -1,7 +1,8 @@
 //! Values and rows.
 //!
 //! JSON has no bytes and no non-finite floats, so an object with exactly one member named `$base64`
-//! or `$float` stands for them, and `{"$map": {...}}` escapes a map that looks like one of the three.
+//! or `$float` stands for them. `$chosen` and `$commit_time` are placeholders, and `{"$map": {...}}` escapes
+//! a map that looks like any of these.
 
 use std::borrow::Cow;
 
@@ -9,7 +10,7 @@ use serde::de;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use stampede_protocol::limits::{MAX_NESTING_DEPTH, MAX_TRANSACTION_BYTES};
 use stampede_protocol::value::write_list;
-use stampede_protocol::{EncodeValue, Row, RowRef, Value, ValueRef, quote_bytes};
+use stampede_protocol::{EncodeValue, Placeholder, Row, RowRef, Value, ValueRef, quote_bytes};
 use utoipa::openapi::schema::{AdditionalProperties, SchemaType};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 
@@ -19,6 +20,8 @@ use crate::describe_excess;
 use crate::raw::RawText;
 
 const FLOAT_TAG: &str = "$float";
+const CHOSEN_TAG: &str = "$chosen";
+const COMMIT_TIME_TAG: &str = "$commit_time";
 const MAP_TAG: &str = "$map";
 const NON_FINITE_FLOATS: [(&str, f64); 3] =
     [("NaN", f64::NAN), ("Infinity", f64::INFINITY), ("-Infinity", f64::NEG_INFINITY)];
@@ -140,6 +143,17 @@ fn parse_object<'a>(
                     format!("{FLOAT_TAG} {text} is not \"NaN\", \"Infinity\" or \"-Infinity\"")
                 });
         }
+        [(ref name, raw)] if name == CHOSEN_TAG => {
+            let index = parse_fragment(raw)
+                .map_err(|cause| format!("{CHOSEN_TAG} takes an operation index: {cause}"))?;
+            return Ok(CompactValue::Scalar(ValueRef::Placeholder(Placeholder::Chosen(index))));
+        }
+        [(ref name, raw)] if name == COMMIT_TIME_TAG => {
+            let value = CompactValue::Scalar(ValueRef::Placeholder(Placeholder::CommitTime));
+            return (raw.0 == "true")
+                .then_some(value)
+                .ok_or_else(|| format!("{COMMIT_TIME_TAG} takes only the value true"));
+        }
         [(ref name, raw)] if name == MAP_TAG => members = parse_fragment(raw)?,
         _ => {}
     }
@@ -209,6 +223,10 @@ impl Serialize for ValueView<'_> {
             ValueRef::String(text) => serializer.serialize_str(text),
             ValueRef::Bytes(bytes) => serialize_base64(bytes, serializer),
             ValueRef::List(list) => serializer.collect_seq(list.iterate().map(ValueView)),
+            ValueRef::Placeholder(Placeholder::Chosen(index)) => {
+                serializer.collect_map([(CHOSEN_TAG, index)])
+            }
+            ValueRef::Placeholder(other) => serializer.collect_map([(other.to_string(), true)]),
             ValueRef::Map(map) if is_escape_required(map) => {
                 serializer.collect_map([(MAP_TAG, RowView(map))])
             }
@@ -219,14 +237,17 @@ impl Serialize for ValueView<'_> {
 
 fn is_escape_required(map: RowRef) -> bool {
     let mut names = map.iterate().map(|(name, _)| name);
-    matches!(names.next(), Some(BASE64_TAG | FLOAT_TAG | MAP_TAG)) && names.next().is_none()
+    matches!(names.next(), Some(BASE64_TAG | FLOAT_TAG | MAP_TAG | CHOSEN_TAG | COMMIT_TIME_TAG))
+        && names.next().is_none()
 }
 
 impl utoipa::PartialSchema for JsonValue {
     fn schema() -> RefOr<Schema> {
         let description = "Null, a boolean, a 64-bit integer, a float, a string, a list or a map. \
             An object whose only member is `$base64` is bytes, `$float` is NaN or an infinity, and \
-            `$map` is the map that it holds.";
+            `$map` is the map that it holds. In a written value, `{\"$commit_time\": true}` is the commit \
+            timestamp in microseconds, and `{\"$chosen\": INDEX}` the sort key that the `first_of` of that \
+            operation chose.";
         ObjectBuilder::new().schema_type(SchemaType::AnyValue).description(Some(description)).into()
     }
 }

@@ -150,6 +150,7 @@ proptest! {
     ) {
         let row = Row::from_iter(fields);
         let line = RowLine {
+ on_expire: None::<()>,
             table: "t".into(),
             key: key[..].into(),
             sort_key: Default::default(),

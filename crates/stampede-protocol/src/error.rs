@@ -1,6 +1,11 @@
 //! The errors that a client can receive.
 
-use serde::{Deserialize, Serialize};
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::ByteBuf;
+
+use crate::row::{Row, RowRef};
 
 /// A stable error code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,7 +73,7 @@ impl std::str::FromStr for ErrorCode {
 }
 
 /// An error with its code and cause.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}: {message}")]
 pub struct Error {
     /// The kind of error.
@@ -77,16 +82,77 @@ pub struct Error {
     pub operation_index: Option<u32>,
     /// Names the field, the value and the limit.
     pub message: String,
+    /// Present if an operation with `return_on_failure` has a false condition.
+    pub rows: Option<Box<ReturnedRows>>,
 }
+
+/// The committed row of a failed operation, or that of each alternative of a `first_of`. `None` is an
+/// absent row.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReturnedRows(pub Vec<Option<Row>>);
 
 impl Error {
     /// Creates an error that concerns no single operation.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, operation_index: None, message: message.into() }
+        Self { code, operation_index: None, message: message.into(), rows: None }
+    }
+
+    /// Returns the first of [`Self::rows`], unless it is absent.
+    pub fn get_row(&self) -> Option<&Row> {
+        self.rows.as_ref()?.0.first()?.as_ref()
     }
 
     /// Attributes the error to the operation at `operation_index`.
     pub fn with_operation_index(self, operation_index: u32) -> Self {
         Self { operation_index: Some(operation_index), ..self }
+    }
+}
+
+/// The binary form of an [`Error`].
+#[derive(Serialize, Deserialize)]
+struct EncodedError<'a> {
+    code: ErrorCode,
+    subject: Subject,
+    message: Cow<'a, str>,
+}
+
+/// What an error concerns. The first two variants have the encoding of an optional index.
+#[derive(Serialize, Deserialize)]
+enum Subject {
+    Request,
+    Operation(u32),
+    OperationWithRows(u32, Vec<Option<ByteBuf>>),
+}
+
+impl Serialize for Error {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encode_row =
+            |row: &Option<Row>| row.as_ref().map(|row| ByteBuf::from(row.to_ref().as_bytes()));
+        let subject = match (self.operation_index, &self.rows) {
+            (None, _) => Subject::Request,
+            (Some(index), None) => Subject::Operation(index),
+            (Some(index), Some(rows)) => {
+                Subject::OperationWithRows(index, rows.0.iter().map(encode_row).collect())
+            }
+        };
+        EncodedError { code: self.code, subject, message: Cow::Borrowed(&self.message) }
+            .serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Error {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let EncodedError { code, subject, message } = EncodedError::deserialize(deserializer)?;
+        let error = Self::new(code, message);
+        let decode_row =
+            |row: Option<ByteBuf>| row.map(|row| RowRef::from_trusted_bytes(&row).to_row());
+        Ok(match subject {
+            Subject::Request => error,
+            Subject::Operation(index) => error.with_operation_index(index),
+            Subject::OperationWithRows(index, rows) => {
+                let rows = ReturnedRows(rows.into_iter().map(decode_row).collect());
+                Self { rows: Some(Box::new(rows)), ..error.with_operation_index(index) }
+            }
+        })
     }
 }

@@ -20,6 +20,8 @@ pub const PERIOD_START_FIELD: &str = "period_start_ms";
 pub const PERIOD_START_CLOCK_FIELD: &str = "period_start_clock_ms";
 /// The field of a key's row with the digest of the request's operations. A cancellation has none.
 pub const DIGEST_FIELD: &str = "digest";
+/// The field with the encoded results of a commit under `retain_results`.
+pub const RESULTS_FIELD: &str = "results";
 /// The field with the encoded [`Error`] of a failure or a cancellation.
 pub const ERROR_FIELD: &str = "error";
 /// How far the time of a UUID may be ahead of the server that executes its key.

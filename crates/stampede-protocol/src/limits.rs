@@ -37,3 +37,22 @@ pub const MAX_SCAN_ROW_COUNT: u32 = 10_000;
 pub const MAX_SCAN_PAGE_BYTES: usize = 4 << 20;
 /// The longest lifetime of a row: 100 years.
 pub const MAX_TTL_MS: u64 = 100 * 365 * 24 * 3600 * 1000;
+/// The largest number of sort keys in a `first_of`.
+pub const MAX_ALTERNATIVE_COUNT: usize = 64;
+/// The longest sort key in a `first_of`, in bytes.
+pub const MAX_ALTERNATIVE_BYTES: usize = 255;
+/// The largest number of sort keys in all `first_of`s of one transaction.
+pub const MAX_TOTAL_ALTERNATIVE_COUNT: usize = 16_384;
+/// The largest number of placeholders in one transaction.
+pub const MAX_PLACEHOLDER_COUNT: usize = 8192;
+/// What a placeholder counts toward the size of its row, in bytes: the longest value that it can stand for,
+/// and the growth of the lengths of all lists and maps around it.
+pub const PLACEHOLDER_BYTES: usize = MAX_ALTERNATIVE_BYTES + 1 + 2 * MAX_NESTING_DEPTH;
+/// The largest number of updates in an `on_expire`.
+pub const MAX_EXPIRY_UPDATE_COUNT: usize = 16;
+/// The largest encoded `on_expire`, in bytes, with each `$chosen` as long as it can be.
+pub const MAX_ON_EXPIRE_BYTES: usize = 16 << 10;
+/// The largest encoded results that `retain_results` keeps, in bytes.
+pub const MAX_RETAINED_RESULT_BYTES: usize = 64 << 10;
+/// The largest encoded size of the rows that `return_on_failure` returns, in bytes.
+pub const MAX_RETURNED_ROW_BYTES: usize = 64 << 10;

@@ -1,23 +1,101 @@
 //! The results of operations.
 //!
-//! Encoded results are one record per `get` and `scan`, in operation order. Records can be split
+//! Encoded results are one record per `get`, `scan` and `first_of` update, in operation order. Records can be split
 //! with [`split_result`] and concatenated in another order.
 
 use crate::encoding::{
     RECORD_HEADER_BYTES, begin_record, finish_record, read_byte, read_record, read_slice,
-    read_varint, write_slice, write_varint,
+    read_varint, write_slice, write_slice_with, write_varint,
 };
 use crate::error::{Error, ErrorCode};
+use crate::frame::{decode, encode};
 use crate::id::LogIndex;
 use crate::limits::{MAX_SCAN_PAGE_BYTES, MAX_SCAN_ROW_COUNT, MAX_TRANSACTION_BYTES};
 use crate::operation::{OperationKind, iterate_operations};
+use crate::placeholder::{Placeholder, write_bound_row};
 use crate::row::{Row, RowRef, VersionedRow};
+use crate::value::ValueRef;
 
 const ABSENT_TAG: u8 = 0;
 const ROW_TAG: u8 = 1;
 const PAGE_TAG: u8 = 2;
 /// Marks the entry of a page that proves the cursor and has no fields.
 const NEXT_ROW_TAG: u8 = 3;
+const CHOICE_TAG: u8 = 4;
+/// The only record in the vote of a participant whose ordered operation fails (R44).
+const FAILURE_TAG: u8 = 5;
+
+/// Appends the result of a `first_of` update that chose `sort_key`.
+pub fn write_choice_result(output: &mut Vec<u8>, sort_key: &[u8]) {
+    let offset = begin_record(output, CHOICE_TAG);
+    output.extend_from_slice(sort_key);
+    finish_record(output, offset);
+}
+
+/// Removes the result of a `first_of` update from `results`, and returns the chosen sort key.
+pub fn read_choice_result<'a>(results: &mut &'a [u8]) -> Result<&'a [u8], MalformedResults> {
+    let Some((CHOICE_TAG, bytes)) = read_record(results) else { return Err(MalformedResults) };
+    Ok(&bytes[RECORD_HEADER_BYTES..])
+}
+
+/// Overwrites the `results` of a vote with `error`.
+pub fn write_failure_result(results: &mut Vec<u8>, error: &Error) {
+    results.clear();
+    let offset = begin_record(results, FAILURE_TAG);
+    encode(results, error);
+    finish_record(results, offset);
+}
+
+/// Returns whether `results` are those of [`write_failure_result`].
+#[inline]
+pub fn is_failure_result(results: &[u8]) -> bool {
+    results.first() == Some(&FAILURE_TAG)
+}
+
+/// Returns the error that [`write_failure_result`] has put in `results`, if any.
+pub fn decode_failure_result(results: &[u8]) -> Option<Error> {
+    let bytes = results.get(RECORD_HEADER_BYTES..).filter(|_| is_failure_result(results))?;
+    Some(
+        decode(bytes).unwrap_or_else(|cause| Error::new(ErrorCode::Unavailable, cause.to_string())),
+    )
+}
+
+/// Returns `results` with the result of `resolve` in place of each placeholder in their rows.
+pub fn bind_results<'a>(
+    mut results: &[u8],
+    resolve: &impl Fn(Placeholder) -> ValueRef<'a>,
+) -> Result<Vec<u8>, Error> {
+    let mut output = Vec::with_capacity(results.len());
+    while let Some(result) = split_result(&mut results) {
+        let offset = begin_record(&mut output, result[0]);
+        if let Ok(Some(VersionedRow { row, version })) = read_get_result(&mut { result }) {
+            write_varint(&mut output, version);
+            write_bound_row(&mut output, row, resolve);
+        } else if let Ok(ScanPage { rows, next_row }) = read_scan_result(&mut { result }) {
+            for ScannedRow { sort_key, row, version } in &rows {
+                write_page_entry(&mut output, ROW_TAG, sort_key, *version);
+                write_slice_with(&mut output, |output| {
+                    write_bound_row(output, row.to_ref(), resolve)
+                });
+            }
+            if let Some((sort_key, version)) = next_row {
+                write_page_entry(&mut output, NEXT_ROW_TAG, &sort_key, version);
+            }
+        } else {
+            output.extend_from_slice(&result[RECORD_HEADER_BYTES..]);
+        }
+        check_results_length(output.len())?;
+        finish_record(&mut output, offset);
+    }
+    Ok(output)
+}
+
+#[inline]
+fn write_page_entry(output: &mut Vec<u8>, tag: u8, sort_key: &[u8], version: LogIndex) {
+    output.push(tag);
+    write_slice(output, sort_key);
+    write_varint(output, version);
+}
 
 /// Appends the result of a `get`.
 #[inline]
@@ -44,9 +122,12 @@ pub fn write_scan_result<'a>(
     let mut next_sort_key = None;
     for (index, (sort_key, current)) in rows.enumerate() {
         let is_full = index == limit || output.len() - offset >= MAX_SCAN_PAGE_BYTES;
-        output.push(if is_full { NEXT_ROW_TAG } else { ROW_TAG });
-        write_slice(output, sort_key);
-        write_varint(output, current.version);
+        write_page_entry(
+            output,
+            if is_full { NEXT_ROW_TAG } else { ROW_TAG },
+            sort_key,
+            current.version,
+        );
         if is_full {
             next_sort_key = Some(sort_key);
             break;
@@ -110,6 +191,9 @@ pub fn decode_results(
         .map(|operation| match operation.kind {
             OperationKind::Get => read_get_result(&mut results).map(OperationResult::from),
             OperationKind::Scan => read_scan_result(&mut results).map(OperationResult::Scan),
+            _ if operation.is_first_of() => {
+                Ok(OperationResult::Chosen(read_choice_result(&mut results)?.to_vec()))
+            }
             _ => Ok(OperationResult::Done),
         })
         .collect()
@@ -129,6 +213,8 @@ pub enum OperationResult {
     },
     /// The result of a `scan`.
     Scan(ScanPage),
+    /// The sort key of the row that a `first_of` update changed.
+    Chosen(Vec<u8>),
 }
 
 impl OperationResult {
@@ -140,6 +226,11 @@ impl OperationResult {
     /// Returns the version that a `get` found.
     pub fn get_version(&self) -> Option<LogIndex> {
         if let Self::Get { version, .. } = self { Some(*version) } else { None }
+    }
+
+    /// Returns the sort key that a `first_of` update chose.
+    pub fn get_sort_key(&self) -> Option<&[u8]> {
+        if let Self::Chosen(sort_key) = self { Some(sort_key) } else { None }
     }
 
     /// Returns the page of a `scan`.

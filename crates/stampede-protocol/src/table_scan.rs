@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
+use crate::frame::read_trailing_field;
 use crate::id::LogIndex;
 use crate::operation::{
     Operation, OperationKind, is_reserved_table, iterate_operations, validate_operations,
@@ -37,6 +38,10 @@ pub struct PartitionPage<'a> {
     pub cursor: &'a [u8],
     /// Whether the scan waits for the outcome of a transaction that was prepared before it began.
     pub is_waiting: bool,
+    /// For each row that has an `on_expire`, the offset of its end in `rows` and those bytes. The message may
+    /// end before this field.
+    #[serde(serialize_with = "serde_bytes::serialize", deserialize_with = "read_trailing_field")]
+    pub on_expires: &'a [u8],
 }
 
 /// One row of a [`PartitionPage`].

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::commit::AttemptId;
 use crate::consistency::Consistency;
-use crate::encoding::{append_bytes, count_varint_bytes, read_byte, read_varint, write_varint};
+use crate::encoding::{
+    append_bytes, count_varint_bytes, read_byte, read_slice, read_varint, write_slice, write_varint,
+};
 use crate::error::Error;
 use crate::frame::FrameError;
 use crate::frame::read_trailing_field;
@@ -225,13 +227,15 @@ pub enum TransactionResponse<'a> {
 }
 
 /// The value of a record in [`Space::Rows`](crate::mutation::Space::Rows).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct StoredRow<'a> {
     /// The time of expiry on the partition's clock, in milliseconds.
     pub expiry_ms: Option<u64>,
     /// The version of the row, if it is not that of its record. A participant reports the version
     /// of a write with its vote, before it knows the index of the entry that will apply it.
     pub version: Option<LogIndex>,
+    /// The encoded [updates](crate::operation::ExpiryUpdate) that the expiry of the row applies.
+    pub on_expire: &'a [u8],
     /// The encoded row.
     pub row: &'a [u8],
 }
@@ -240,12 +244,13 @@ impl<'a> StoredRow<'a> {
     /// The first byte of the value says which of the optional fields follow.
     const EXPIRY_FLAG: u8 = 1;
     const VERSION_FLAG: u8 = 2;
+    const ON_EXPIRE_FLAG: u8 = 4;
 
     /// Decodes the value of a record.
     #[inline(always)]
     pub fn decode(value: &'a [u8]) -> Result<Self, FrameError> {
         match value {
-            [0, row @ ..] => Ok(Self { expiry_ms: None, version: None, row }),
+            [0, row @ ..] => Ok(Self { row, ..Self::default() }),
             _ => Self::decode_fields(value)
                 .ok_or(FrameError::Malformed(postcard::Error::DeserializeBadEncoding)),
         }
@@ -258,29 +263,46 @@ impl<'a> StoredRow<'a> {
         if flags & Self::EXPIRY_FLAG == 0 { None } else { read_varint(&mut fields) }
     }
 
+    /// Returns whether the value of a record has a non-empty `on_expire`.
+    #[inline(always)]
+    pub fn has_on_expire(value: &[u8]) -> bool {
+        value.first().is_some_and(|flags| flags & Self::ON_EXPIRE_FLAG != 0)
+    }
+
     fn decode_fields(mut value: &'a [u8]) -> Option<Self> {
         let flags = read_byte(&mut value)?;
         let mut read_field =
             |flag| if flags & flag == 0 { Some(None) } else { read_varint(&mut value).map(Some) };
         let expiry_ms = read_field(Self::EXPIRY_FLAG)?;
         let version = read_field(Self::VERSION_FLAG)?;
-        Some(Self { expiry_ms, version, row: value })
+        let on_expire =
+            if flags & Self::ON_EXPIRE_FLAG == 0 { &[] } else { read_slice(&mut value)? };
+        Some(Self { expiry_ms, version, on_expire, row: value })
     }
 
     /// Returns the length of the value of the record.
     #[inline(always)]
     pub fn get_encoded_length(self) -> usize {
         let count_bytes = |field: Option<u64>| field.map_or(0, count_varint_bytes);
-        1 + count_bytes(self.expiry_ms) + count_bytes(self.version) + self.row.len()
+        let on_expire_length = Some(self.on_expire.len() as u64).filter(|&length| length > 0);
+        1 + count_bytes(self.expiry_ms)
+            + count_bytes(self.version)
+            + count_bytes(on_expire_length)
+            + self.on_expire.len()
+            + self.row.len()
     }
 
     /// Appends the value of the record to `output`.
     #[inline(always)]
     pub fn encode(self, output: &mut Vec<u8>) {
         let expiry_flag = self.expiry_ms.map_or(0, |_| Self::EXPIRY_FLAG);
-        output.push(expiry_flag | self.version.map_or(0, |_| Self::VERSION_FLAG));
+        let on_expire_flag = if self.on_expire.is_empty() { 0 } else { Self::ON_EXPIRE_FLAG };
+        output.push(expiry_flag | on_expire_flag | self.version.map_or(0, |_| Self::VERSION_FLAG));
         self.expiry_ms.inspect(|&expiry_ms| write_varint(output, expiry_ms));
         self.version.inspect(|&version| write_varint(output, version));
+        if on_expire_flag != 0 {
+            write_slice(output, self.on_expire);
+        }
         append_bytes(output, self.row);
     }
 }

@@ -9,6 +9,7 @@ use crate::encoding::{
     is_utf8, read_byte, read_sequence, read_signed, read_slice, read_varint, write_signed,
     write_slice, write_slice_with,
 };
+use crate::placeholder::{PLACEHOLDER_TAG, Placeholder};
 use crate::row::RowRef;
 
 const NULL_TAG: u8 = 0;
@@ -18,8 +19,8 @@ pub(crate) const INTEGER_TAG: u8 = 3;
 const FLOAT_TAG: u8 = 4;
 const STRING_TAG: u8 = 5;
 const BYTES_TAG: u8 = 6;
-const LIST_TAG: u8 = 7;
-const MAP_TAG: u8 = 8;
+pub(crate) const LIST_TAG: u8 = 7;
+pub(crate) const MAP_TAG: u8 = 8;
 
 /// An owned value.
 #[derive(Clone, Debug, PartialEq)]
@@ -40,6 +41,8 @@ pub enum Value {
     List(Vec<Value>),
     /// Named values.
     Map(BTreeMap<String, Value>),
+    /// A value that the commit supplies. Only a write holds one.
+    Placeholder(Placeholder),
 }
 
 /// A value that borrows from an encoded row or operation.
@@ -61,6 +64,8 @@ pub enum ValueRef<'a> {
     List(ListRef<'a>),
     /// Named values, encoded like a row.
     Map(RowRef<'a>),
+    /// A value that the commit supplies. Only a write holds one.
+    Placeholder(Placeholder),
 }
 
 /// The encoded items of a list.
@@ -88,6 +93,7 @@ impl<'a> ValueRef<'a> {
             BYTES_TAG => Self::Bytes(read_slice(input)?),
             LIST_TAG => Self::List(ListRef(read_slice(input)?)),
             MAP_TAG => Self::Map(RowRef::from_trusted_bytes(read_slice(input)?)),
+            PLACEHOLDER_TAG => Self::Placeholder(Placeholder::read(input)?),
             _ => return None,
         })
     }
@@ -127,6 +133,7 @@ impl<'a> ValueRef<'a> {
             Self::Bytes(_) => "bytes",
             Self::List(_) => "list",
             Self::Map(_) => "map",
+            Self::Placeholder(_) => "placeholder",
         }
     }
 
@@ -141,6 +148,7 @@ impl<'a> ValueRef<'a> {
             Self::Bytes(bytes) => Value::Bytes(bytes.to_vec()),
             Self::List(list) => Value::List(list.iterate().map(Self::to_value).collect()),
             Self::Map(map) => Value::Map(map.to_map()),
+            Self::Placeholder(placeholder) => Value::Placeholder(placeholder),
         }
     }
 
@@ -205,7 +213,7 @@ pub(crate) fn skip_value<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
         INTEGER_TAG => _ = read_varint(input)?,
         FLOAT_TAG => _ = input.split_off(..8)?,
         STRING_TAG..=MAP_TAG => _ = read_slice(input)?,
-        _ => return None,
+        tag => _ = read_varint(input).filter(|_| tag == PLACEHOLDER_TAG)?,
     }
     Some(&start[..start.len() - input.len()])
 }
@@ -249,6 +257,7 @@ impl EncodeValue for ValueRef<'_> {
             Self::Bytes(bytes) => (BYTES_TAG, bytes),
             Self::List(list) => (LIST_TAG, list.0),
             Self::Map(map) => (MAP_TAG, map.as_bytes()),
+            Self::Placeholder(placeholder) => return placeholder.encode_value(output),
         };
         output.push(tag);
         write_slice(output, content);
@@ -264,6 +273,7 @@ impl EncodeValue for Value {
             Self::Float(float) => float.encode_value(output),
             Self::String(text) => text.encode_value(output),
             Self::Bytes(bytes) => bytes.encode_value(output),
+            Self::Placeholder(placeholder) => placeholder.encode_value(output),
             Self::List(items) => {
                 write_list(output, |output| items.iter().for_each(|item| item.encode_value(output)))
             }

@@ -63,6 +63,7 @@ const WORKER_METRICS: &[WorkerMetric] = &[
     ("locking_reads_total", "Reads that fell back to locks", |s| s.core.transactions.locking_read_count),
     ("reservations_total", "Reservations granted", |s| s.core.transactions.reservation_count),
     ("expired_rows_total", "Rows deleted by expiry", |s| s.core.transactions.expired_row_count),
+    ("dropped_expiry_updates_total", "Updates of an on_expire that could not apply", |s| s.core.transactions.dropped_expiry_update_count),
     ("feed_dropped_changes_total", "Changes that feeds dropped", |s| s.core.transactions.dropped_change_count),
     ("turns_total", "Loop turns", |s| s.io.turn_count),
     ("socket_reads_total", "Reads from sockets", |s| s.io.read_count),

@@ -34,7 +34,7 @@ pub use message::{Body, Message, Node, Verdict};
 pub use network::NetworkOptions;
 pub use options::{CpuOptions, Options};
 pub use random::{
-    BatchReport, FAILOVER_LIMIT, RunReport, run_seed, run_seed_with_options, run_seeds,
+    BatchReport, FAILOVER_LIMIT, RunReport, run_holds, run_seed, run_seed_with_options, run_seeds,
 };
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
 pub use simulation::sale_latency::{SaleExperiment, SaleLatency};

@@ -54,6 +54,7 @@ pub(crate) fn apply_keyed_item(
                 attempt,
                 timestamp: CommitTimestamp::UNDATED,
                 intents: decode(value).ok()?,
+                bindings: Default::default(),
                 report_condition: None,
             }
             .write(&mut payload);

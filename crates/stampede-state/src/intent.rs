@@ -24,6 +24,8 @@ const VOTE_FLAG: u8 = 0x80;
 const TIMESTAMP_MARK: PartitionId = PartitionId::NONE;
 /// Likewise precedes a [`ReportCondition`].
 const REPORT_MARK: PartitionId = PartitionId::SYSTEM;
+/// Precedes a [`BindingTable`]. A decision with one also has a timestamp, which comes first.
+const BINDINGS_MARK: PartitionId = TIMESTAMP_MARK;
 
 /// The locks and the pending writes of one attempt in one participant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,7 +117,11 @@ impl<'a> Intent<'a> {
         };
         let operation_keys = iterate_operations(operations)
             .filter(|operation| operation.kind.is_write())
-            .map(|operation| Key { group: operation.group, sort_key: operation.sort_key });
+            .flat_map(|operation| {
+                operation
+                    .iterate_sort_keys()
+                    .map(move |sort_key| Key { group: operation.group, sort_key })
+            });
         AccessRecord::iterate(Self::decode_accesses(bytes))
             .filter_map(|access| access.kind.is_write().then_some(access.key))
             .chain(operation_keys)
@@ -159,6 +165,42 @@ pub struct Decision {
     pub intents: IntentList,
     /// Present if the commit may be reported only once participants have passed `timestamp` (R39).
     pub report_condition: Option<ReportCondition>,
+    /// The values of the placeholders in the intents (R42).
+    pub bindings: BindingTable,
+}
+
+/// The encoded [`Bindings`](stampede_protocol::placeholder::Bindings) of the participants that need any.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BindingTable(Option<Box<BindingEntries>>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct BindingEntries {
+    /// Each participant, in ascending order, with its range of `bytes`.
+    ranges: Vec<(PartitionId, Range<usize>)>,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
+impl BindingTable {
+    /// Adds the `bindings` of `participant`, which must be above all earlier ones.
+    pub fn push_bindings(&mut self, participant: PartitionId, bindings: &[u8]) {
+        let BindingEntries { ranges, bytes } = &mut **self.0.get_or_insert_default();
+        ranges.push((participant, bytes.len()..bytes.len() + bindings.len()));
+        bytes.extend_from_slice(bindings);
+    }
+
+    /// Returns the bindings of `participant`.
+    #[inline]
+    pub fn get_bindings(&self, participant: PartitionId) -> &[u8] {
+        let Some(BindingEntries { ranges, bytes }) = self.0.as_deref() else { return &[] };
+        let index = ranges.binary_search_by_key(&participant, |range| range.0).ok();
+        index.and_then(|index| bytes.get(ranges[index].1.clone())).unwrap_or_default()
+    }
+
+    /// Returns the size of all bindings.
+    pub fn get_byte_count(&self) -> usize {
+        self.0.as_ref().map_or(0, |entries| entries.bytes.len())
+    }
 }
 
 /// The names under which a client can ask for a commit whose report waits (R39).
@@ -192,6 +234,10 @@ impl Decision {
             output.extend_from_slice(&REPORT_MARK.0.to_le_bytes());
             encode(output, condition);
         }
+        if self.bindings.0.is_some() {
+            output.extend_from_slice(&BINDINGS_MARK.0.to_le_bytes());
+            encode(output, &self.bindings);
+        }
         for &(participant, intent_index) in &self.intents {
             output.extend_from_slice(&participant.0.to_le_bytes());
             write_varint(output, intent_index);
@@ -206,11 +252,20 @@ impl Decision {
             (number, bytes) = U64::read_from_prefix(remainder).ok()?;
             timestamp = CommitTimestamp(number.get());
         }
-        let mut decision =
-            Self { attempt, timestamp, intents: IntentList::new(), report_condition: None };
+        let mut decision = Self {
+            attempt,
+            timestamp,
+            intents: IntentList::new(),
+            report_condition: None,
+            bindings: BindingTable::default(),
+        };
         if let Some(remainder) = bytes.strip_prefix(&REPORT_MARK.0.to_le_bytes()) {
             bytes = remainder;
             decision.report_condition = Some(decode_next(&mut bytes).ok()?);
+        }
+        if let Some(remainder) = bytes.strip_prefix(&BINDINGS_MARK.0.to_le_bytes()) {
+            bytes = remainder;
+            decision.bindings = decode_next(&mut bytes).ok()?;
         }
         while let Some((participant, remainder)) = bytes.split_first_chunk() {
             bytes = remainder;

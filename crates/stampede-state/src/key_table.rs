@@ -188,8 +188,13 @@ impl KeyTable {
         if packed.is_cancellation() {
             encode_cancellation(buffer);
         } else {
-            StoredRow { expiry_ms: Some(packed.get_expiry_ms()), version: None, row: ROW_PREFIX }
-                .encode(buffer);
+            StoredRow {
+                expiry_ms: Some(packed.get_expiry_ms()),
+                version: None,
+                on_expire: &[],
+                row: ROW_PREFIX,
+            }
+            .encode(buffer);
             buffer.extend_from_slice(&packed.value[..DIGEST_BYTES]);
         }
         Some(Record { key, version: PACKED_VERSION, value: buffer })
@@ -296,7 +301,8 @@ fn encode_cancellation(buffer: &mut Vec<u8>) {
     let mut error = Vec::new();
     encode(&mut error, &create_cancellation());
     let row = Row::new().with("error", error);
-    StoredRow { expiry_ms: None, version: None, row: row.to_ref().as_bytes() }.encode(buffer);
+    StoredRow { expiry_ms: None, version: None, on_expire: &[], row: row.to_ref().as_bytes() }
+        .encode(buffer);
 }
 
 #[cfg(test)]

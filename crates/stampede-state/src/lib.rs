@@ -45,7 +45,8 @@ use self::digest::DigestPass;
 pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
 pub use self::image::{ImageReader, select_table_records, write_image_changes};
 pub use self::intent::{
-    Decision, Intent, IntentBody, IntentHeader, IntentList, KeyLocation, ReportCondition,
+    BindingTable, Decision, Intent, IntentBody, IntentHeader, IntentList, KeyLocation,
+    ReportCondition,
 };
 pub use self::key_table::{Fingerprint, KeyTable, PackedKey};
 pub use self::log_record::LogRecord;

@@ -49,7 +49,7 @@ impl Model {
         let length = self.rng.random_range(self.shape.1..self.shape.2);
         let row = &self.rng.random::<[u8; 7]>().repeat(length / 7 + 1)[..length];
         let expiry_ms = self.rng.random_bool(0.2).then(|| self.rng.random_range(1..100));
-        StoredRow { expiry_ms, version: None, row }.encode(&mut value);
+        StoredRow { expiry_ms, version: None, on_expire: &[], row }.encode(&mut value);
         let (group, sort_key) = (&group[..], &sort_key[..]);
         let mutation =
             Mutation { space: Space::Rows, group, sort_key, value: is_present.then_some(&value) };

@@ -17,6 +17,7 @@ fn decision_without_timestamp_is_undated() {
             attempt: ATTEMPT,
             timestamp: CommitTimestamp::UNDATED,
             intents,
+            bindings: Default::default(),
             report_condition: None
         }
     );

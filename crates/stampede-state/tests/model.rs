@@ -67,8 +67,13 @@ impl Primary {
             if kind == AccessKind::Put {
                 let expiry_ms = self.rng.random::<bool>().then_some(number.unsigned_abs());
                 let row = Row::new().with("count", number);
-                StoredRow { expiry_ms, version: None, row: row.to_ref().as_bytes() }
-                    .encode(&mut body);
+                StoredRow {
+                    expiry_ms,
+                    version: None,
+                    on_expire: &[],
+                    row: row.to_ref().as_bytes(),
+                }
+                .encode(&mut body);
             } else if kind == AccessKind::Add {
                 Term { delta: number, ..Term::new(b"count") }.write(&mut body);
             }
@@ -86,7 +91,8 @@ impl Primary {
         let (mut kind, mut body) = (AccessKind::Delete, Vec::new());
         if self.rng.random_bool(0.7) {
             let expiry_ms = Some(self.rng.random_range(0..9000));
-            StoredRow { expiry_ms, version: None, row: row.to_ref().as_bytes() }.encode(&mut body);
+            StoredRow { expiry_ms, version: None, on_expire: &[], row: row.to_ref().as_bytes() }
+                .encode(&mut body);
             kind = AccessKind::Put;
         }
         let key = Key { group: b"\x05$keysada", sort_key: &[self.rng.random_range(0..8)] };
@@ -120,6 +126,7 @@ impl Primary {
                         attempt,
                         timestamp,
                         intents,
+                        bindings: Default::default(),
                         report_condition: None,
                     });
                 }

@@ -32,8 +32,21 @@ pub(crate) fn write_changes(
     id: Option<TransactionId>,
     stamp: CommitStamp,
 ) {
-    let iterate_writes = || execution.get_accesses().iter().filter(|access| access.is_write());
     let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    write_execution(&mut entry, &mut recorder, execution, intent_index);
+    FeedSlot::write_records(context);
+    watch_expiring_rows(context, execution);
+    charge_key_reserve(context, execution);
+}
+
+#[inline(always)]
+fn write_execution(
+    entry: &mut EntryWriter,
+    recorder: &mut ChangeRecorder,
+    execution: &Execution,
+    intent_index: Option<LogIndex>,
+) {
+    let iterate_writes = || execution.get_accesses().iter().filter(|access| access.is_write());
     let write_accesses = |output: &mut _| {
         for access in iterate_writes() {
             access.write_record(output, intent_index);
@@ -50,9 +63,6 @@ pub(crate) fn write_changes(
         }
         recorder.record_change(&change);
     });
-    FeedSlot::write_records(context);
-    watch_expiring_rows(context, execution);
-    charge_key_reserve(context, execution);
 }
 
 /// Adds the timestamp of `stamp` and the commit of the intent `intent_index` to the open entry. Returns the
@@ -75,8 +85,9 @@ pub(crate) fn write_intent_changes(
     expiry_ms
 }
 
-/// Adds the deletion of the overdue row `key` to the open entry, with a timestamp of its own.
-pub(crate) fn write_expiry(context: &mut Context, key: Key) {
+/// Adds the deletion of the overdue row `key` to the open entry, with a timestamp of its own. The `updates`
+/// of its `on_expire` share that timestamp.
+pub(crate) fn write_expiry(context: &mut Context, key: Key, updates: Option<&Execution>) {
     let (stamp, deletion) =
         (context.issue_stamp(), AccessRecord { kind: AccessKind::Delete, key, body: &[] });
     let (mut entry, mut recorder) = open_changes(context, stamp, None);
@@ -86,6 +97,9 @@ pub(crate) fn write_expiry(context: &mut Context, key: Key) {
             recorder.record_change(&RowChange { key, hash, effect: Effect::Expire, previous });
         },
     );
+    if let Some(updates) = updates {
+        write_execution(&mut entry, &mut recorder, updates, None);
+    }
     FeedSlot::write_records(context);
 }
 

@@ -183,6 +183,7 @@ impl Engine {
         coordinator.abandon_work(&mut messenger, locks, service, departure);
         participant.abandon_work(&mut messenger, locks, service, departure.is_provisional);
         interactive::abandon_work(&mut messenger, locks, service, &departure.route);
+        locks.remove_waiter(&mut service.expiry.waiter);
         while !departure.is_provisional && service.pop_completed_decision().is_some() {}
     }
 

@@ -12,10 +12,11 @@ use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
-use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source};
-use crate::expiry::{delete_overdue_row, is_skipped_row};
+use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source, decode_row};
+use crate::expiry::{BlockedExpiries, delete_overdue_row, is_skipped_row};
 use crate::keys::check_new_keys;
 use crate::marks::Mark;
+use stampede_protocol::RowRef;
 
 /// How often one evaluation deletes overdue rows and starts over before it yields to other work.
 const MAX_EXPIRY_ROUND_COUNT: usize = 5;
@@ -90,10 +91,34 @@ pub(crate) fn evaluate_operations<'a>(
                 context.policies.budget.logged_bytes += sizes.sum::<usize>() as u64;
                 Evaluation::Ready
             }
-            Err(error) => Evaluation::Failed(error),
+            Err(error) => Evaluation::Failed(attach_returned_rows(context, operations, error)),
         };
     }
     Evaluation::Deferred
+}
+
+/// Adds the rows that the failed operation asks for to its `error`. Beside pending additions, a stored row may
+/// be no state of the serial order. The client then reads it, so that the additions need not take turns.
+#[cold]
+fn attach_returned_rows(context: &Context, operations: &[u8], error: Error) -> Error {
+    let operation =
+        error.operation_index.and_then(|index| iterate_operations(operations).nth(index as usize));
+    let Some(operation) = operation.filter(|operation| operation.lacks_returned_rows(&error))
+    else {
+        return error;
+    };
+    let (rows, group) = (context.primary.get_state().get_store(Space::Rows), operation.group);
+    let requester = Requester { partition: context.service.partition, ..Requester::default() };
+    let is_final = |sort_key| {
+        let read = Access::new(Key { group, sort_key }, rows.hash_group(group), Mode::Read);
+        context.locks.is_row_free(&read, &requester)
+    };
+    if !operation.iterate_sort_keys().all(is_final) {
+        return error;
+    }
+    operation.attach_returned_rows(error, |sort_key| {
+        Some(RowRef::from_trusted_bytes(decode_row(rows.get(Key { group, sort_key })?.value).row))
+    })
 }
 
 /// Finds a version check on a row that the blocked `execution` writes and for which older
@@ -124,7 +149,8 @@ fn find_contended_check(
     Some(error.with_operation_index(index as u32))
 }
 
-/// Deletes the overdue rows that `execution` met. Those that are locked become its accesses.
+/// Deletes the overdue rows that `execution` met. Those that are locked become its accesses, and so do
+/// the locked rows of an `on_expire`.
 #[cold]
 fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, requester: &Requester) {
     context.record_mark(Mark::RequestMetOverdueRow);
@@ -134,15 +160,17 @@ fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, request
         let key = Key { sort_key: &range.start, ..row.key };
         record_overdue_ranges(context, key, requester);
     }
+    let mut blocked = BlockedExpiries::default();
     execution.overdue_rows.retain(|row| {
         let range = row.range.as_ref().expect("the access of an overdue row is a range");
         let key = Key { sort_key: &range.start, ..row.key };
         let is_free = context.locks.is_row_free(row, requester) || is_skipped_row(context, key);
         if is_free {
-            delete_overdue_row(context, key);
+            delete_overdue_row(context, key, requester, &mut blocked);
         }
         !is_free
     });
+    execution.overdue_rows.extend(blocked.iterate_accesses());
     context.primary.finish_entry();
     execution.await_overdue_rows();
 }

@@ -1,5 +1,7 @@
 //! Row expiry.
 
+mod on_expire;
+
 use std::time::Duration;
 
 use stampede_protocol::RowRef;
@@ -9,13 +11,15 @@ use stampede_protocol::transaction::StoredRow;
 use stampede_state::{PackedKey, encode_expiry_key};
 use stampede_store::Key;
 
+pub(crate) use self::on_expire::BlockedExpiries;
+use self::on_expire::{create_updates, expire_with_updates};
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
 use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::execution::Access;
+use crate::execution::{Access, decode_row};
 use crate::keys::{apply_due_steps, delete_overdue_key, record_key, watch_undated_floor};
 use crate::records::{delete_record, write_metadata};
 use crate::service::Timer;
@@ -26,7 +30,7 @@ use crate::service::clock::CLOCK_GROUP;
 const CLOCK_LOG_DIVISOR: u64 = 16;
 const MIN_CLOCK_LOG_INTERVAL_MS: u64 = 250;
 const MAX_CLOCK_LOG_INTERVAL_MS: u64 = 60_000;
-/// A request deletes an overdue row that it meets, so a sweep only frees memory and can be late.
+/// A request deletes an overdue row that it meets, so a late sweep only holds memory and delays `on_expire`.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 /// The number of rows that one sweep deletes.
 const MAX_SWEEP_ROW_COUNT: usize = 256;
@@ -90,8 +94,12 @@ fn defer_sweep(context: &mut Context, timer: Timer) -> bool {
     is_deferred
 }
 
+fn create_requester(context: &Context) -> Requester {
+    Requester { partition: context.service.partition, ..Requester::default() }
+}
+
 fn is_unlocked(context: &Context, key: Key) -> bool {
-    let requester = Requester { partition: context.service.partition, ..Requester::default() };
+    let requester = create_requester(context);
     let hash = context.primary.get_state().get_store(Space::Rows).hash_group(key.group);
     context.locks.is_row_free(&Access::new(key, hash, Mode::Write), &requester)
 }
@@ -103,7 +111,12 @@ pub(crate) fn delete_row_if_overdue(context: &mut Context, key: Key) {
     if expiry_ms.is_some_and(|expiry_ms| expiry_ms <= context.get_clock_ms())
         && is_unlocked(context, key)
     {
-        delete_overdue_row(context, key);
+        delete_overdue_row(
+            context,
+            key,
+            &create_requester(context),
+            &mut BlockedExpiries::default(),
+        );
         context.finish_entry();
     }
 }
@@ -143,8 +156,12 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     if !is_budget_exhausted {
         context.service.expiry.row_cursor = next_cursor.unwrap_or_default().into_vec();
     }
+    let (requester, mut blocked) = (create_requester(context), BlockedExpiries::default());
     for (group, sort_key) in &overdue_rows {
-        delete_overdue_row(context, Key { group, sort_key });
+        delete_overdue_row(context, Key { group, sort_key }, &requester, &mut blocked);
+    }
+    if blocked.enqueue_sweep(context) {
+        context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
     }
     let first_row = context.primary.get_state().iterate_expiring_rows().next();
     if let Some((expiry_ms, _)) = first_row {
@@ -197,13 +214,24 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
     context.primary.finish_entry();
 }
 
-/// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry.
-pub(crate) fn delete_overdue_row(context: &mut Context, key: Key) {
+/// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry. A row with
+/// `on_expire` stays if the turn has no budget left, or if locks block that, whose rows then join `blocked`.
+pub(crate) fn delete_overdue_row(
+    context: &mut Context,
+    key: Key,
+    requester: &Requester,
+    blocked: &mut BlockedExpiries,
+) {
     if is_key_group(key.group) {
         apply_due_steps(context);
         delete_overdue_key(context, key);
-    } else if context.primary.get_state().get_store(Space::Rows).get(key).is_some() {
-        context.statistics.counters.expired_row_count += 1;
-        write_expiry(context, key);
+    } else if let Some(record) = context.primary.get_state().get_store(Space::Rows).get(key) {
+        if !StoredRow::has_on_expire(record.value) {
+            context.statistics.counters.expired_row_count += 1;
+            write_expiry(context, key, None);
+        } else if !context.policies.budget.is_exhausted() {
+            let updates = create_updates(key, decode_row(record.value).on_expire);
+            expire_with_updates(context, key, updates, requester, blocked);
+        }
     }
 }

@@ -34,10 +34,10 @@ pub(crate) enum GatedMessage<'a> {
     Oversized {
         result_bytes: u32,
     },
-    Commit(DecidedIntent, CommitTimestamp),
-    RepeatedCommit(DecidedIntent, CommitTimestamp),
+    Commit(DecidedIntent<'a>, CommitTimestamp),
+    RepeatedCommit(DecidedIntent<'a>, CommitTimestamp),
     /// Has waited under R39, and needs only the uncommitted entry of its decision, at this index.
-    LateCommit(DecidedIntent, CommitTimestamp, LogIndex),
+    LateCommit(DecidedIntent<'a>, CommitTimestamp, LogIndex),
     /// The answer about an attempt that is neither running nor decided (R10).
     Aborted,
     /// It is held so that it follows the vote.

@@ -17,7 +17,9 @@ use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TABLE_NAME_BYTES};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::{
     iterate_operations, split_group, validate_logged_operations, validate_row,
+    validate_stored_on_expire,
 };
+use stampede_protocol::placeholder::Bindings;
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
@@ -45,13 +47,14 @@ use crate::table_scan::{ScanOrders, compute_ttl_ms};
 const MAX_CLOCK_MS: u64 = 1 << 52;
 
 /// An intent that a decision lists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CommittedIntent {
     participant: PartitionId,
     index: LogIndex,
     home: PartitionId,
     attempt: AttemptId,
     timestamp: CommitTimestamp,
+    bindings: Vec<u8>,
 }
 
 /// The records of a snapshot are not those of a partition.
@@ -77,6 +80,8 @@ pub struct SnapshotRow<'a> {
     pub row: &'a [u8],
     /// The remaining lifetime, if the row expires.
     pub ttl_ms: Option<u64>,
+    /// The encoded updates that the expiry applies.
+    pub on_expire: &'a [u8],
 }
 
 /// Returns whether `mutation`, from an untrusted source, can be a record of a settled snapshot.
@@ -84,7 +89,9 @@ pub struct SnapshotRow<'a> {
 pub fn is_settled_record(mutation: Mutation) -> bool {
     let Mutation { space, group, sort_key, value } = mutation;
     let Some(value) = value else { return true };
-    let is_valid_row = |stored: StoredRow| validate_row(stored.row).is_ok();
+    let is_valid_row = |stored: StoredRow| {
+        validate_row(stored.row).and(validate_stored_on_expire(stored.on_expire)).is_ok()
+    };
     let is_valid_key = |group, sort_key: &[u8]| {
         split_group(group).is_some_and(|(table, key)| {
             table.len() <= MAX_TABLE_NAME_BYTES && key.len().max(sort_key.len()) <= MAX_KEY_BYTES
@@ -158,10 +165,18 @@ impl Snapshot {
     pub fn list_committed_intents(&self) -> Result<Vec<CommittedIntent>, SnapshotError> {
         let (home, mut committed) = (self.partition, Vec::new());
         for (_, payload) in self.state.get_decisions().iterate() {
-            let Decision { attempt, timestamp, intents, .. } =
+            let Decision { attempt, timestamp, intents, bindings, .. } =
                 Decision::decode(payload).ok_or(SnapshotError::Invalid(Space::Decisions))?;
             for (participant, index) in intents {
-                committed.push(CommittedIntent { participant, index, home, attempt, timestamp });
+                let bindings = bindings.get_bindings(participant).to_vec();
+                committed.push(CommittedIntent {
+                    participant,
+                    index,
+                    home,
+                    attempt,
+                    timestamp,
+                    bindings,
+                });
             }
         }
         Ok(committed)
@@ -180,10 +195,18 @@ impl Snapshot {
         for (index, payload) in intents.iterate() {
             let Intent { header: IntentHeader { home, attempt, vote, .. }, body } =
                 Intent::decode(payload).ok_or(SnapshotError::Invalid(Space::Intents))?;
-            let [first, last] = [0, u64::MAX].map(CommitTimestamp).map(|timestamp| {
-                CommittedIntent { participant: self.partition, index, home, attempt, timestamp }
-            });
-            if let Some(&CommittedIntent { timestamp, .. }) = committed.range(first..=last).next() {
+            let [first, last] =
+                [0, u64::MAX].map(CommitTimestamp).map(|timestamp| CommittedIntent {
+                    participant: self.partition,
+                    index,
+                    home,
+                    attempt,
+                    timestamp,
+                    bindings: Vec::new(),
+                });
+            if let Some(&CommittedIntent { timestamp, ref bindings, .. }) =
+                committed.range(first..=last).next()
+            {
                 max_timestamp = max_timestamp.max(timestamp);
                 let accesses = match body {
                     IntentBody::Accesses(accesses) => accesses,
@@ -193,6 +216,7 @@ impl Snapshot {
                             &select_operations(operations, tables),
                             index,
                             clock_ms,
+                            &Bindings::decode(bindings, timestamp),
                         )?
                     }
                 };
@@ -242,12 +266,13 @@ impl Snapshot {
     pub fn iterate_rows(&self) -> impl Iterator<Item = Result<SnapshotRow<'_>, SnapshotError>> {
         let clock_ms = self.read_clock_ms();
         let rows = self.state.get_store(Space::Rows).iterate().map(move |record| {
-            let (StoredRow { expiry_ms, row, .. }, clock_ms) =
+            let (StoredRow { expiry_ms, row, on_expire, .. }, clock_ms) =
                 (StoredRow::decode(record.value)?, clock_ms.clone()?);
-            let is_prepared = || self.prepared_keys.contains(&copy_key(record.key));
+            let is_retained =
+                || !on_expire.is_empty() || self.prepared_keys.contains(&copy_key(record.key));
             let ttl_ms =
-                expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms, is_prepared));
-            Ok(SnapshotRow { key: record.key, row, ttl_ms })
+                expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, clock_ms, is_retained));
+            Ok(SnapshotRow { key: record.key, row, ttl_ms, on_expire })
         });
         rows.filter(|row| !matches!(row, Ok(SnapshotRow { ttl_ms: Some(0), .. })))
     }
@@ -317,6 +342,7 @@ impl Snapshot {
         operations: &[u8],
         index: LogIndex,
         clock_ms: u64,
+        bindings: &Bindings,
     ) -> Result<Vec<u8>, Error> {
         let rows = self.state.get_store(Space::Rows);
         let source = Source {
@@ -332,6 +358,9 @@ impl Snapshot {
         let (mut results, mut accesses) = (Vec::new(), Vec::new());
         let mut execution = Execution::new(&mut results);
         execution.run_operations(&source, operations)?;
+        if execution.has_placeholders() {
+            execution.bind_placeholders(bindings);
+        }
         execution
             .get_accesses()
             .iter()
@@ -406,6 +435,7 @@ mod tests {
             home,
             attempt,
             timestamp: CommitTimestamp::UNDATED,
+            bindings: Vec::new(),
         }]
         .into();
         snapshot.settle_intents(&committed, &[]).unwrap();

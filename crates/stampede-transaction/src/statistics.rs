@@ -70,6 +70,8 @@ pub struct Counters {
     pub reservation_count: u64,
     /// Rows deleted by expiry.
     pub expired_row_count: u64,
+    /// Updates of an `on_expire` that could not apply to their rows.
+    pub dropped_expiry_update_count: u64,
     /// Changes that a feed dropped before they were acknowledged.
     pub dropped_change_count: u64,
     /// The bytes of rows that large executions have examined.

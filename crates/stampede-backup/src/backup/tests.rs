@@ -15,8 +15,13 @@ use crate::file::BackupWriter;
 /// Returns a backup whose only partition has `row_count` expiring copies of `row`.
 fn create_backup(row_count: usize, row: &Row) -> Arc<Backup> {
     let (mut chunk, mut value) = (Vec::new(), Vec::new());
-    StoredRow { expiry_ms: Some(1000), version: None, row: row.to_ref().as_bytes() }
-        .encode(&mut value);
+    StoredRow {
+        expiry_ms: Some(1000),
+        version: None,
+        on_expire: &[],
+        row: row.to_ref().as_bytes(),
+    }
+    .encode(&mut value);
     for index in 0..row_count {
         let mut read = Transaction::new();
         read.get(("holds", &format!("{index:064}")));

@@ -1,4 +1,4 @@
-//! Holds stock, lets the hold expire and returns its units.
+//! Holds stock, and holds it again once that hold has expired.
 //!
 //! `cargo run -p stampede-client --example stock_holds -- NAME@HOST:PORT`
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use stampede_client::{Client, ClientOptions, IdempotencyKey, Row, Transaction};
 
-use self::holds::{hold_units, pay_hold, release_expired_holds};
+use self::holds::{hold_units, pay_hold};
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -25,7 +25,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("bob holds 2: {}", hold_units(&client, (sku, "bob"), 2, duration).await?);
     tokio::time::sleep(duration).await;
     println!("ada pays late: {}", pay_hold(&client, (sku, "ada")).await?);
-    println!("units returned: {}", release_expired_holds(&client, sku).await?);
     println!("bob holds 2: {}", hold_units(&client, (sku, "bob-2"), 2, duration).await?);
     println!("bob pays: {}", pay_hold(&client, (sku, "bob-2")).await?);
     Ok(())

@@ -11,7 +11,7 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::{MAX_EXAMINED_BYTES, MAX_ROW_BYTES, MAX_TRANSACTION_BYTES};
 use stampede_protocol::operation::Effect;
 use stampede_protocol::result::{MalformedResults, read_get_result};
-use stampede_protocol::{Operation, OperationKind, Row, RowKey, Transaction, VersionedRow};
+use stampede_protocol::{Operation, Row, RowKey, Transaction, VersionedRow};
 
 use crate::outcome::{Commit, Failure};
 
@@ -21,7 +21,7 @@ pub(super) const SAFE_BATCH_SIZE: usize = MAX_TRANSACTION_BYTES / MAX_ROW_BYTES 
 const UNCOMMITTED_VERSION: LogIndex = LogIndex::MAX;
 
 /// A row as the next operation of a transaction sees it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct StagedRow {
     /// `None` if the row is absent.
     pub row: Option<Row>,
@@ -57,11 +57,9 @@ pub(super) fn find_failed_operation<'a>(
 pub(super) fn create_fallible_reads(operations: &Transaction, count: u32) -> Transaction {
     let (mut reads, mut rows) = (Transaction::new(), BTreeSet::new());
     for operation in operations.iterate().take(count as usize) {
-        let can_fail = operation.has_conditions()
-            || matches!(operation.kind, OperationKind::Insert | OperationKind::Update);
-        if can_fail && rows.insert((operation.group, operation.sort_key)) {
-            append_get(&mut reads, &operation);
-        }
+        let is_new =
+            |&sort_key: &_| operation.can_fail() && rows.insert((operation.group, sort_key));
+        append_gets_of(&mut reads, &operation, operation.iterate_sort_keys().filter(is_new));
     }
     reads
 }
@@ -89,7 +87,7 @@ pub(super) enum DiagnosisResult {
     ReadFailed(Failure),
 }
 
-/// Finds the first failing operation of a transaction with labels.
+/// Finds the rows of a failed operation and, in a transaction with labels, the first operation that fails.
 #[derive(Debug)]
 pub(super) struct Diagnosis {
     failure: Failure,
@@ -100,16 +98,13 @@ pub(super) struct Diagnosis {
 }
 
 impl Diagnosis {
-    /// Returns `failure` itself if it needs no diagnosis.
-    pub fn new(operations: &Transaction, failure: Failure) -> Result<Self, Failure> {
+    /// `failure` must [name an operation](find_failed_operation).
+    pub fn new(operations: &Transaction, failure: Failure) -> Self {
         let mut reads = create_earlier_reads(operations, &failure.error);
-        match find_failed_operation(operations, &failure.error) {
-            Some(operation) if reads.get_operation_count() > 0 => {
-                append_get(&mut reads, &operation)
-            }
-            _ => return Err(failure),
+        if let Some(operation) = find_failed_operation(operations, &failure.error) {
+            append_gets(&mut reads, &operation);
         }
-        Ok(Self { failure, batch: 0..reads.get_operation_count(), reads, first_error: None })
+        Self { failure, batch: 0..reads.get_operation_count(), reads, first_error: None }
     }
 
     /// Returns the transaction to run next.
@@ -173,10 +168,18 @@ impl Diagnosis {
     }
 }
 
-/// Appends a `get` of the row of `operation` to `reads`.
-pub(super) fn append_get(reads: &mut Transaction, operation: &Operation) {
-    let Operation { key, sort_key, .. } = *operation;
-    reads.get(RowKey { table: &String::from_utf8_lossy(operation.table), key, sort_key });
+/// Appends a `get` of each row of `operation` to `reads`.
+pub(super) fn append_gets(reads: &mut Transaction, operation: &Operation) {
+    append_gets_of(reads, operation, operation.iterate_sort_keys());
+}
+
+fn append_gets_of<'a>(
+    reads: &mut Transaction,
+    operation: &Operation,
+    sort_keys: impl Iterator<Item = &'a [u8]>,
+) {
+    let (table, key) = (&String::from_utf8_lossy(operation.table), operation.key);
+    sort_keys.for_each(|sort_key| reads.get(RowKey { table, key, sort_key }));
 }
 
 /// Returns the error of the first of `operations` that fails on the rows that the `get`s in `reads`
@@ -188,7 +191,7 @@ pub(super) fn find_first_error(
     max_examined_bytes: usize,
 ) -> Result<Option<Error>, MalformedResults> {
     let mut rows = BTreeMap::new();
-    for read in reads.iterate().filter(|read| read.kind.has_result()) {
+    for read in reads.iterate().filter(|read| read.kind.is_read()) {
         let current = read_get_result(&mut results)?;
         let row = current.map(|current| current.row.to_row());
         let version = current.map_or(0, |current| current.version);
@@ -201,14 +204,19 @@ pub(super) fn find_first_error(
 /// before their conditions and updates traverse more than `max_examined_bytes`.
 pub(super) fn apply_operations<'a>(
     operations: &'a Transaction,
-    mut rows: BTreeMap<(&'a [u8], &'a [u8]), StagedRow>,
+    stored_rows: BTreeMap<(&'a [u8], &'a [u8]), StagedRow>,
     max_examined_bytes: usize,
 ) -> Result<(), Error> {
-    let mut examined_bytes = 0;
+    let (mut rows, mut examined_bytes) = (stored_rows.clone(), 0);
     for (index, operation) in
         (0..).zip(operations.iterate()).filter(|(_, item)| !item.kind.is_range())
     {
-        if let Some(row) = rows.get_mut(&(operation.group, operation.sort_key)) {
+        let mut result = Ok(());
+        for sort_key in operation.iterate_sort_keys() {
+            let Some(row) = rows.get_mut(&(operation.group, sort_key)) else {
+                result = Ok(());
+                break;
+            };
             let row_bytes = row.row.as_ref().map_or(0, |row| row.to_ref().as_bytes().len());
             examined_bytes += row_bytes * operation.count_row_traversals();
             if examined_bytes > max_examined_bytes {
@@ -219,8 +227,16 @@ pub(super) fn apply_operations<'a>(
                     Error::new(ErrorCode::LimitExceeded, message).with_operation_index(index)
                 );
             }
-            row.apply_operation(&operation).map_err(|error| error.with_operation_index(index))?;
+            result = row.apply_operation(&operation);
+            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::ConditionFailed) {
+                break;
+            }
         }
+        let get_row =
+            |sort_key| Some(stored_rows.get(&(operation.group, sort_key))?.row.as_ref()?.to_ref());
+        result.map_err(|error| {
+            operation.attach_returned_rows(error.with_operation_index(index), get_row)
+        })?;
     }
     Ok(())
 }

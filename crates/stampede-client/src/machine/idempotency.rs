@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::{DIGEST_FIELD, ERROR_FIELD, GeneratedKey};
+use stampede_protocol::idempotency::{DIGEST_FIELD, ERROR_FIELD, GeneratedKey, RESULTS_FIELD};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::result::read_get_result;
-use stampede_protocol::{Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
+use stampede_protocol::{Placeholder, Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::key::IdempotencyKey;
@@ -71,6 +71,14 @@ impl KeyClaim {
         self.append_labelled_insert(transaction, error, None);
     }
 
+    /// Appends the insertion of a row that records a commit and its results.
+    pub fn append_retaining_insert(&self, transaction: &mut Transaction) {
+        let row = Row::new()
+            .with(DIGEST_FIELD, self.digest.as_slice())
+            .with(RESULTS_FIELD, Placeholder::Results);
+        transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
+    }
+
     fn append_labelled_insert(
         &self,
         transaction: &mut Transaction,
@@ -123,7 +131,9 @@ impl KeyClaim {
                      {key}; under a new key, this one would apply in addition to it"
                 ),
             ),
-            None => return Verdict::Committed,
+            None => {
+                return Verdict::Committed(get_bytes(RESULTS_FIELD).unwrap_or_default().to_vec());
+            }
             Some(_) if has_other_operations => Error::new(
                 ErrorCode::InvalidRequest,
                 format!(
@@ -157,7 +167,8 @@ pub(super) fn create_function_failure() -> Error {
 /// What a key's row says.
 #[derive(Debug)]
 pub(super) enum Verdict {
-    Committed,
+    /// The row records a commit, with these retained results or with none.
+    Committed(Vec<u8>),
     /// The row records this error, or belongs to other operations.
     Aborted(Error),
     /// The request that prompted the settlement failed with its own error.
@@ -257,8 +268,8 @@ impl Settlement {
     pub fn into_result(self, verdict: Verdict) -> Result<Commit, Failure> {
         let attempt_count = self.failure.attempt_count;
         let (is_key_closed, failure) = match verdict {
-            Verdict::Committed => {
-                return Ok(Commit { is_replay: true, attempt_count, ..Commit::default() });
+            Verdict::Committed(results) => {
+                return Ok(Commit { results, is_replay: true, attempt_count, ..Commit::default() });
             }
             Verdict::Unchanged => (self.is_inserting, self.failure),
             Verdict::Aborted(error) => {

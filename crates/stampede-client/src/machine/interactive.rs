@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::operation::validate_operations;
 use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, Transaction};
 
 use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
-    Diagnosis, DiagnosisResult, append_get, create_earlier_reads, find_failed_operation,
+    Diagnosis, DiagnosisResult, append_gets, create_earlier_reads, find_failed_operation,
     find_first_error,
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
@@ -94,7 +95,8 @@ impl InteractiveTransaction {
 
 fn validate_operation_kinds(operations: &Transaction, expects_reads: bool) -> Result<(), Error> {
     validate_user_operations(operations)?;
-    operations.validate()?;
+    // A `$chosen` may name a write of another call, so only the commit checks it.
+    validate_operations(operations.as_bytes())?;
     if operations.get_consistency() != Consistency::Strict {
         let message =
             "an interactive transaction is always strict: consistency applies to a one-shot read";
@@ -102,7 +104,7 @@ fn validate_operation_kinds(operations: &Transaction, expects_reads: bool) -> Re
     }
     // The transaction checks the ranges that it scans by itself.
     let is_unexpected = |item: &Operation| {
-        item.kind.has_result() != expects_reads || item.kind == OperationKind::CheckRange
+        item.kind.is_read() != expects_reads || item.kind == OperationKind::CheckRange
     };
     let unexpected = operations.iterate().find(is_unexpected);
     unexpected.map_or(Ok(()), |operation| {
@@ -244,7 +246,7 @@ impl InteractiveState {
         }
         let mut transaction = self.workspace.create_validation();
         let check_count = transaction.get_operation_count() as u32;
-        transaction.append(writes);
+        transaction.append_renumbered(writes);
         if let Some(claim) = &self.claim {
             claim.append_insert(&mut transaction, None);
         }
@@ -299,10 +301,7 @@ impl InteractiveState {
             (Phase::Confirming { failure, has_earlier_reads: true, .. }, Err(read_failure))
                 if read_failure.error.code == ErrorCode::LimitExceeded =>
             {
-                match Diagnosis::new(self.workspace.get_writes(), failure) {
-                    Ok(diagnosis) => self.continue_diagnosis(diagnosis),
-                    Err(failure) => self.confirm_failure(failure, &Transaction::new()),
-                }
+                self.continue_diagnosis(Diagnosis::new(self.workspace.get_writes(), failure))
             }
             (Phase::Diagnosing(mut diagnosis), result) => {
                 match diagnosis.handle_result(self.workspace.get_writes(), result) {
@@ -383,9 +382,13 @@ impl InteractiveState {
         let mut reads = self.workspace.create_validation();
         let has_earlier_reads = earlier_reads.get_operation_count() > 0;
         self.phase = match find_failed_operation(self.workspace.get_writes(), &failure.error) {
-            Some(write) if has_earlier_reads || !self.workspace.has_only_versioned_reads() => {
+            Some(write)
+                if has_earlier_reads
+                    || write.lacks_returned_rows(&failure.error)
+                    || !self.workspace.has_only_versioned_reads() =>
+            {
                 reads.append(earlier_reads);
-                append_get(&mut reads, &write);
+                append_gets(&mut reads, &write);
                 Phase::Confirming { reads: reads.clone(), failure, has_earlier_reads }
             }
             _ => Phase::Validating(Some(failure)),

@@ -188,7 +188,7 @@ impl<T> ClientMachine<T> {
             let message = "the timeout passed before the transaction was sent";
             return self.reject_transaction(token, Error::new(ErrorCode::Timeout, message));
         }
-        if key.is_none() && !transaction.has_labels() {
+        if key.is_none() && !transaction.has_labels() && !transaction.returns_on_failure() {
             let submission = Submission::from_transaction(transaction, session);
             return self.executor.submit_request(submission, Continuation::Transaction(token));
         }
@@ -222,8 +222,10 @@ impl<T> ClientMachine<T> {
             return self.reject_transaction(token, error);
         }
         let session = self.create_session(timeout);
-        let submission = Submission::new(Kind::PreparedWrite, session, transaction.as_bytes());
-        let continuation = if transaction.has_labels() {
+        let mut operations = Transaction::new();
+        operations.copy_for_submission(transaction);
+        let submission = Submission::new(Kind::PreparedWrite, session, operations.as_bytes());
+        let continuation = if transaction.has_labels() || transaction.returns_on_failure() {
             Continuation::OneShot(token, Box::new(OneShot::from_prepared(transaction, session)))
         } else {
             Continuation::Transaction(token)

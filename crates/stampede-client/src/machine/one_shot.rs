@@ -1,10 +1,10 @@
-//! A one-shot transaction whose failure takes further requests: with labels, a read that finds the
-//! first failing operation, and with an idempotency key, the settlement of that key.
+//! A one-shot transaction whose failure takes further requests: with `return_on_failure`, a read of a busy
+//! row, and with an idempotency key, the settlement of that key.
 
 use stampede_protocol::Transaction;
 use stampede_protocol::time::Timestamp;
 
-use super::diagnosis::{Diagnosis, DiagnosisResult};
+use super::diagnosis::{Diagnosis, DiagnosisResult, find_failed_operation};
 use super::executor::Submission;
 use super::idempotency::{KeyClaim, Settlement};
 use super::requests::Session;
@@ -48,9 +48,13 @@ impl OneShot {
         buffer.clear();
         match &self.phase {
             Phase::Executing => {
-                buffer.append(&self.operations);
-                if let Some(claim) = &self.claim {
-                    claim.append_insert(buffer, None);
+                buffer.copy_for_submission(&self.operations);
+                match &self.claim {
+                    Some(claim) if self.operations.has_retained_results() => {
+                        claim.append_retaining_insert(buffer)
+                    }
+                    Some(claim) => claim.append_insert(buffer, None),
+                    None => {}
                 }
             }
             Phase::Diagnosing(diagnosis) => buffer.append(&diagnosis.create_transaction()),
@@ -70,10 +74,13 @@ impl OneShot {
     ) -> Option<Result<Commit, Failure>> {
         match (std::mem::replace(&mut self.phase, Phase::Executing), result) {
             (Phase::Executing, Ok(commit)) => return Some(Ok(commit)),
-            (Phase::Executing, Err(failure)) => match Diagnosis::new(&self.operations, failure) {
-                Ok(diagnosis) => self.phase = Phase::Diagnosing(diagnosis),
-                Err(failure) => return self.settle_key(failure),
-            },
+            (Phase::Executing, Err(failure)) => {
+                let failed = find_failed_operation(&self.operations, &failure.error);
+                if !failed.is_some_and(|operation| operation.lacks_returned_rows(&failure.error)) {
+                    return self.settle_key(failure);
+                }
+                self.phase = Phase::Diagnosing(Diagnosis::new(&self.operations, failure));
+            }
             (Phase::Diagnosing(mut diagnosis), result) => {
                 use DiagnosisResult::*;
                 match diagnosis.handle_result(&self.operations, result) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_SCAN_ROW_COUNT;
 use stampede_protocol::operation::ScanRef;
@@ -56,7 +56,9 @@ impl Workspace {
             self.writes.copy_label(writes, index);
             if operation.kind.is_write() {
                 let rows = self.write_index.entry(operation.group.to_vec()).or_default();
-                rows.entry(operation.sort_key.to_vec()).or_default().push(position);
+                for sort_key in operation.iterate_sort_keys() {
+                    rows.entry(sort_key.to_vec()).or_default().push(position);
+                }
             }
         }
     }
@@ -70,7 +72,7 @@ impl Workspace {
         operation
             .iterate_conditions()
             .find(|condition| matches!(condition, Condition::Version(_)))?;
-        if self.is_deleted(operation.group, operation.sort_key)? {
+        if operation.is_first_of() || self.is_deleted(operation.group, operation.sort_key)? {
             return None;
         }
         Some((Condition::Version(self.find_read_version(operation)?), Condition::Exists(true)))
@@ -278,12 +280,25 @@ impl Workspace {
         row: Option<Row>,
         version: LogIndex,
     ) -> Result<Option<Row>, Error> {
-        let mut staged = StagedRow { row, version };
+        if positions.is_empty() {
+            return Ok(row);
+        }
+        let mut staged = StagedRow { row: row.clone(), version };
         for &(index, offset) in positions {
             if let Some(write) = Operation::read(&mut &self.writes.as_bytes()[offset..]) {
-                staged
-                    .apply_operation(&write)
-                    .map_err(|error| error.with_operation_index(index))?;
+                if write.is_first_of() || write.has_placeholders() {
+                    let message = format!(
+                        "{write}: a row with a buffered first_of or placeholder cannot be read before the commit"
+                    );
+                    return Err(
+                        Error::new(ErrorCode::InvalidRequest, message).with_operation_index(index)
+                    );
+                }
+                staged.apply_operation(&write).map_err(|error| {
+                    write.attach_returned_rows(error.with_operation_index(index), |_| {
+                        row.as_ref().map(Row::to_ref)
+                    })
+                })?;
             }
         }
         Ok(staged.row)

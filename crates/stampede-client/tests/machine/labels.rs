@@ -1,4 +1,4 @@
-//! The search for the first failing operation, when its read fails.
+//! The read that follows a labelled failure whose row the server could not return.
 
 use stampede_client::{ErrorCode, Failure, Transaction};
 use stampede_protocol::operation::iterate_operations;
@@ -13,7 +13,11 @@ fn start_diagnosis(harness: &mut Harness) -> Received {
     let mut transaction = Transaction::new();
     for index in 0..20 {
         let key = index.to_string();
-        transaction.delete(("rows", &key)).if_exists(index >= 10).set_label(&key);
+        transaction
+            .delete(("rows", &key))
+            .if_exists(index >= 10)
+            .return_on_failure()
+            .set_label(&key);
     }
     let request = harness.execute(&transaction);
     harness.fail_condition(&request, 19);
@@ -53,7 +57,7 @@ fn diagnose_large_rows(row_count: u32, condition_count: usize) -> (Failure, usiz
         let mut deletion = transaction.delete(("rows", &key));
         (0..condition_count).for_each(|_| _ = deletion.if_field("count", Comparison::Eq, 1));
     }
-    transaction.delete(("rows", "last")).if_exists(false).set_label("last");
+    transaction.delete(("rows", "last")).if_exists(false).return_on_failure().set_label("last");
     let request = harness.execute(&transaction);
     harness.fail_condition(&request, row_count);
     let mut read_count = 0;
@@ -84,7 +88,7 @@ fn rows_that_exceed_the_limit_only_together_are_examined_in_separate_turns() {
 fn operation_after_the_failed_one_is_not_named_because_those_between_were_not_read() {
     let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
     for (key, exists) in [("a", false), ("b", false), ("c", true), ("b", true)] {
-        transaction.delete(("rows", key)).if_exists(exists).set_label(key);
+        transaction.delete(("rows", key)).if_exists(exists).return_on_failure().set_label(key);
     }
     let request = harness.execute(&transaction);
     harness.fail_condition(&request, 1);
@@ -96,12 +100,18 @@ fn operation_after_the_failed_one_is_not_named_because_those_between_were_not_re
     assert_eq!(harness.take_request().list_operations(), "delete delete delete delete");
 }
 
-/// A server reports a failure without waiting for the intents on the other rows.
 #[test]
 fn earlier_row_with_the_same_partition_key_is_read() {
     let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
-    transaction.insert(("orders", "ada"), &Row::new()).set_label("duplicate_order");
-    transaction.check(("carts", "ada")).if_exists(true).set_label("cart_expired");
+    transaction
+        .insert(("orders", "ada"), &Row::new())
+        .return_on_failure()
+        .set_label("duplicate_order");
+    transaction
+        .check(("carts", "ada"))
+        .if_exists(true)
+        .return_on_failure()
+        .set_label("cart_expired");
     let request = harness.execute(&transaction);
     harness.fail_condition(&request, 1);
     let (read, mut results) = (harness.take_request(), Vec::new());
@@ -109,4 +119,19 @@ fn earlier_row_with_the_same_partition_key_is_read() {
     write_get_result(&mut results, None);
     harness.commit(&read, &results);
     assert_eq!(harness.take_outcome().unwrap_err().label.as_deref(), Some("duplicate_order"));
+}
+
+#[test]
+fn labelled_failure_takes_one_request_whose_later_rows_are_ordered() {
+    let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
+    transaction.put(("carts", "ada"), &Row::new());
+    for key in ["a", "a", "b", "a"] {
+        transaction.check(("rows", key)).if_exists(true).set_label(key);
+    }
+    let request = harness.execute(&transaction);
+    let flags = iterate_operations(request.get_execute().operations)
+        .map(|operation| operation.is_ordered());
+    assert_eq!(Vec::from_iter(flags), [false, false, false, true, true]);
+    harness.fail_condition(&request, 3);
+    assert_eq!(harness.take_outcome().unwrap_err().error.operation_index, Some(3));
 }

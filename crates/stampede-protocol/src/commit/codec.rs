@@ -4,7 +4,7 @@ use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare};
-use crate::encoding::{append_bytes, read_varint, write_varint};
+use crate::encoding::{append_bytes, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, decode, decode_next, encode};
 use crate::id::{Incarnation, PartitionId, ServerId};
 use crate::peer::Relay;
@@ -29,6 +29,7 @@ const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
 const READ: u8 = 14;
 const PREPARED_FEED_ADDITION: u8 = 15;
+const COMMIT_WITH_BINDINGS: u8 = 16;
 
 /// The start of every message. The marker follows as a varint, and then results or an error, up to the
 /// end of the frame.
@@ -66,7 +67,8 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
         let (relay, message) = self;
         let (kind, argument) = match message.body {
             CommitBody::Prepare(Prepare { order, .. }) => (PREPARE, order),
-            CommitBody::Commit(intent) => (COMMIT, intent.index),
+            CommitBody::Commit(intent) if intent.bindings.is_empty() => (COMMIT, intent.index),
+            CommitBody::Commit(intent) => (COMMIT_WITH_BINDINGS, intent.index),
             CommitBody::Abort => (ABORT, 0),
             CommitBody::Release(reservation) => (RELEASE, reservation),
             CommitBody::Running => (RUNNING, 0),
@@ -116,6 +118,10 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                 append_bytes(output, results);
             }
             CommitBody::Rejected { error, .. } => encode(output, error),
+            CommitBody::Commit(DecidedIntent { decider, bindings: bindings @ [_, ..], .. }) => {
+                write_slice(output, bindings);
+                decider.inspect(|decider| output.extend_from_slice(&decider.0.to_le_bytes()));
+            }
             CommitBody::Commit(DecidedIntent { decider: Some(decider), .. }) => {
                 output.extend_from_slice(&decider.0.to_le_bytes())
             }
@@ -147,9 +153,10 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
                 operations,
             })
         }
-        COMMIT => {
+        COMMIT | COMMIT_WITH_BINDINGS => {
+            let bindings = if header.kind == COMMIT { &[] } else { read_slice(&mut remainder)? };
             let decider = U64::read_from_bytes(remainder).ok().map(|bits| Incarnation(bits.get()));
-            CommitBody::Commit(DecidedIntent { index: argument, decider })
+            CommitBody::Commit(DecidedIntent { index: argument, decider, bindings })
         }
         ABORT => CommitBody::Abort,
         RELEASE => CommitBody::Release(argument),
@@ -211,8 +218,17 @@ mod tests {
                 ..prepare
             }),
             CommitBody::Prepare(Prepare { transaction_id: "1-2-3-4".parse().ok(), ..prepare }),
-            CommitBody::Commit(DecidedIntent { index: u64::MAX, decider: None }),
-            CommitBody::Commit(DecidedIntent { index: 19, decider: Some(Incarnation(20)) }),
+            CommitBody::Commit(DecidedIntent { index: u64::MAX, decider: None, bindings: b"" }),
+            CommitBody::Commit(DecidedIntent {
+                index: 1,
+                decider: Some(Incarnation(2)),
+                bindings: b"east",
+            }),
+            CommitBody::Commit(DecidedIntent {
+                index: 19,
+                decider: Some(Incarnation(20)),
+                bindings: b"",
+            }),
             CommitBody::Read(crate::commit::ReadMessage::Results {
                 was_busy: true,
                 results: b"row",

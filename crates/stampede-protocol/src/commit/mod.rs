@@ -44,7 +44,7 @@ pub enum CommitBody<'a> {
     /// To a participant: validate the operations, install an intent and vote.
     Prepare(Prepare<'a>),
     /// To a participant: apply this intent, then acknowledge.
-    Commit(DecidedIntent),
+    Commit(DecidedIntent<'a>),
     /// To a participant: discard the attempt's intent or queued `Prepare`. It also releases an
     /// intent without writes, which no decision lists.
     Abort,
@@ -96,11 +96,13 @@ pub enum CommitBody<'a> {
 
 /// An intent that a decision lists.
 #[derive(Clone, Copy, Debug)]
-pub struct DecidedIntent {
+pub struct DecidedIntent<'a> {
     /// The log index of the intent.
     pub index: LogIndex,
     /// The process that took the decision, unless the home has changed its primary or its worker since (R30).
     pub decider: Option<Incarnation>,
+    /// The encoded [`Bindings`](crate::placeholder::Bindings) of its placeholders (R42).
+    pub bindings: &'a [u8],
 }
 
 /// A participant's share of a transaction.

@@ -5,10 +5,12 @@ use std::fmt;
 
 use super::{Change, Condition, Operation, OperationKind};
 use crate::encoding::{compare_names, quote_bytes, write_slice};
-use crate::error::{Error, ErrorCode};
-use crate::limits::MAX_ROW_BYTES;
+use crate::error::{Error, ErrorCode, ReturnedRows};
+use crate::limits::{MAX_RETURNED_ROW_BYTES, MAX_ROW_BYTES};
 use crate::row::{EncodedField, RowRef, VersionedRow, write_field};
 use crate::value::{ListRef, ValueRef, write_list};
+
+const MAX_DISPLAYED_ALTERNATIVE_COUNT: usize = 4;
 
 /// What an operation does to its row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,8 +54,7 @@ impl<'a> Operation<'a> {
     /// Returns how often [`Self::apply`] may traverse the fields of the row.
     #[inline]
     pub fn count_row_traversals(&self) -> usize {
-        let is_on_field = |condition: &Condition| matches!(condition, Condition::Field { .. });
-        let condition_count = self.iterate_conditions().filter(is_on_field).count();
+        let condition_count = self.iterate_conditions().filter(Condition::is_on_field).count();
         condition_count + usize::from(self.kind == OperationKind::Update)
     }
 
@@ -133,6 +134,38 @@ impl<'a> Operation<'a> {
         )
     }
 
+    /// Returns whether this operation's `error` should hold rows, and does not yet.
+    #[inline]
+    pub fn lacks_returned_rows(&self, error: &Error) -> bool {
+        self.returns_on_failure()
+            && error.code == ErrorCode::ConditionFailed
+            && error.rows.is_none()
+    }
+
+    /// Adds the row of each of [`Self::iterate_sort_keys`] to this operation's `error`, if it
+    /// [lacks them](Self::lacks_returned_rows). `get_row` returns the committed row of a sort key.
+    #[cold]
+    pub fn attach_returned_rows<'r>(
+        &self,
+        error: Error,
+        get_row: impl FnMut(&'a [u8]) -> Option<RowRef<'r>>,
+    ) -> Error {
+        if !self.lacks_returned_rows(&error) {
+            return error;
+        }
+        let rows = Vec::from_iter(self.iterate_sort_keys().map(get_row));
+        let length: usize = rows.iter().flatten().map(|row| row.as_bytes().len()).sum();
+        if length > MAX_RETURNED_ROW_BYTES {
+            let message = format!(
+                "{}, and return_on_failure of {length} bytes exceeds the limit of {MAX_RETURNED_ROW_BYTES} bytes",
+                error.message
+            );
+            return Error { code: ErrorCode::LimitExceeded, message, ..error };
+        }
+        let rows = rows.into_iter().map(|row| row.map(RowRef::to_row)).collect();
+        Error { rows: Some(Box::new(ReturnedRows(rows))), ..error }
+    }
+
     /// Returns the error for an `add` whose sum is not a 64-bit integer.
     #[cold]
     pub fn create_overflow_error(&self, field: &[u8], value: i64, delta: i64) -> Error {
@@ -196,7 +229,16 @@ impl fmt::Display for Operation<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (table, key) = (quote_bytes(self.table), quote_bytes(self.key));
         write!(formatter, "{} in table {table}, key {key}", self.kind.get_name())?;
-        if !self.sort_key.is_empty() {
+        if self.is_first_of() {
+            formatter.write_str(", first_of")?;
+            let mut sort_keys = self.iterate_sort_keys();
+            for sort_key in sort_keys.by_ref().take(MAX_DISPLAYED_ALTERNATIVE_COUNT) {
+                write!(formatter, " {}", quote_bytes(sort_key))?;
+            }
+            if sort_keys.next().is_some() {
+                formatter.write_str(" ...")?;
+            }
+        } else if !self.sort_key.is_empty() {
             write!(formatter, ", sort_key {}", quote_bytes(self.sort_key))?;
         }
         Ok(())

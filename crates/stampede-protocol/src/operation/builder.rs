@@ -4,19 +4,26 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use super::condition::write_field_condition;
+use super::condition::{write_default, write_field_condition};
+use super::on_expire::{OnExpire, write_bound_on_expire};
+use super::options::{
+    FIRST_OF_FLAG, ON_EXPIRE_FLAG, ORDERED_FLAG, PLACEHOLDERS_FLAG, RETURN_ON_FAILURE_FLAG,
+};
 use super::{
     ADD_TAG, APPEND_TAG, Change, Comparison, Condition, Operation, OperationKind, REMOVE_TAG,
-    SET_TAG, Scan, TransactionSummary, iterate_operations, validate_operations, write_change,
-    write_group,
+    SET_TAG, Scan, TransactionSummary, iterate_operations, validate_operations,
+    validate_placeholders, write_change, write_group,
 };
 use crate::consistency::Consistency;
 use crate::encoding::{
-    begin_record, finish_record, insert_with, read_slice, replace_varint, write_slice,
-    write_slice_with, write_varint,
+    begin_record, count_varint_bytes, finish_record, insert_with, read_record, read_sequence,
+    read_slice, replace_varint, write_slice, write_slice_with, write_varint,
 };
 use crate::error::Error;
 use crate::id::LogIndex;
+use crate::placeholder::{
+    PLACEHOLDER_TAG, Placeholder, find_placeholder, write_bound_row, write_bound_value,
+};
 use crate::result::ScanPage;
 use crate::row::RowRef;
 use crate::value::{EncodeValue, ValueRef, write_list};
@@ -68,6 +75,7 @@ pub struct Transaction {
     operation_count: usize,
     can_write: bool,
     consistency: Consistency,
+    retains_results: bool,
     /// By operation index. They are not encoded.
     labels: BTreeMap<u32, String>,
 }
@@ -83,13 +91,14 @@ impl Transaction {
         Self { bytes: Vec::with_capacity(byte_count), ..Self::default() }
     }
 
-    /// Removes every operation, resets the read level and keeps the allocation.
+    /// Removes every operation, resets the options and keeps the allocation.
     #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.operation_count = 0;
         self.can_write = false;
         self.consistency = Consistency::Strict;
+        self.retains_results = false;
         if !self.labels.is_empty() {
             self.labels.clear();
         }
@@ -130,6 +139,18 @@ impl Transaction {
         self.consistency
     }
 
+    /// Stores the results with the idempotency key, so that a replay returns them too. Results above
+    /// [`MAX_RETAINED_RESULT_BYTES`](crate::limits::MAX_RETAINED_RESULT_BYTES) then abort the transaction.
+    pub fn set_retain_results(&mut self, retains_results: bool) {
+        self.retains_results = retains_results;
+    }
+
+    /// Returns whether it has results to [store with its key](Self::set_retain_results).
+    #[inline]
+    pub fn has_retained_results(&self) -> bool {
+        self.retains_results && self.iterate().any(|operation| operation.has_result())
+    }
+
     /// Iterates over the operations.
     #[inline]
     pub fn iterate(&self) -> impl Iterator<Item = Operation<'_>> + Clone {
@@ -139,7 +160,11 @@ impl Transaction {
     /// Checks the operations against the limits and the read level.
     pub fn validate(&self) -> Result<TransactionSummary, Error> {
         self.consistency.validate(self.can_write)?;
-        validate_operations(&self.bytes)
+        let summary = validate_operations(&self.bytes)?;
+        if summary.has_placeholders {
+            validate_placeholders(&self.bytes)?;
+        }
+        Ok(summary)
     }
 
     /// Appends a copy of `operation`.
@@ -156,15 +181,90 @@ impl Transaction {
         old: Condition,
         new: Condition,
     ) {
-        let Operation { kind, key, sort_key, body, .. } = *operation;
-        let key = RowKey { table: &String::from_utf8_lossy(operation.table), key, sort_key };
-        let mut builder =
-            self.begin_operation::<false>(kind, key, |output| output.extend_from_slice(body));
-        for condition in operation.iterate_conditions() {
-            builder.if_condition(if condition == old { new } else { condition });
+        let conditions =
+            operation.iterate_conditions().map(|other| if other == old { new } else { other });
+        self.push_rewritten(operation, conditions, &ValueRef::Placeholder);
+    }
+
+    /// Appends a copy of the validated `operation`, with `conditions`, and with the result of `resolve` in
+    /// place of each placeholder.
+    fn push_rewritten<'a>(
+        &mut self,
+        operation: &Operation,
+        conditions: impl Iterator<Item = Condition<'a>>,
+        resolve: &impl Fn(Placeholder) -> ValueRef<'a>,
+    ) {
+        self.count_operation(operation.kind);
+        let output = &mut self.bytes;
+        let offset = begin_record(output, operation.bytes[0]);
+        write_slice(output, operation.group);
+        write_slice(output, operation.sort_key);
+        if operation.is_first_of() {
+            write_alternatives(output, operation.iterate_sort_keys().skip(1));
         }
-        if let Some(ttl_ms) = operation.ttl_ms {
-            builder.set_ttl_ms(ttl_ms);
+        if let Some(on_expire) = operation.get_on_expire() {
+            write_slice_with(output, |output| write_bound_on_expire(output, on_expire, resolve));
+        }
+        write_varint(output, operation.ttl_ms.map_or(0, |ttl_ms| ttl_ms + 1));
+        write_slice_with(output, |output| conditions.for_each(|condition| condition.write(output)));
+        if let Some(row) = operation.get_row() {
+            write_bound_row(output, row, resolve);
+        } else if operation.kind != OperationKind::Update {
+            output.extend_from_slice(operation.body);
+        }
+        for (field, change) in operation.iterate_changes() {
+            let (tag, operand) = match change {
+                Change::Set(value) => (SET_TAG, value),
+                Change::Add(delta) => (ADD_TAG, ValueRef::Integer(delta)),
+                Change::Remove => (REMOVE_TAG, ValueRef::Null),
+                Change::Append(items) => (APPEND_TAG, ValueRef::List(items)),
+            };
+            write_slice(output, field);
+            output.push(tag);
+            write_bound_value(output, operand, resolve);
+        }
+        finish_record(output, offset);
+    }
+
+    /// Like [`Self::append`] of validated operations, but each [`Placeholder::Chosen`] keeps naming the same
+    /// operation of `other`.
+    pub fn append_renumbered(&mut self, other: &Self) {
+        let offset = self.operation_count as u32;
+        let renumber = |placeholder| {
+            ValueRef::Placeholder(match placeholder {
+                Placeholder::Chosen(index) => Placeholder::Chosen(index.saturating_add(offset)),
+                _ => placeholder,
+            })
+        };
+        for (index, operation) in (0..).zip(other.iterate()) {
+            if operation.has_placeholders() {
+                self.push_rewritten(&operation, operation.iterate_conditions(), &renumber);
+            } else {
+                self.push(&operation);
+            }
+            self.copy_label(other, index);
+        }
+    }
+
+    /// Makes this a copy of the operations of `other`. If those have labels, the servers will report the first
+    /// one that fails: each that follows a fallible one on another row is [ordered](Operation::is_ordered).
+    #[inline]
+    pub fn copy_for_submission(&mut self, other: &Self) {
+        self.clear();
+        self.bytes.extend_from_slice(&other.bytes);
+        (self.operation_count, self.can_write) = (other.operation_count, other.can_write);
+        if !other.has_labels() {
+            return;
+        }
+        let (mut offset, mut first_row, mut has_several_rows) = (0, None, false);
+        for operation in other.iterate() {
+            if operation.can_fail() {
+                let row = (operation.group, operation.sort_key);
+                has_several_rows |= *first_row.get_or_insert(row) != row;
+                self.bytes[offset] |= if has_several_rows { ORDERED_FLAG } else { 0 };
+                has_several_rows |= operation.is_first_of();
+            }
+            offset += operation.bytes.len();
         }
     }
 
@@ -174,7 +274,8 @@ impl Transaction {
         self.labels.extend(last_index.zip(other.labels.get(&index).cloned()));
     }
 
-    /// Appends copies of the operations of `other`, with their labels.
+    /// Appends copies of the operations of `other`, with their labels. The index in a
+    /// [`Placeholder::Chosen`] is not changed.
     pub fn append(&mut self, other: &Self) {
         for (index, label) in &other.labels {
             self.labels.insert(self.operation_count as u32 + index, label.clone());
@@ -188,6 +289,13 @@ impl Transaction {
     #[inline]
     pub fn has_labels(&self) -> bool {
         !self.labels.is_empty()
+    }
+
+    /// Returns whether any operation has [`return_on_failure`](OperationBuilder::return_on_failure).
+    #[inline]
+    pub fn returns_on_failure(&self) -> bool {
+        read_sequence!(&self.bytes[..], read_record)
+            .any(|(tag, _)| tag & RETURN_ON_FAILURE_FLAG != 0)
     }
 
     /// Returns the label of the operation that `error` names.
@@ -223,6 +331,7 @@ impl Transaction {
     ) -> OperationBuilder<'_> {
         let row = row.into().as_bytes();
         self.begin_operation(OperationKind::Put, key.into(), |body| body.extend_from_slice(row))
+            .with_row_flags(row)
     }
 
     /// Creates a row. The transaction fails with `condition_failed` if the row exists.
@@ -234,12 +343,31 @@ impl Transaction {
     ) -> OperationBuilder<'_> {
         let row = row.into().as_bytes();
         self.begin_operation(OperationKind::Insert, key.into(), |body| body.extend_from_slice(row))
+            .with_row_flags(row)
     }
 
     /// Applies the changes that are added to the returned builder, and creates an absent row.
     #[inline]
     pub fn update<'k>(&mut self, key: impl Into<RowKey<'k>>) -> OperationBuilder<'_, true> {
         self.begin_operation(OperationKind::Update, key.into(), |_| {})
+    }
+
+    /// Like [`Self::update`], on the first row of `sort_keys` for which the conditions hold. The result is
+    /// that sort key, and [`Placeholder::Chosen`] stands for it in the transaction's writes.
+    pub fn update_first_of(
+        &mut self,
+        table: &str,
+        key: impl AsRef<[u8]>,
+        sort_keys: impl IntoIterator<Item = impl AsRef<[u8]>>,
+    ) -> OperationBuilder<'_, true> {
+        let mut sort_keys = sort_keys.into_iter();
+        let first = sort_keys.next();
+        // The encoding has no empty list. Validation rejects alternatives on any other kind than `update`.
+        let kind = if first.is_some() { OperationKind::Update } else { OperationKind::Put };
+        let sort_key = first.as_ref().map_or(&[][..], AsRef::as_ref);
+        let mut builder = self.begin_operation(kind, (table, &key, sort_key).into(), |_| {});
+        builder.insert_option(FIRST_OF_FLAG, |output| write_alternatives(output, sort_keys));
+        builder
     }
 
     /// Deletes a row if it exists.
@@ -308,6 +436,12 @@ impl Transaction {
     }
 }
 
+fn write_alternatives(output: &mut Vec<u8>, sort_keys: impl Iterator<Item = impl AsRef<[u8]>>) {
+    write_slice_with(output, |output| {
+        sort_keys.for_each(|sort_key| write_slice(output, sort_key.as_ref()))
+    });
+}
+
 impl fmt::Debug for Transaction {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_list().entries(self.iterate().map(|item| item.to_string())).finish()
@@ -355,6 +489,41 @@ impl<const IS_UPDATE: bool> OperationBuilder<'_, IS_UPDATE> {
         })
     }
 
+    /// Like [`Self::if_field`], but compares `default` if the row or the field is absent.
+    pub fn if_field_or(
+        &mut self,
+        field: &str,
+        comparison: Comparison,
+        operand: impl EncodeValue,
+        default: impl EncodeValue,
+    ) -> &mut Self {
+        self.insert_condition(|output| {
+            write_default(output, default);
+            write_field_condition(output, field.as_bytes(), comparison, operand);
+        })
+    }
+
+    /// Puts the committed row in the [error](Error::rows) if a condition is false, or the row of an `insert` exists.
+    pub fn return_on_failure(&mut self) -> &mut Self {
+        self.bytes[self.record_offset] |= RETURN_ON_FAILURE_FLAG;
+        self
+    }
+
+    /// Sets the updates that apply atomically with the expiry of the row. It needs [`Self::set_ttl_ms`].
+    /// Deleting or replacing the row cancels them, and an `update` without this option keeps them.
+    pub fn set_on_expire(&mut self, on_expire: &OnExpire) -> &mut Self {
+        let operation = Operation::read(&mut &self.bytes[self.record_offset..]);
+        if let Some(old) = operation.and_then(|operation| operation.get_on_expire()) {
+            let length = count_varint_bytes(old.len() as u64) + old.len();
+            self.bytes.drain(self.ttl_offset - length..self.ttl_offset);
+            self.ttl_offset -= length;
+            self.conditions_offset -= length;
+        }
+        self.insert_option(ON_EXPIRE_FLAG, |output| write_slice(output, on_expire.as_bytes()));
+        flag_placeholders(&mut self.bytes[self.record_offset..]);
+        self
+    }
+
     /// Requires that `condition` holds.
     #[inline]
     pub fn if_condition(&mut self, condition: Condition) -> &mut Self {
@@ -362,7 +531,7 @@ impl<const IS_UPDATE: bool> OperationBuilder<'_, IS_UPDATE> {
     }
 
     /// Names the operation in a failure, such as `"sold_out"`. A transaction with labels reports the
-    /// first of its failing operations, which can take the client one more read.
+    /// first of its failing operations.
     pub fn set_label(&mut self, label: impl Into<String>) -> &mut Self {
         self.labels.insert(self.operation_index, label.into());
         self
@@ -380,6 +549,23 @@ impl<const IS_UPDATE: bool> OperationBuilder<'_, IS_UPDATE> {
     /// Like [`Self::set_ttl_ms`], rounded up to a millisecond.
     pub fn set_ttl(&mut self, ttl: Duration) -> &mut Self {
         self.set_ttl_ms(u64::try_from(ttl.as_nanos().div_ceil(1_000_000)).unwrap_or(u64::MAX))
+    }
+
+    /// Sets `flag`, and inserts the slice that it announces.
+    fn insert_option(&mut self, flag: u8, write_option: impl FnOnce(&mut Vec<u8>)) {
+        let length = insert_with(self.bytes, self.ttl_offset, write_option);
+        self.ttl_offset += length;
+        self.conditions_offset += length;
+        self.bytes[self.record_offset] |= flag;
+        finish_record(self.bytes, self.record_offset);
+    }
+
+    #[inline(always)]
+    fn with_row_flags(self, row: &[u8]) -> Self {
+        if memchr::memchr(PLACEHOLDER_TAG, row).is_some() {
+            flag_placeholders(&mut self.bytes[self.record_offset..]);
+        }
+        self
     }
 
     #[inline]
@@ -429,6 +615,11 @@ impl OperationBuilder<'_, true> {
             self.last_change_length = length;
         }
         finish_record(self.bytes, self.record_offset);
+        if matches!(tag, SET_TAG | APPEND_TAG)
+            && has_placeholder(&self.bytes[offset..offset + length])
+        {
+            self.bytes[self.record_offset] |= PLACEHOLDERS_FLAG;
+        }
         self
     }
 
@@ -447,6 +638,30 @@ impl OperationBuilder<'_, true> {
             }
         }
     }
+}
+
+/// Sets the flag of the encoded operation `bytes` if and only if it has a placeholder.
+#[inline(never)]
+fn flag_placeholders(bytes: &mut [u8]) {
+    bytes[0] |= PLACEHOLDERS_FLAG;
+    let mut is_found = false;
+    if let Some(operation) = Operation::read(&mut &*bytes) {
+        operation.visit_placeholders(|_| is_found = true);
+    }
+    if !is_found {
+        bytes[0] &= !PLACEHOLDERS_FLAG;
+    }
+}
+
+/// Returns whether the encoded `change` has a placeholder.
+#[inline]
+fn has_placeholder(mut change: &[u8]) -> bool {
+    change.contains(&PLACEHOLDER_TAG)
+        && match Change::read(&mut change) {
+            Some((_, Change::Set(value))) => find_placeholder(value).is_some(),
+            Some((_, Change::Append(items))) => find_placeholder(ValueRef::List(items)).is_some(),
+            _ => false,
+        }
 }
 
 struct ListItems<'a, T>(&'a [T]);

@@ -11,6 +11,8 @@ use crate::value::{EncodeValue, ValueRef};
 const ABSENT_TAG: u8 = 6;
 const EXISTS_TAG: u8 = 7;
 const VERSION_TAG: u8 = 8;
+/// Precedes the default value and the comparison of a [`Condition::FieldOrDefault`].
+const DEFAULT_TAG: u8 = 9;
 
 /// How a field is compared with an operand. The discriminant is the tag of the encoded condition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -72,6 +74,45 @@ pub enum Condition<'a> {
         /// The right-hand side.
         operand: ValueRef<'a>,
     },
+    /// A comparison that uses a default value if the row or the field is absent.
+    FieldOrDefault(DefaultedComparison<'a>),
+}
+
+/// The encoding of a [`Condition::FieldOrDefault`]. See [`Condition::get_comparison`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DefaultedComparison<'a>(&'a [u8]);
+
+/// A condition on a field, with or without a default.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FieldComparison<'a> {
+    /// The name of the field.
+    pub field: &'a [u8],
+    /// How the field is compared.
+    pub comparison: Comparison,
+    /// The right-hand side.
+    pub operand: ValueRef<'a>,
+    /// The left-hand side if the row or the field is absent.
+    pub default: Option<ValueRef<'a>>,
+}
+
+impl<'a> FieldComparison<'a> {
+    /// Returns whether the condition holds for a field with `value`, which is `None` if it is absent.
+    pub fn evaluate(&self, value: Option<ValueRef>) -> bool {
+        value.or(self.default).is_some_and(|value| self.comparison.evaluate(value, self.operand))
+    }
+
+    /// Decodes the start of `bytes`, which follow [`DEFAULT_TAG`]. Also returns the length of that part.
+    #[inline(never)]
+    fn decode(bytes: &'a [u8]) -> Option<(Self, usize)> {
+        let input = &mut { bytes };
+        let comparison = Self {
+            default: Some(ValueRef::read(input)?),
+            comparison: *Comparison::ALL.get(usize::from(read_byte(input)?))?,
+            field: read_slice(input)?,
+            operand: ValueRef::read(input)?,
+        };
+        Some((comparison, bytes.len() - input.len()))
+    }
 }
 
 impl<'a> Condition<'a> {
@@ -84,6 +125,29 @@ impl<'a> Condition<'a> {
             Self::Field { field, comparison, operand } => current
                 .and_then(|current| current.row.get_field(field))
                 .is_some_and(|value| comparison.evaluate(value, operand)),
+            Self::FieldOrDefault(_) => self.get_comparison().is_some_and(|comparison| {
+                comparison
+                    .evaluate(current.and_then(|current| current.row.get_field(comparison.field)))
+            }),
+        }
+    }
+
+    /// Returns whether the condition is on a field.
+    #[inline(always)]
+    pub fn is_on_field(&self) -> bool {
+        matches!(self, Self::Field { .. } | Self::FieldOrDefault(_))
+    }
+
+    /// Returns the parts of a condition on a field.
+    pub fn get_comparison(&self) -> Option<FieldComparison<'a>> {
+        match *self {
+            Self::Exists(_) | Self::Version(_) => None,
+            Self::Field { field, comparison, operand } => {
+                Some(FieldComparison { field, comparison, operand, default: None })
+            }
+            Self::FieldOrDefault(DefaultedComparison(bytes)) => {
+                Some(FieldComparison::decode(bytes)?.0)
+            }
         }
     }
 
@@ -93,6 +157,10 @@ impl<'a> Condition<'a> {
             ABSENT_TAG => Self::Exists(false),
             EXISTS_TAG => Self::Exists(true),
             VERSION_TAG => Self::Version(read_varint(input)?),
+            DEFAULT_TAG => {
+                let (_, length) = FieldComparison::decode(input)?;
+                Self::FieldOrDefault(DefaultedComparison(input.split_off(..length)?))
+            }
             tag => Self::Field {
                 comparison: *Comparison::ALL.get(usize::from(tag))?,
                 field: read_slice(input)?,
@@ -112,6 +180,10 @@ impl<'a> Condition<'a> {
             Self::Field { field, comparison, operand } => {
                 write_field_condition(output, field, comparison, operand);
             }
+            Self::FieldOrDefault(DefaultedComparison(bytes)) => {
+                output.push(DEFAULT_TAG);
+                output.extend_from_slice(bytes);
+            }
         }
     }
 }
@@ -128,21 +200,36 @@ pub(super) fn write_field_condition(
     operand.encode_value(output);
 }
 
+/// Gives the field condition that follows a `default`.
+pub(super) fn write_default(output: &mut Vec<u8>, default: impl EncodeValue) {
+    output.push(DEFAULT_TAG);
+    default.encode_value(output);
+}
+
 impl fmt::Display for Condition<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Exists(exists) => write!(formatter, "exists = {exists}"),
             Self::Version(version) => write!(formatter, "version = {version}"),
-            Self::Field { field, comparison, operand } => {
+            Self::Field { .. } | Self::FieldOrDefault(_) => {
+                let FieldComparison { field, comparison, operand, default } =
+                    self.get_comparison().ok_or(fmt::Error)?;
                 write!(formatter, "{} {} ", quote_bytes(field), comparison.get_name())?;
-                match operand {
-                    ValueRef::Boolean(boolean) => write!(formatter, "{boolean}"),
-                    ValueRef::Integer(integer) => write!(formatter, "{integer}"),
-                    ValueRef::Float(float) => write!(formatter, "{float:?}"),
-                    ValueRef::String(text) => write!(formatter, "{}", quote_bytes(text.as_bytes())),
-                    other => write!(formatter, "<{}>", other.get_type_name()),
-                }
+                format_operand(formatter, operand)?;
+                let Some(default) = default else { return Ok(()) };
+                formatter.write_str(" with default ")?;
+                format_operand(formatter, default)
             }
         }
+    }
+}
+
+fn format_operand(formatter: &mut fmt::Formatter<'_>, operand: ValueRef) -> fmt::Result {
+    match operand {
+        ValueRef::Boolean(boolean) => write!(formatter, "{boolean}"),
+        ValueRef::Integer(integer) => write!(formatter, "{integer}"),
+        ValueRef::Float(float) => write!(formatter, "{float:?}"),
+        ValueRef::String(text) => write!(formatter, "{}", quote_bytes(text.as_bytes())),
+        other => write!(formatter, "<{}>", other.get_type_name()),
     }
 }

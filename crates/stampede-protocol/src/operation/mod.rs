@@ -7,18 +7,22 @@
 mod apply;
 mod builder;
 mod condition;
+mod on_expire;
+mod options;
 mod scan;
 mod validate;
 
 pub use apply::Effect;
 pub use builder::{OperationBuilder, RowKey, Transaction};
-pub use condition::{Comparison, Condition};
+pub use condition::{Comparison, Condition, DefaultedComparison, FieldComparison};
+pub use on_expire::{ExpiryUpdate, OnExpire, write_bound_on_expire};
 pub use scan::{Scan, ScanRef};
 pub use validate::{
     TransactionSummary, validate_logged_operations, validate_operations, validate_operations_with,
-    validate_row,
+    validate_placeholders, validate_row, validate_stored_on_expire,
 };
 
+use self::options::{FIRST_OF_FLAG, KIND_MASK, split_option_slices};
 use crate::encoding::{
     RECORD_HEADER_BYTES, read_byte, read_record, read_sequence, read_slice, read_varint,
     write_slice,
@@ -50,9 +54,9 @@ pub enum OperationKind {
 
 impl OperationKind {
     #[inline]
-    fn from_tag(tag: u8) -> Option<Self> {
+    fn from_tag(tag: u8) -> Self {
         use OperationKind::*;
-        [Get, Scan, Check, Put, Insert, Update, Delete, CheckRange].get(usize::from(tag)).copied()
+        [Get, Scan, Check, Put, Insert, Update, Delete, CheckRange][usize::from(tag & KIND_MASK)]
     }
 
     /// Returns whether the operation can change a row.
@@ -61,9 +65,9 @@ impl OperationKind {
         matches!(self, Self::Put | Self::Insert | Self::Update | Self::Delete)
     }
 
-    /// Returns whether the operation adds a record to the encoded results.
+    /// Returns whether the operation returns rows.
     #[inline]
-    pub fn has_result(self) -> bool {
+    pub fn is_read(self) -> bool {
         matches!(self, Self::Get | Self::Scan)
     }
 
@@ -90,7 +94,7 @@ pub struct Operation<'a> {
     pub table: &'a [u8],
     /// The partition key.
     pub key: &'a [u8],
-    /// The sort key. Empty for an operation on a range.
+    /// The sort key. Empty for an operation on a range, and the first alternative of a `first_of`.
     pub sort_key: &'a [u8],
     /// The lifetime of the written row. Without it, a `put` or `insert` writes a row that does not
     /// expire, and an `update` keeps the row's expiry time.
@@ -165,10 +169,14 @@ impl<'a> Operation<'a> {
     pub fn read(input: &mut &'a [u8]) -> Option<Self> {
         let (tag, bytes) = read_record(input)?;
         let mut body = &bytes[RECORD_HEADER_BYTES..];
-        let kind = OperationKind::from_tag(tag)?;
+        let kind = OperationKind::from_tag(tag);
         let group = read_slice(&mut body)?;
         let (table, key) = split_group(group)?;
         let sort_key = read_slice(&mut body)?;
+        if tag >= FIRST_OF_FLAG {
+            std::hint::cold_path();
+            split_option_slices(tag, &mut body)?;
+        }
         let ttl_ms = read_varint(&mut body)?.checked_sub(1);
         let conditions = read_slice(&mut body)?;
         Some(Self { kind, group, table, key, sort_key, ttl_ms, bytes, conditions, body })

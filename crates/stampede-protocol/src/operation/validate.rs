@@ -1,11 +1,16 @@
 //! The one validation pass over operations from an untrusted source.
 
+use super::options::{KIND_MASK, read_option_slices};
 use super::scan::read_row_version;
-use super::{Change, Condition, Operation, OperationKind, is_reserved_table};
+use super::{
+    Change, Condition, ExpiryUpdate, Operation, OperationKind, is_reserved_table,
+    iterate_operations,
+};
 use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
 use crate::error::{Error, ErrorCode};
 use crate::idempotency::{KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD};
 use crate::limits::*;
+use crate::placeholder::Placeholder;
 use crate::value::{ValueRef, read_for_validation};
 
 /// Exceeds the insertion of a key with the longest name and scope.
@@ -18,6 +23,10 @@ pub struct TransactionSummary {
     pub operation_count: usize,
     /// Whether any operation can change a row.
     pub can_write: bool,
+    /// Whether any operation may hold a placeholder. See [`validate_placeholders`].
+    pub has_placeholders: bool,
+    /// The number of sort keys in all `first_of`s.
+    alternative_count: u32,
 }
 
 /// Checks that `operations` is a canonical encoding of one or more operations within the limits.
@@ -36,7 +45,7 @@ pub fn validate_operations_with(
     mut select: impl FnMut(&Operation) -> bool,
 ) -> Result<TransactionSummary, Error> {
     if operations.len() > MAX_TRANSACTION_BYTES {
-        let last = super::iterate_operations(operations).last();
+        let last = iterate_operations(operations).last();
         let key_insert = last.map(|last| last.bytes).filter(|bytes| is_key_insert(bytes));
         let length = operations.len() - key_insert.map_or(0, <[u8]>::len);
         check_length("transaction", length, MAX_TRANSACTION_BYTES)?;
@@ -47,7 +56,7 @@ pub fn validate_operations_with(
     let mut summary = TransactionSummary::default();
     while !operations.is_empty() {
         if summary.operation_count == MAX_OPERATION_COUNT && !is_key_insert(operations) {
-            let count = MAX_OPERATION_COUNT + super::iterate_operations(operations).count();
+            let count = MAX_OPERATION_COUNT + iterate_operations(operations).count();
             return Err(create_limit_error(
                 "transaction",
                 count,
@@ -59,8 +68,15 @@ pub fn validate_operations_with(
             |error: Error| error.with_operation_index(summary.operation_count as u32);
         let operation = Operation::read(&mut operations)
             .ok_or_else(|| attribute_error(create_malformed_error("operation")))?;
-        if select(&operation) {
-            validate_operation(&operation, 1).map_err(attribute_error)?;
+        let is_selected = select(&operation);
+        if operation.has_flag(!KIND_MASK) {
+            std::hint::cold_path();
+            summary.has_placeholders |= operation.has_placeholders();
+            summary.alternative_count =
+                validate_with_options(operation.bytes, is_selected, summary.alternative_count)
+                    .map_err(attribute_error)?;
+        } else if is_selected {
+            validate_operation::<false>(&operation, 1).map_err(attribute_error)?;
             check_reserved_table(&operation).map_err(attribute_error)?;
         }
         summary.operation_count += 1;
@@ -75,9 +91,166 @@ pub fn validate_logged_operations(mut operations: &[u8]) -> Result<(), Error> {
     while !operations.is_empty() {
         let operation =
             Operation::read(&mut operations).ok_or_else(|| create_malformed_error("operation"))?;
-        validate_operation(&operation, 0)?;
+        if operation.has_flag(!KIND_MASK) {
+            validate_with_options(operation.bytes, true, 0)?;
+        } else {
+            validate_operation::<false>(&operation, 0)?;
+        }
     }
     Ok(())
+}
+
+/// Checks what only the `operations` of a whole transaction show: the number of their placeholders, and that
+/// each [`Placeholder::Chosen`] names a `first_of` update.
+pub fn validate_placeholders(operations: &[u8]) -> Result<(), Error> {
+    let is_first_of =
+        Vec::from_iter(iterate_operations(operations).map(|operation| operation.is_first_of()));
+    let mut count = 0;
+    for (index, operation) in (0..).zip(iterate_operations(operations)) {
+        let mut unbound = None;
+        operation.visit_placeholders(|placeholder| {
+            count += 1;
+            if let Placeholder::Chosen(index) = placeholder
+                && is_first_of.get(index as usize) != Some(&true)
+            {
+                unbound = Some(placeholder);
+            }
+        });
+        if let Some(placeholder) = unbound {
+            let message = format!("{placeholder} is not the index of an update with first_of");
+            return Err(create_invalid_error(message).with_operation_index(index));
+        }
+    }
+    check_count("transaction", count, MAX_PLACEHOLDER_COUNT, "placeholders")
+}
+
+/// Checks the encoded operation `bytes`, which has options, if it `is_selected`. Returns
+/// `alternative_count` plus the number of its alternatives.
+#[inline(never)]
+fn validate_with_options(
+    mut bytes: &[u8],
+    is_selected: bool,
+    mut alternative_count: u32,
+) -> Result<u32, Error> {
+    let operation =
+        &Operation::read(&mut bytes).ok_or_else(|| create_malformed_error("operation"))?;
+    if operation.is_first_of() {
+        let count = operation.iterate_sort_keys().count();
+        check_count("first_of", count, MAX_ALTERNATIVE_COUNT, "sort keys")?;
+        alternative_count += count as u32;
+        check_count(
+            "transaction",
+            alternative_count as usize,
+            MAX_TOTAL_ALTERNATIVE_COUNT,
+            "first_of sort keys",
+        )?;
+    }
+    if !is_selected {
+        return Ok(alternative_count);
+    }
+    if operation.kind.is_read() || operation.kind.is_range() {
+        return Err(create_argument_error(operation.kind, "options"));
+    }
+    if operation.is_first_of() {
+        validate_first_of(operation)?;
+    }
+    if let Some(on_expire) = operation.get_on_expire() {
+        if operation.ttl_ms.is_none() {
+            return Err(create_invalid_error("on_expire requires ttl_ms"));
+        }
+        check_user_table(operation.table)?;
+        validate_on_expire(on_expire, operation.has_placeholders())?;
+        let is_own_row = |update: ExpiryUpdate| {
+            update.table == operation.table
+                && operation
+                    .iterate_sort_keys()
+                    .any(|sort_key| Some(sort_key) == update.get_sort_key())
+        };
+        if ExpiryUpdate::iterate(on_expire).any(is_own_row) {
+            return Err(create_invalid_error("on_expire updates the row that expires"));
+        }
+    }
+    if operation.has_placeholders() {
+        validate_operation::<true>(operation, 1)?;
+    } else {
+        validate_operation::<false>(operation, 1)?;
+    }
+    check_reserved_table(operation).map(|()| alternative_count)
+}
+
+fn validate_first_of(operation: &Operation) -> Result<(), Error> {
+    if operation.kind != OperationKind::Update {
+        return Err(create_invalid_error("first_of requires an update and at least 1 sort key"));
+    }
+    if !operation.has_conditions() {
+        return Err(create_invalid_error("first_of requires at least 1 condition"));
+    }
+    let (first, [mut others, _]) = read_option_slices(operation.bytes).unwrap_or_default();
+    let mut max_length = first.len();
+    while !others.is_empty() {
+        let sort_key = read_slice(&mut others).ok_or_else(|| create_malformed_error("first_of"))?;
+        max_length = max_length.max(sort_key.len());
+    }
+    check_length("first_of sort key", max_length, MAX_ALTERNATIVE_BYTES)?;
+    check_user_table(operation.table)
+}
+
+/// Checks the encoded `on_expire` of a stored row.
+pub fn validate_stored_on_expire(on_expire: &[u8]) -> Result<(), Error> {
+    validate_on_expire(on_expire, false)
+}
+
+fn validate_on_expire(mut input: &[u8], allows_placeholders: bool) -> Result<(), Error> {
+    let (mut count, mut max_length) = (0, input.len());
+    while !input.is_empty() {
+        let update =
+            ExpiryUpdate::read(&mut input).ok_or_else(|| create_malformed_error("on_expire"))?;
+        validate_table(update.table)?;
+        check_user_table(update.table)?;
+        match (update.get_sort_key(), update.sort_key) {
+            (Some(sort_key), _) => check_length("sort_key", sort_key.len(), MAX_KEY_BYTES)?,
+            (_, ValueRef::Placeholder(Placeholder::Chosen(_))) if allows_placeholders => {
+                max_length += PLACEHOLDER_BYTES
+            }
+            _ => {
+                return Err(create_invalid_error(
+                    "a sort_key in on_expire must be a string, bytes or $chosen",
+                ));
+            }
+        }
+        let (mut changes, mut previous_name) = (update.changes, None);
+        while !changes.is_empty() || previous_name.is_none() {
+            let Some((name, Change::Add(_))) = Change::read(&mut changes) else {
+                return Err(create_invalid_error(
+                    "an update in on_expire must have at least 1 add, and no other change",
+                ));
+            };
+            check_field_name(name, previous_name.replace(name))?;
+        }
+        count += 1;
+    }
+    check_count("on_expire", count, MAX_EXPIRY_UPDATE_COUNT, "updates")?;
+    check_length("on_expire", max_length, MAX_ON_EXPIRE_BYTES)
+}
+
+fn check_user_table(table: &[u8]) -> Result<(), Error> {
+    if is_reserved_table(table) {
+        return Err(create_name_error("table", table, "is reserved: its name begins with '$'"));
+    }
+    Ok(())
+}
+
+#[inline(always)]
+fn validate_table(table: &[u8]) -> Result<(), Error> {
+    if table.is_empty() {
+        return Err(create_invalid_error("table is empty: at least 1 byte is required"));
+    }
+    check_length("table", table.len(), MAX_TABLE_NAME_BYTES)?;
+    check_utf8("table", table)
+}
+
+fn check_count(subject: &str, count: usize, limit: usize, unit: &str) -> Result<(), Error> {
+    if count <= limit { Ok(()) } else { Err(create_limit_error(subject, count, limit, unit)) }
 }
 
 /// On a reserved table, admits only reading an idempotency key, inserting it, renewing it, and recording
@@ -96,7 +269,7 @@ fn check_reserved_table(operation: &Operation) -> Result<(), Error> {
     {
         return Ok(());
     }
-    Err(create_name_error("table", operation.table, "is reserved: its name begins with '$'"))
+    check_user_table(operation.table)
 }
 
 /// Returns whether `update` only sets [`PERIOD_START_FIELD`], and optionally [`PERIOD_START_CLOCK_FIELD`],
@@ -121,13 +294,12 @@ fn is_key_insert(mut operations: &[u8]) -> bool {
 }
 
 #[inline]
-fn validate_operation(operation: &Operation, min_scan_limit: u32) -> Result<(), Error> {
+fn validate_operation<const ALLOWS_PLACEHOLDERS: bool>(
+    operation: &Operation,
+    min_scan_limit: u32,
+) -> Result<(), Error> {
     use OperationKind::*;
-    if operation.table.is_empty() {
-        return Err(create_invalid_error("table is empty: at least 1 byte is required"));
-    }
-    check_length("table", operation.table.len(), MAX_TABLE_NAME_BYTES)?;
-    check_utf8("table", operation.table)?;
+    validate_table(operation.table)?;
     check_length("key", operation.key.len(), MAX_KEY_BYTES)?;
     check_length("sort_key", operation.sort_key.len(), MAX_KEY_BYTES)?;
     if let Some(ttl_ms) = operation.ttl_ms {
@@ -142,8 +314,11 @@ fn validate_operation(operation: &Operation, min_scan_limit: u32) -> Result<(), 
     match operation.kind {
         Get | Check | Delete if operation.body.is_empty() => {}
         Get | Check | Delete => return Err(create_argument_error(operation.kind, "row")),
-        Put | Insert => validate_row(operation.body)?,
-        Update => validate_changes(operation.body)?,
+        Put | Insert => {
+            check_length("row", operation.body.len(), MAX_ROW_BYTES)?;
+            validate_fields::<ALLOWS_PLACEHOLDERS>(operation.body, None, 0)?;
+        }
+        Update => validate_changes::<ALLOWS_PLACEHOLDERS>(operation.body)?,
         Scan | CheckRange => validate_range(operation, min_scan_limit)?,
     }
     Ok(())
@@ -168,7 +343,9 @@ fn validate_conditions(mut input: &[u8]) -> Result<(), Error> {
             Condition::read(&mut input).ok_or_else(|| create_malformed_error("condition"))?;
         if let Condition::Field { field, operand, .. } = condition {
             check_utf8("field name", field)?;
-            validate_value(operand, field, 0)?;
+            validate_value::<false>(operand, field, 0)?;
+        } else if condition.is_on_field() {
+            validate_defaulted_condition(condition)?;
         }
         count += 1;
     }
@@ -178,15 +355,26 @@ fn validate_conditions(mut input: &[u8]) -> Result<(), Error> {
     Ok(())
 }
 
-fn validate_changes(mut input: &[u8]) -> Result<(), Error> {
+#[inline(never)]
+fn validate_defaulted_condition(condition: Condition) -> Result<(), Error> {
+    let comparison =
+        condition.get_comparison().ok_or_else(|| create_malformed_error("condition"))?;
+    check_utf8("field name", comparison.field)?;
+    let mut values = comparison.default.into_iter().chain([comparison.operand]);
+    values.try_for_each(|value| validate_value::<false>(value, comparison.field, 0))
+}
+
+fn validate_changes<const ALLOWS_PLACEHOLDERS: bool>(mut input: &[u8]) -> Result<(), Error> {
     let mut previous_name = None;
     while !input.is_empty() {
         let (name, change) =
             Change::read(&mut input).ok_or_else(|| create_malformed_error("update"))?;
         check_field_name(name, previous_name.replace(name))?;
         match change {
-            Change::Set(value) => validate_value(value, name, 0)?,
-            Change::Append(items) => validate_value(ValueRef::List(items), name, 0)?,
+            Change::Set(value) => validate_value::<ALLOWS_PLACEHOLDERS>(value, name, 0)?,
+            Change::Append(items) => {
+                validate_value::<ALLOWS_PLACEHOLDERS>(ValueRef::List(items), name, 0)?
+            }
             Change::Add(_) | Change::Remove => {}
         }
     }
@@ -218,39 +406,56 @@ fn validate_range(operation: &Operation, min_scan_limit: u32) -> Result<(), Erro
 #[inline]
 pub fn validate_row(row: &[u8]) -> Result<(), Error> {
     check_length("row", row.len(), MAX_ROW_BYTES)?;
-    validate_fields(row, None, 0)
+    validate_fields::<false>(row, None, 0)
 }
 
 /// `row_field` is the field of the row that holds this map, or `None` for the row itself.
-fn validate_fields(mut input: &[u8], row_field: Option<&[u8]>, depth: usize) -> Result<(), Error> {
+fn validate_fields<const ALLOWS_PLACEHOLDERS: bool>(
+    mut input: &[u8],
+    row_field: Option<&[u8]>,
+    depth: usize,
+) -> Result<(), Error> {
     let mut previous_name = None;
     while !input.is_empty() {
         let name = read_slice(&mut input).ok_or_else(|| create_malformed_error("row"))?;
         check_field_name(name, previous_name.replace(name))?;
         let field = row_field.unwrap_or(name);
         let value = read_for_validation(&mut input).ok_or_else(|| create_value_error(field))?;
-        validate_value(value, field, depth)?;
+        validate_value::<ALLOWS_PLACEHOLDERS>(value, field, depth)?;
     }
     Ok(())
 }
 
 /// `depth` is the number of lists and maps that enclose `value` in `field`.
 #[inline(always)]
-fn validate_value(value: ValueRef, field: &[u8], depth: usize) -> Result<(), Error> {
+fn validate_value<const ALLOWS_PLACEHOLDERS: bool>(
+    value: ValueRef,
+    field: &[u8],
+    depth: usize,
+) -> Result<(), Error> {
     match value {
         ValueRef::List(_) | ValueRef::Map(_) if depth == MAX_NESTING_DEPTH => {
             Err(create_nesting_error(field))
         }
-        ValueRef::List(list) => validate_items(list.0, field, depth + 1),
-        ValueRef::Map(map) => validate_fields(map.as_bytes(), Some(field), depth + 1),
+        ValueRef::List(list) => validate_items::<ALLOWS_PLACEHOLDERS>(list.0, field, depth + 1),
+        ValueRef::Map(map) => {
+            validate_fields::<ALLOWS_PLACEHOLDERS>(map.as_bytes(), Some(field), depth + 1)
+        }
+        ValueRef::Placeholder(placeholder) if !ALLOWS_PLACEHOLDERS => {
+            Err(create_placeholder_error(placeholder, field))
+        }
         _ => Ok(()),
     }
 }
 
-fn validate_items(mut input: &[u8], field: &[u8], depth: usize) -> Result<(), Error> {
+fn validate_items<const ALLOWS_PLACEHOLDERS: bool>(
+    mut input: &[u8],
+    field: &[u8],
+    depth: usize,
+) -> Result<(), Error> {
     while !input.is_empty() {
         let item = read_for_validation(&mut input).ok_or_else(|| create_value_error(field))?;
-        validate_value(item, field, depth)?;
+        validate_value::<ALLOWS_PLACEHOLDERS>(item, field, depth)?;
     }
     Ok(())
 }
@@ -318,4 +523,13 @@ fn create_name_error(subject: &str, name: &[u8], cause: &str) -> Error {
 fn create_nesting_error(field: &[u8]) -> Error {
     let subject = format!("nesting in field {}", quote_bytes(field));
     create_limit_error(&subject, MAX_NESTING_DEPTH + 1, MAX_NESTING_DEPTH, "levels")
+}
+
+#[cold]
+fn create_placeholder_error(placeholder: Placeholder, field: &[u8]) -> Error {
+    create_name_error(
+        "field",
+        field,
+        &format!("has {placeholder}, which only a written value may hold"),
+    )
 }

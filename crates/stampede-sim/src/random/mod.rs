@@ -14,6 +14,7 @@ use stampede_core::Settings;
 use stampede_protocol::id::ServerId;
 
 pub use self::batch::{BatchReport, run_seeds};
+pub use self::commands::run_holds;
 use self::commands::{run_random_command, run_rollbacks};
 use self::faults::{FaultInjector, draw_direction};
 use crate::options::choose_value;
@@ -36,6 +37,8 @@ const HOT_READ_RUN_DURATION: Duration = Duration::from_secs(2);
 const COMMAND_PROBABILITY: f64 = 0.25;
 /// The share of the remaining seeds that end with old disks on former members, if they have the servers.
 const ROLLBACK_PROBABILITY: f64 = 0.5;
+/// The share of the seeds without a command that end with stock holds under further faults.
+const HOLD_PROBABILITY: f64 = 0.3;
 
 /// What a passing run did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -99,6 +102,9 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
         has_command.then(|| run_random_command(&mut simulation, &mut rng)).flatten();
     if !is_large && !has_command && rng.random_bool(ROLLBACK_PROBABILITY) {
         run_rollbacks(&mut simulation, &mut rng);
+    }
+    if !is_large && !has_command && rng.random_bool(HOLD_PROBABILITY) {
+        run_holds(&mut simulation, &mut rng);
     }
     let mut marks = simulation.collect_marks();
     for (name, count) in second_cluster.iter().flat_map(Simulation::collect_marks) {

@@ -386,7 +386,7 @@ impl Workload {
     ) {
         let record = &mut self.records[request.transaction_index];
         while let Some(step) = record.encode_next_step() {
-            if step.iterate().all(|operation| operation.kind.has_result()) {
+            if step.iterate().all(|operation| operation.kind.is_read()) {
                 return clients
                     .send(request, |machine, token| machine.read(transaction, &step, token));
             }

@@ -15,6 +15,7 @@ mod failover;
 mod fairness;
 mod forwarding;
 mod heartbeats;
+mod holds;
 mod hot_rows;
 mod large_transactions;
 mod log_space;

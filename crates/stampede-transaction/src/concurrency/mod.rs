@@ -109,12 +109,17 @@ impl LockManager {
 
     /// Returns whether no intent and no reservation but that of `requester` conflicts with `access`.
     pub fn is_row_free(&self, access: &Access, requester: &Requester) -> bool {
+        self.test_holders(access, requester) == Verdict::Free
+    }
+
+    /// Tests the mode of `access` against the intents, and the reservations but that of `requester`.
+    pub fn test_holders(&self, access: &Access, requester: &Requester) -> Verdict {
         let (group, extent) = requester.locate_access(access);
-        let mut is_free = true;
+        let mut verdict = Verdict::Free;
         self.table.visit_extent(group, extent, |id| {
-            is_free &= self.table[id].test_holders(access.mode, requester) == Verdict::Free;
+            verdict = verdict.max(self.table[id].test_holders(access.mode, requester));
         });
-        is_free
+        verdict
     }
 
     /// Returns whether a reservation that is older than `requester` is held or queued for the row of

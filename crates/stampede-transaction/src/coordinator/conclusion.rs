@@ -12,7 +12,7 @@ use stampede_protocol::transaction::TransactionResponse;
 use stampede_store::Key;
 
 use crate::caller::Caller;
-use crate::changes::write_changes;
+use crate::changes::{CommitStamp, write_changes};
 use crate::context::Context;
 use crate::execution::{Execution, to_row_name};
 use crate::marks::Mark;
@@ -84,8 +84,10 @@ pub(super) fn conclude_transaction(
         }
         if let Some(execution) = execution {
             // The clock has passed every vote, which raised it on arrival (R24).
-            let stamp = context.issue_stamp();
-            timestamp = stamp.timestamp;
+            if !execution.is_bound {
+                timestamp = context.issue_timestamp();
+            }
+            let stamp = CommitStamp { timestamp, home: context.service.partition, vote: timestamp };
             write_changes(context, execution, None, Some(id), stamp);
         }
         delete_confirmed_replies(context, id, identity.confirmed_sequence);

@@ -36,11 +36,15 @@ impl PendingDecision {
     }
 
     /// Returns the `Commit` for `participant`, unless it has acknowledged that.
-    pub fn find_commit(&self, participant: PartitionId) -> Option<GatedMessage<'static>> {
+    pub fn find_commit(&self, participant: PartitionId) -> Option<GatedMessage<'_>> {
         let mut intents = self.decision.intents.iter();
         let &(_, index) = intents.find(|(partition, _)| *partition == participant)?;
         Some(GatedMessage::Commit(
-            DecidedIntent { index, decider: self.decider },
+            DecidedIntent {
+                index,
+                decider: self.decider,
+                bindings: self.decision.bindings.get_bindings(participant),
+            },
             self.decision.timestamp,
         ))
     }
@@ -104,7 +108,11 @@ impl PendingDecision {
             context.hold_message(
                 address,
                 GatedMessage::RepeatedCommit(
-                    DecidedIntent { index, decider: self.decider },
+                    DecidedIntent {
+                        index,
+                        decider: self.decider,
+                        bindings: self.decision.bindings.get_bindings(partition),
+                    },
                     self.decision.timestamp,
                 ),
             );

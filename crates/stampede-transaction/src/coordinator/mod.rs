@@ -3,10 +3,12 @@
 //! A request that needs no other partition and meets no lock is answered at once. Any other becomes
 //! a [read without locks](reads) or a [task](task::Task).
 
+mod bindings;
 mod conclusion;
 mod decision;
 mod deferred;
 mod early;
+mod ordered_failure;
 mod peer_clocks;
 mod plan;
 mod reads;
@@ -35,6 +37,7 @@ use stampede_protocol::transaction::{
 };
 use stampede_state::Decision;
 
+use self::bindings::bind_transaction;
 use self::conclusion::{
     Identity, adopt_min_timestamp, check_deadline, conclude_transaction, finish_trace,
     pace_callers, start_trace,
@@ -632,6 +635,13 @@ impl Coordinator {
         let mut execution = Execution::new(&mut self.results);
         let result =
             match evaluate_operations(context, &mut execution, operations, &requester, false) {
+                Evaluation::Ready
+                    if execution.has_placeholders()
+                        && let Err(error) =
+                            bind_transaction(context, operations, &mut execution) =>
+                {
+                    Err(error)
+                }
                 Evaluation::Ready => {
                     let timeout = context.now + Duration::from_millis(execute.timeout_ms.into());
                     admit_reply(context, id, &execution, timeout)?;

@@ -6,9 +6,9 @@ use smallvec::SmallVec;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{
-    iterate_operations, validate_operations, validate_operations_with,
+    iterate_operations, validate_operations, validate_operations_with, validate_placeholders,
 };
-use stampede_protocol::result::split_result;
+use stampede_protocol::result::{decode_failure_result, split_result};
 use stampede_store::prefetch::prefetch_elements;
 
 /// The operations of one partition.
@@ -31,12 +31,13 @@ pub(super) struct Runs {
     runs: SmallVec<[Share; 8]>,
     /// The only partition whose operations are validated, or `None` for all.
     validated_partition: Option<PartitionId>,
+    has_placeholders: bool,
 }
 
 impl Runs {
     #[inline(always)]
     pub fn new(validated_partition: Option<PartitionId>) -> Self {
-        Self { runs: SmallVec::new(), validated_partition }
+        Self { runs: SmallVec::new(), validated_partition, has_placeholders: false }
     }
 
     /// Validates `operations` and finds their runs. Returns whether any of them can write.
@@ -64,6 +65,10 @@ impl Runs {
             }
             self.validated_partition.is_none_or(|validated| validated == partition)
         })?;
+        if summary.has_placeholders {
+            self.has_placeholders = true;
+            validate_placeholders(operations)?;
+        }
         Ok(summary.can_write)
     }
 
@@ -125,6 +130,7 @@ pub(super) struct Plan {
     home: Share,
     /// Whether the participants have to validate their operations.
     pub needs_validation: bool,
+    pub has_placeholders: bool,
 }
 
 impl Plan {
@@ -142,6 +148,7 @@ impl Plan {
             operations,
             partition_count,
             needs_validation: runs.validated_partition.is_some(),
+            has_placeholders: runs.has_placeholders,
             home: Share { partition: home, has_writes: false, bytes: 0..0 },
         };
         runs.runs.sort_unstable_by_key(|run| {
@@ -213,13 +220,29 @@ impl Plan {
         merged
     }
 
+    /// Returns the first error, in the client's order, that the `results` of some partitions hold (R44).
+    pub fn find_first_failure<'a>(
+        &self,
+        results: impl Iterator<Item = (PartitionId, &'a [u8])>,
+    ) -> Option<Error> {
+        let get_error = |(partition, results)| {
+            Some(self.translate_error(partition, decode_failure_result(results)?))
+        };
+        results.filter_map(get_error).min_by_key(|error| error.operation_index)
+    }
+
+    /// Iterates over the partition of each operation that can fail and has an index below `end_index`.
+    pub fn iterate_fallible_partitions(&self, end_index: u32) -> impl Iterator<Item = PartitionId> {
+        let operations = iterate_operations(self.get_request()).take(end_index as usize);
+        operations
+            .filter(|operation| operation.can_fail())
+            .map(|operation| PartitionId::from_key(operation.key, self.partition_count))
+    }
+
     /// Iterates over the partition of each operation, and whether the operation has a result.
     fn iterate_partitions(&self) -> impl Iterator<Item = (PartitionId, bool)> {
         iterate_operations(self.get_request()).map(|operation| {
-            (
-                PartitionId::from_key(operation.key, self.partition_count),
-                operation.kind.has_result(),
-            )
+            (PartitionId::from_key(operation.key, self.partition_count), operation.has_result())
         })
     }
 }
@@ -235,7 +258,7 @@ mod tests {
     /// Returns results in which each row's version is its key.
     fn create_results(operations: &[u8]) -> Vec<u8> {
         let mut results = Vec::new();
-        for operation in iterate_operations(operations).filter(|item| item.kind.has_result()) {
+        for operation in iterate_operations(operations).filter(|item| item.kind.is_read()) {
             let version = u64::from(operation.key[0]);
             write_get_result(&mut results, Some(VersionedRow { row: RowRef::default(), version }));
         }

@@ -21,6 +21,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
+use stampede_protocol::result::is_failure_result;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionResponse};
 
@@ -88,6 +89,8 @@ struct Read {
     /// Sorted by partition. The home sends itself messages too, so that R2 holds the results of each part.
     parts: SmallVec<[Part; 4]>,
     awaited_count: usize,
+    /// The first failure of an ordered operation in the current pass (R44).
+    failure: Option<Box<Error>>,
     results: Vec<u8>,
     pass: Pass,
     /// The timestamp that the current pass reads at.
@@ -199,6 +202,7 @@ impl Reads {
             plan,
             parts,
             awaited_count: 0,
+            failure: None,
             results: Vec::new(),
             pass: Pass::Probing,
             timestamp: CommitTimestamp::ZERO,
@@ -259,7 +263,20 @@ impl Reads {
                 if was_busy && is_strict && read.needs_cuts {
                     self.record_demand(context.messenger.turn);
                 }
-                if is_complete {
+                if is_failure_result(results) {
+                    let read = &mut self.slots[slot];
+                    let error = read
+                        .plan
+                        .find_first_failure([(sender.partition, results)].into_iter())
+                        .map(Box::new);
+                    read.failure = error
+                        .into_iter()
+                        .chain(read.failure.take())
+                        .min_by_key(|error| error.operation_index);
+                }
+                if is_complete && let Some(error) = self.slots[slot].failure.take() {
+                    self.finish_read(context, slot, Err(*error));
+                } else if is_complete {
                     let merged = self.slots[slot].merge_results();
                     let results = merged.as_deref().unwrap_or(results);
                     self.finish_read(context, slot, Ok(results));
@@ -331,6 +348,7 @@ impl Reads {
         read.enter_pass(context, slot, pass);
         read.awaited_count = read.parts.len();
         read.results.clear();
+        read.failure = None;
         let max_result_bytes =
             compute_result_share(read.parts.len()).min(MAX_SMALL_WORK_BYTES as u32);
         for part in &mut read.parts {

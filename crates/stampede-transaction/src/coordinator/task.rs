@@ -8,11 +8,12 @@ use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogIndex, PartitionId};
-use stampede_protocol::result::check_results_length;
+use stampede_protocol::result::{check_results_length, is_failure_result};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{DeclineReason, Priority};
-use stampede_state::{Decision, ReportCondition};
+use stampede_state::{BindingTable, Decision, ReportCondition};
 
+use super::bindings::bind_transaction;
 use super::conclusion::{
     Identity, check_deadline, conclude_transaction, finish_trace, name_first_row, pace_callers,
 };
@@ -189,10 +190,10 @@ impl Task {
         self.start_attempt(context, results)
     }
 
-    /// Evaluates the home's operations, and takes the step of the task's phase if they are ready.
-    pub fn run_phase(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+    #[inline(always)]
+    fn create_requester(&self, context: &Context) -> Requester {
         let partition = context.service.partition;
-        let requester = Requester {
+        Requester {
             partition,
             rank: match self.identity.reservation.filter(|_| self.phase.is_reserving()) {
                 Some(reservation) => Rank::from_reservation(self.votes.order, reservation),
@@ -201,7 +202,13 @@ impl Task {
             keeps_locks: self.phase.is_reserving(),
             reservation: context.service.find_held_reservation(self.identity.reservation),
             waiter: self.waiter,
-        };
+        }
+    }
+
+    /// Evaluates the home's operations, and takes the step of the task's phase if they are ready.
+    pub fn run_phase(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+        let partition = context.service.partition;
+        let requester = self.create_requester(context);
         let mut execution = Execution::new(results);
         let operations = self.plan.get_home_operations();
         let evaluation = evaluate_operations(
@@ -216,6 +223,10 @@ impl Task {
         }
         let job = Job { partition, slot: self.slot, kind: JobKind::ResumeAttempt };
         let is_stalled = match (evaluation, self.phase) {
+            (Evaluation::Ready, Phase::Deciding) if self.votes.failure_index.is_some() => {
+                drop(execution);
+                return self.report_first_failure(context, results, None);
+            }
             (Evaluation::Ready, Phase::Deciding) => {
                 let result = self.commit_attempt(context, &mut execution);
                 drop(execution);
@@ -248,9 +259,13 @@ impl Task {
             (Evaluation::Failed(error), _) => {
                 context.sample_execution(&execution);
                 pace_callers(context, &self.callers, execution.get_examined_bytes());
+                let (error, is_ordered) =
+                    (self.plan.translate_error(partition, error), execution.has_ordered_failure());
                 drop(execution);
-                return self
-                    .abort_transaction(context, self.plan.translate_error(partition, error));
+                if is_ordered {
+                    return self.report_first_failure(context, results, Some(error));
+                }
+                return self.abort_transaction(context, error);
             }
             (Evaluation::Deferred, _) => {
                 context.policies.budget.defer_job(job);
@@ -320,6 +335,9 @@ impl Task {
                 }
                 self.record_vote(context, sender, index, intent_index, vote_results)
                     .has_feed_addition = has_feed_addition;
+                if is_failure_result(vote_results) {
+                    self.record_failed_vote(index);
+                }
                 self.count_votes(context, results)
             }
             CommitBody::Rejected { ref error, digest } if voter.is_awaited() => {
@@ -483,9 +501,11 @@ impl Task {
 
     /// Takes the next step once no vote is outstanding.
     #[inline]
-    fn count_votes(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
+    pub(super) fn count_votes(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
         if let Err(error) = check_results_length(self.votes.get_result_bytes()) {
             self.abort_transaction(context, error)
+        } else if self.votes.failure_index.is_some() {
+            self.count_earlier_votes(context, results)
         } else if self.votes.has_vote(Vote::Awaited) || self.votes.has_vote(Vote::Queued) {
             Progress::Running
         } else if self.votes.has_vote(Vote::Unsent) {
@@ -511,6 +531,10 @@ impl Task {
             self.merge_results(context, execution.results)?;
         }
         check_deadline(context, self.identity.deadline)?;
+        let mut bindings = BindingTable::default();
+        if self.plan.has_placeholders {
+            bindings = bind_transaction(context, self.plan.get_request(), execution)?;
+        }
         admit_reply(context, self.identity.id, execution, self.deadline)?;
         let (awaited, has_local_addition) =
             self.list_awaited_clocks(context.messenger.turn.member.server);
@@ -546,19 +570,10 @@ impl Task {
         });
         let withheld = report.as_ref().and_then(|report| report.key_participant);
         let (attempt, intents) = (self.votes.attempt, self.votes.list_intents());
-        let decision = Decision { attempt, timestamp, intents, report_condition };
-        let mut progress = Progress::Ended;
+        let decision = Decision { attempt, timestamp, intents, report_condition, bindings };
+        let index = context.primary.get_next_index();
         if !decision.intents.is_empty() {
-            let index = context.primary.get_next_index();
             context.primary.open_entry().write_decision(&decision);
-            let decider = Some(context.messenger.turn.member.incarnation);
-            progress = Progress::Decided(PendingDecision::new(
-                index,
-                decision,
-                decider,
-                report,
-                context.now,
-            ));
         }
         if self.identity.id.is_some() {
             context.finish_entry();
@@ -566,8 +581,12 @@ impl Task {
         if self.is_snapshot {
             context.close_through(timestamp);
         }
-        self.votes.send_commits(context, timestamp, withheld);
-        Ok(progress)
+        self.votes.send_commits(context, &decision, withheld);
+        if decision.intents.is_empty() {
+            return Ok(Progress::Ended);
+        }
+        let decider = Some(context.messenger.turn.member.incarnation);
+        Ok(Progress::Decided(PendingDecision::new(index, decision, decider, report, context.now)))
     }
 
     /// Interleaves the participants' results with the home's `results`, in the client's order.

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, DecidedIntent, Prepare};
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
-use stampede_protocol::time::{CommitTimestamp, Timestamp};
-use stampede_state::IntentList;
+use stampede_protocol::time::Timestamp;
+use stampede_state::{Decision, IntentList};
 
 use super::plan::{Plan, Share};
 use super::voter::{Vote, Voter};
@@ -46,6 +46,8 @@ pub(super) struct Votes {
     announced_bytes: u32,
     /// The room for results that the attempt had to wait for, or 0.
     pub expected_bytes: u32,
+    /// The lowest index of an ordered operation that has failed. It is set whenever a vote holds an error (R44).
+    pub failure_index: Option<u32>,
 }
 
 impl Votes {
@@ -63,6 +65,7 @@ impl Votes {
             result_bytes: 0,
             announced_bytes: 0,
             expected_bytes: 0,
+            failure_index: None,
         }
     }
 
@@ -275,19 +278,23 @@ impl Votes {
         intents
     }
 
-    /// Sends the decision to commit at `timestamp`, which is logged, to all participants except `withheld`.
+    /// Sends the decision to commit, which is logged, to all participants except `withheld`.
     #[inline]
     pub fn send_commits(
         &self,
         context: &mut Context,
-        timestamp: CommitTimestamp,
+        &Decision { timestamp, ref bindings, .. }: &Decision,
         withheld: Option<PartitionId>,
     ) {
         for voter in self.voters.iter().filter(|voter| Some(voter.share.partition) != withheld) {
             let address = voter.get_address(self.attempt);
             if voter.share.has_writes {
                 let decider = Some(context.messenger.turn.member.incarnation);
-                let intent = DecidedIntent { index: voter.intent_index, decider };
+                let intent = DecidedIntent {
+                    index: voter.intent_index,
+                    decider,
+                    bindings: bindings.get_bindings(voter.share.partition),
+                };
                 context.hold_message(address, GatedMessage::Commit(intent, timestamp));
             } else if !context.messenger.turn.try_expose_clock() {
                 // The next writer of the rows would reveal this commit before the open cut is sealed (R30).

@@ -59,13 +59,14 @@ pub(super) fn record_overdue_ranges(context: &mut Context, key: Key, requester: 
 }
 
 /// Returns the lowest and the highest sort key of each long run of `records` that are overdue at
-/// `clock_ms`. A `None` ends a run.
+/// `clock_ms`. A `None` ends a run, and so does a row with `on_expire`, which exists until that applies (R43).
 fn list_overdue_runs<'a>(
     records: impl Iterator<Item = Option<Record<'a>>>,
     clock_ms: u64,
 ) -> Vec<[Vec<u8>; 2]> {
     let is_overdue = |record: &Record| {
         StoredRow::decode_expiry(record.value).is_some_and(|expiry_ms| expiry_ms <= clock_ms)
+            && !StoredRow::has_on_expire(record.value)
     };
     let (mut runs, mut run_row_count, mut gap_row_count) = (Vec::new(), 0, 0);
     let [mut first, mut last]: [&[u8]; 2] = [&[]; 2];

@@ -5,12 +5,13 @@ use std::borrow::Cow;
 use smallvec::SmallVec;
 use stampede_protocol::admin::status::RowName;
 use stampede_protocol::encoding::{ShortBuffer, is_same_name, replace_varint};
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_ROW_BYTES;
-use stampede_protocol::operation::{Change, split_group};
+use stampede_protocol::operation::{Change, DefaultedComparison, split_group};
+use stampede_protocol::placeholder::find_placeholder;
 use stampede_protocol::transaction::StoredRow;
-use stampede_protocol::{Condition, Operation, RowRef, ValueRef, VersionedRow};
+use stampede_protocol::{Condition, Operation, RowRef, ValueRef, VersionedRow, quote_bytes};
 use stampede_state::{AccessKind, AccessRecord, Term};
 use stampede_store::{GroupHash, Key, Store};
 
@@ -29,7 +30,9 @@ pub(super) enum Staged<'a> {
     /// The deltas of the field claims are added. No after-image exists.
     Added,
     Written {
-        row: Cow<'a, [u8]>,
+        /// The row's `on_expire`, and then its fields.
+        bytes: Cow<'a, [u8]>,
+        on_expire_length: u32,
         expiry_ms: Option<u64>,
     },
     Deleted,
@@ -39,7 +42,25 @@ impl Staged<'_> {
     /// Returns the length of the after-image, or 0.
     #[inline]
     pub fn get_length(&self) -> usize {
-        if let Self::Written { row, .. } = self { row.len() } else { 0 }
+        if let Self::Written { bytes, .. } = self { bytes.len() } else { 0 }
+    }
+
+    /// Stages the encoded `row`.
+    #[inline(always)]
+    pub fn from_row(mut row: Vec<u8>, expiry_ms: Option<u64>, on_expire: &[u8]) -> Self {
+        if !on_expire.is_empty() {
+            std::hint::cold_path();
+            row = [on_expire, &row].concat();
+        }
+        Self::Written { bytes: row.into(), on_expire_length: on_expire.len() as u32, expiry_ms }
+    }
+
+    /// Returns the after-image.
+    #[inline(always)]
+    pub fn get_stored_row(&self) -> Option<StoredRow<'_>> {
+        let Self::Written { ref bytes, on_expire_length, expiry_ms } = *self else { return None };
+        let (on_expire, row) = bytes.split_at(on_expire_length as usize);
+        Some(StoredRow { expiry_ms, version: None, on_expire, row })
     }
 }
 
@@ -78,6 +99,15 @@ impl<'a> Access<'a> {
             creates_field: false,
             is_version_reported: false,
             logs_after_image: false,
+        }
+    }
+
+    /// Creates an exclusive access that owns its sort key, as a range of that row alone.
+    pub fn from_owned_row(group: &'a [u8], hash: GroupHash, sort_key: &[u8]) -> Self {
+        let range = KeyRange { start: sort_key.to_vec(), end: Some([sort_key, &[0]].concat()) };
+        Self {
+            range: Some(Box::new(range)),
+            ..Self::new(Key { group, sort_key: &[] }, hash, Mode::Write)
         }
     }
 
@@ -132,8 +162,7 @@ impl<'a> Access<'a> {
     /// Returns the after-image, or an empty row if there is none.
     #[inline]
     pub fn get_staged_row(&self) -> RowRef<'_> {
-        let Staged::Written { row, .. } = &self.staged else { return RowRef::default() };
-        RowRef::from_trusted_bytes(row)
+        RowRef::from_trusted_bytes(self.staged.get_stored_row().unwrap_or_default().row)
     }
 
     /// Returns whether the change needs more memory than the stored row. Additions do not count.
@@ -144,8 +173,9 @@ impl<'a> Access<'a> {
     /// Returns the length of the after-image less that of the stored row. It is 0 for additions
     /// and deletions.
     pub fn compute_length_change(&self) -> isize {
-        let Staged::Written { ref row, expiry_ms } = self.staged else { return 0 };
-        let length = StoredRow { expiry_ms, version: None, row }.get_encoded_length();
+        let Some(length) = self.staged.get_stored_row().map(StoredRow::get_encoded_length) else {
+            return 0;
+        };
         if self.mode == Mode::Add { 0 } else { length as isize - self.stored_length as isize }
     }
 
@@ -165,19 +195,20 @@ impl<'a> Access<'a> {
     }
 
     /// Tests the conditions of `operation` on `current`, and strengthens the mode and the field
-    /// claims so that they keep their results. Calls `examine_row` before it traverses the row. With
-    /// `is_decided`, a false condition is no error.
+    /// claims so that they keep their results. Calls `examine_row` before it traverses the row. Returns
+    /// whether all hold. A false one is an error, unless `tolerates_false_condition`.
     #[inline(always)]
     pub(super) fn check_conditions(
         &mut self,
         operation: &Operation<'a>,
         current: Option<VersionedRow>,
-        is_decided: bool,
+        tolerates_false_condition: bool,
         mut examine_row: impl FnMut() -> Result<(), Error>,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
+        let mut are_true = true;
         let row = current.map(|current| current.row).unwrap_or_default();
         for condition in operation.iterate_conditions() {
-            if matches!(condition, Condition::Field { .. }) {
+            if condition.is_on_field() {
                 examine_row()?;
             }
             let is_true = match condition {
@@ -188,19 +219,53 @@ impl<'a> Access<'a> {
                         claim.evaluate_comparison(comparison, operand)
                     }
                     // No pending addition can change a field that is not an integer.
-                    value => value.is_some_and(|value| comparison.evaluate(value, operand)),
+                    Some(value) => {
+                        check_bound(field, value)?;
+                        comparison.evaluate(value, operand)
+                    }
+                    None => false,
                 },
+                Condition::FieldOrDefault(encoded) => self.evaluate_with_default(encoded, row)?,
                 Condition::Exists(_) => condition.evaluate(current),
                 Condition::Version(_) => {
                     self.mode = self.mode.merge_with(Mode::Read);
                     condition.evaluate(current)
                 }
             };
-            if !is_true && !is_decided {
+            if !is_true && !tolerates_false_condition {
                 return Err(operation.create_condition_error(&condition));
             }
+            are_true &= is_true;
         }
-        Ok(())
+        Ok(are_true)
+    }
+
+    /// Only a write lock can create an absent field, so the default needs no claim.
+    #[inline(never)]
+    fn evaluate_with_default(
+        &mut self,
+        encoded: DefaultedComparison<'a>,
+        row: RowRef,
+    ) -> Result<bool, Error> {
+        let Some(condition) = Condition::FieldOrDefault(encoded).get_comparison() else {
+            return Ok(false);
+        };
+        let value = row.get_field(condition.field);
+        if let Some(ValueRef::Integer(value)) = value
+            && let Some(claim) = self.claim_field(condition.field, || Some(value))
+        {
+            return Ok(claim.evaluate_comparison(condition.comparison, condition.operand));
+        }
+        value.map_or(Ok(()), |value| check_bound(condition.field, value))?;
+        Ok(condition.evaluate(value))
+    }
+
+    /// Drops the change, and keeps the lock that the results of the conditions need.
+    pub(super) fn discard_change(&mut self) {
+        self.mode = if self.mode.uses_escrow() { Mode::Guard } else { Mode::Read };
+        self.staged = Staged::Unchanged;
+        self.logs_after_image = false;
+        self.fields.iter_mut().for_each(|claim| claim.term.delta = 0);
     }
 
     /// Records the changes of the update `operation` of `row` as additions, or else locks the row.
@@ -257,7 +322,7 @@ impl<'a> Access<'a> {
             );
             row.splice(range.expect("a claimed field is an integer"), sum.iter().copied());
         }
-        self.staged = Staged::Written { row: row.into(), expiry_ms: stored.expiry_ms };
+        self.staged = Staged::from_row(row, stored.expiry_ms, stored.on_expire);
     }
 
     /// Appends the access as an [`AccessRecord`]. An intent passes its index as `reported_version`.
@@ -268,7 +333,7 @@ impl<'a> Access<'a> {
     pub fn write_record(&self, output: &mut Vec<u8>, reported_version: Option<LogIndex>) {
         let key = self.key;
         let mut write = |kind, key, body| AccessRecord { kind, key, body }.write(output);
-        match (&self.staged, self.range.as_deref()) {
+        match (self.staged.get_stored_row(), self.range.as_deref()) {
             _ if self.mode.uses_escrow() && !self.logs_after_image => {
                 let kind = if self.mode == Mode::Add { AccessKind::Add } else { AccessKind::Guard };
                 let length_offset = output.len() + AccessRecord::BODY_LENGTH_OFFSET;
@@ -277,9 +342,9 @@ impl<'a> Access<'a> {
                 self.fields.iter().for_each(|claim| claim.term.write(output));
                 replace_varint(output, length_offset, (output.len() - body_offset) as u64);
             }
-            (&Staged::Written { ref row, expiry_ms }, _) => {
+            (Some(stored), _) => {
                 let version = reported_version.filter(|_| self.is_version_reported);
-                let stored = StoredRow { expiry_ms, version, row };
+                let stored = StoredRow { version, ..stored };
                 AccessRecord::write_header(
                     output,
                     AccessKind::Put,
@@ -299,6 +364,17 @@ impl<'a> Access<'a> {
             _ => write(AccessKind::Read, key, &[]),
         }
     }
+}
+
+/// Refuses a condition on `field` if its `value` is known only at the commit.
+#[inline(never)]
+fn check_bound(field: &[u8], value: ValueRef) -> Result<(), Error> {
+    let Some(placeholder) = find_placeholder(value) else { return Ok(()) };
+    let message = format!(
+        "a condition cannot test field {}, in which an earlier operation has written {placeholder}",
+        quote_bytes(field)
+    );
+    Err(Error::new(ErrorCode::InvalidRequest, message))
 }
 
 /// Returns whether the update `operation` only adds, and to a field that `row` lacks.

@@ -4,6 +4,7 @@
 //! the locks before it uses either. An addition and a `put` build no after-image.
 
 mod access;
+mod compound;
 mod range;
 
 use std::borrow::Cow;
@@ -15,7 +16,7 @@ use smallvec::SmallVec;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::idempotency::is_key_group;
-use stampede_protocol::limits::MAX_EXAMINED_BYTES;
+use stampede_protocol::limits::{MAX_EXAMINED_BYTES, MAX_ROW_BYTES};
 use stampede_protocol::operation::{ScanRef, iterate_operations};
 use stampede_protocol::result::{check_results_length, write_get_result};
 use stampede_protocol::transaction::StoredRow;
@@ -72,14 +73,10 @@ impl Source<'_> {
         row.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= self.clock_ms && !self.is_intent)
     }
 
-    /// Returns the deletion of an overdue row as a range of that row alone, which owns its sort key.
+    /// Returns the deletion of an overdue row.
     #[cold]
     fn create_overdue_access<'a>(&self, group: &'a [u8], sort_key: &[u8]) -> Access<'a> {
-        let key = Key { group, sort_key: &[] };
-        let mut access = Access::new(key, self.rows.hash_group(group), Mode::Write);
-        let end = Some([sort_key, &[0]].concat());
-        access.range = Some(Box::new(KeyRange { start: sort_key.to_vec(), end }));
-        access
+        Access::from_owned_row(group, self.rows.hash_group(group), sort_key)
     }
 
     /// Refuses an operation that would bring the examined rows to `examined_bytes`.
@@ -117,9 +114,13 @@ pub(crate) struct Execution<'a> {
     /// All other work, in the same unit.
     other_work_bytes: usize,
     has_failed: bool,
+    has_ordered_failure: bool,
+    has_placeholders: bool,
     has_large_update: bool,
     /// Whether the results may exceed one response, up to [`MAX_EXAMINED_BYTES`].
     pub is_reservation: bool,
+    /// Whether the home has bound the placeholders, and so has issued the commit timestamp.
+    pub is_bound: bool,
     /// The encoded results.
     pub results: &'a mut Vec<u8>,
     /// The deletions of the overdue rows that the execution met. If there are any, its outcome is void.
@@ -138,8 +139,11 @@ impl<'a> Execution<'a> {
             examined_bytes: 0,
             other_work_bytes: 0,
             has_failed: false,
+            has_ordered_failure: false,
+            has_placeholders: false,
             has_large_update: false,
             is_reservation: false,
+            is_bound: false,
             results,
             overdue_rows: Vec::new(),
         }
@@ -152,8 +156,8 @@ impl<'a> Execution<'a> {
         self.add_work(self.accesses.len() * WORK_BYTES_PER_OPERATION);
     }
 
-    /// Runs validated `operations`. After a failure, the only access is the one that the failure
-    /// depends on, in a mode that only reads.
+    /// Runs validated `operations`. After a failure, the accesses are those that the failure depends on,
+    /// in modes that only read.
     #[expect(clippy::explicit_counter_loop, reason = "see the comment on `index`")]
     pub fn run_operations(&mut self, source: &Source, operations: &'a [u8]) -> Result<(), Error> {
         self.results.clear();
@@ -162,10 +166,13 @@ impl<'a> Execution<'a> {
         for operation in iterate_operations(operations) {
             let result = match operation.get_scan() {
                 Some(scan) => self.run_range_operation(source, &operation, index, scan),
-                None => self.run_row_operation(source, &operation),
+                None if operation.is_compound() => {
+                    self.run_compound_operation(source, operation.bytes)
+                }
+                None => self.run_row_operation(source, &operation, source.is_intent).map(drop),
             };
-            if let Err(error) = result.and_then(|()| self.check_sizes(source)) {
-                self.keep_failed_access();
+            if let Err(error) = result.and_then(|()| self.check_sizes(source, operation.kind)) {
+                self.keep_failed_accesses(operation.bytes);
                 return Err(error.with_operation_index(index));
             }
             index += 1;
@@ -195,6 +202,20 @@ impl<'a> Execution<'a> {
         &self.accesses
     }
 
+    /// Returns whether an ordered operation has failed. The accesses then keep it the first failing one for as
+    /// long as they are locked, and are tested like those of a success (R44).
+    #[inline]
+    pub fn has_ordered_failure(&self) -> bool {
+        self.has_ordered_failure
+    }
+
+    /// Returns whether [`Self::bind_placeholders`] must precede the logging of the staged rows.
+    #[inline]
+    pub fn has_placeholders(&self) -> bool {
+        self.has_placeholders
+    }
+
+    /// Returns whether an operation that is not ordered has failed.
     #[inline]
     pub fn has_failed(&self) -> bool {
         self.has_failed
@@ -245,7 +266,7 @@ impl<'a> Execution<'a> {
     pub fn await_overdue_rows(&mut self) {
         self.accesses = std::mem::take(&mut self.overdue_rows).into();
         self.index = None;
-        self.has_failed = false;
+        [self.has_failed, self.has_ordered_failure] = [false; _];
         [self.staged_bytes, self.examined_bytes, self.other_work_bytes] = [0; _];
     }
 
@@ -271,12 +292,14 @@ impl<'a> Execution<'a> {
         *self.index.get_or_insert_default().rows.entry(key).or_insert(self.accesses.len())
     }
 
+    /// Returns whether the conditions hold. A false one is an error, unless `tolerates_false_condition`.
     #[inline(always)]
     fn run_row_operation(
         &mut self,
         source: &Source,
         operation: &Operation<'a>,
-    ) -> Result<(), Error> {
+        tolerates_false_condition: bool,
+    ) -> Result<bool, Error> {
         let key = Key { group: operation.group, sort_key: operation.sort_key };
         let hash = source.rows.hash_group(key.group);
         self.select_row(key, hash);
@@ -297,12 +320,12 @@ impl<'a> Execution<'a> {
         let staged = std::mem::replace(&mut access.staged, Staged::Unchanged);
         let current = match staged {
             Staged::Unchanged | Staged::Added => stored,
-            Staged::Written { ref row, expiry_ms } => {
-                Some((StoredRow { expiry_ms, version: None, row }, source.write_version))
+            Staged::Written { .. } => {
+                staged.get_stored_row().map(|row| (row, source.write_version))
             }
             Staged::Deleted => None,
         };
-        let kept_expiry_ms = current.and_then(|(row, _)| row.expiry_ms);
+        let kept = current.map(|(row, _)| row).unwrap_or_default();
         let current = current.map(|(row, version)| to_versioned_row(row, version));
         let row = current.map(|current| current.row).unwrap_or_default();
         access.mode = access.mode.merge_with(get_mode(operation));
@@ -311,9 +334,14 @@ impl<'a> Execution<'a> {
             source.check_examined_bytes(self.examined_bytes)
         };
         if operation.kind == OperationKind::Insert && current.is_some() && !source.is_intent {
-            return operation.check_conditions(current);
+            return operation.check_conditions(current).map(|()| true);
         }
-        access.check_conditions(operation, current, source.is_intent, &mut examine_row)?;
+        let are_true = access.check_conditions(
+            operation,
+            current,
+            tolerates_false_condition,
+            &mut examine_row,
+        )?;
         let expiry_ms = operation
             .ttl_ms
             .map(|ttl_ms| source.clock_ms + adjust_ttl_ms(source, operation, row, ttl_ms));
@@ -330,17 +358,18 @@ impl<'a> Execution<'a> {
                     let mut after_image =
                         Vec::with_capacity(row.as_bytes().len() + operation.bytes.len());
                     operation.apply_changes(row, &mut after_image)?;
-                    Staged::Written {
-                        row: after_image.into(),
-                        expiry_ms: expiry_ms.or(kept_expiry_ms),
-                    }
+                    Staged::from_row(after_image, expiry_ms.or(kept.expiry_ms), kept.on_expire)
                 }
             }
             // The row that a `delete` or a `put` replaces is copied to the undo queue.
             OperationKind::Delete => examine_row().map(|()| Staged::Deleted)?,
             _ if let Some(row) = operation.get_row() => {
                 examine_row()?;
-                Staged::Written { row: Cow::Borrowed(row.as_bytes()), expiry_ms }
+                Staged::Written {
+                    bytes: Cow::Borrowed(row.as_bytes()),
+                    on_expire_length: 0,
+                    expiry_ms,
+                }
             }
             kind => {
                 if kind == OperationKind::Get {
@@ -349,13 +378,13 @@ impl<'a> Execution<'a> {
                     access.is_version_reported |= matches!(staged, Staged::Written { .. });
                 }
                 access.staged = staged;
-                return Ok(());
+                return Ok(are_true);
             }
         };
         self.staged_bytes =
             (self.staged_bytes + change.get_length()).saturating_sub(staged.get_length());
         access.staged = change;
-        Ok(())
+        Ok(are_true)
     }
 
     #[inline(never)]
@@ -424,12 +453,12 @@ impl<'a> Execution<'a> {
     }
 
     #[inline(always)]
-    fn check_sizes(&self, source: &Source) -> Result<(), Error> {
+    fn check_sizes(&self, source: &Source, kind: OperationKind) -> Result<(), Error> {
         if source.is_intent {
             return Ok(());
         }
-        if self.staged_bytes > MAX_STAGED_BYTES {
-            return Err(create_limit_error("written", self.staged_bytes, MAX_STAGED_BYTES));
+        if self.staged_bytes > MAX_ROW_BYTES {
+            self.check_staged_bytes(kind)?;
         }
         if self.is_reservation && self.results.len() <= MAX_EXAMINED_BYTES {
             return Ok(());
@@ -438,12 +467,28 @@ impl<'a> Execution<'a> {
     }
 
     #[cold]
-    fn keep_failed_access(&mut self) {
-        self.accesses.swap(0, self.current_index);
-        self.accesses.truncate(1);
-        self.has_failed = true;
-        let access = &mut self.accesses[0];
-        access.mode = if access.mode.uses_escrow() { Mode::Guard } else { Mode::Read };
+    fn check_staged_bytes(&self, kind: OperationKind) -> Result<(), Error> {
+        if self.staged_bytes > MAX_STAGED_BYTES {
+            return Err(create_limit_error("written", self.staged_bytes, MAX_STAGED_BYTES));
+        }
+        if self.has_placeholders && kind.is_write() { self.check_bound_length() } else { Ok(()) }
+    }
+
+    /// Keeps the accesses on which the failure of the encoded `operation` depends.
+    #[cold]
+    fn keep_failed_accesses(&mut self, mut operation: &[u8]) {
+        let operation = Operation::read(&mut operation).expect("the operation has run");
+        self.has_ordered_failure = operation.is_ordered();
+        self.has_failed = !self.has_ordered_failure;
+        // The intent of a failure must hold its accesses. A rerun of its operations would take their write locks.
+        [self.has_large_update, self.has_placeholders] = [false; _];
+        if self.has_failed && operation.is_first_of() {
+            self.accesses.retain(|access| access.key.group == operation.group);
+        } else if self.has_failed {
+            self.accesses.swap(0, self.current_index);
+            self.accesses.truncate(1);
+        }
+        self.accesses.iter_mut().for_each(Access::discard_change);
     }
 }
 

@@ -8,7 +8,7 @@ use stampede_protocol::result::write_scan_result;
 use stampede_protocol::{Operation, OperationKind, RowRef, Scan, Transaction, VersionedRow};
 use stampede_state::OverdueRanges;
 
-use super::access::{Access, Staged};
+use super::access::Access;
 use super::{MAX_OVERDUE_ROW_COUNT, Source, decode_row, to_versioned_row};
 use crate::claims::KeyRange;
 
@@ -66,10 +66,10 @@ impl<'input> RangeOperation<'_, 'input> {
         staged_rows
             .sort_unstable_by(|left, right| compare_keys(left.key.sort_key, right.key.sort_key));
         let changes = staged_rows.into_iter().map(|access| {
-            let Staged::Written { row, .. } = &access.staged else {
+            let Some(stored) = access.staged.get_stored_row() else {
                 return (access.key.sort_key, None);
             };
-            let row = RowRef::from_trusted_bytes(row);
+            let row = RowRef::from_trusted_bytes(stored.row);
             (access.key.sort_key, Some(VersionedRow { row, version: source.write_version }))
         });
         let (mut stored_rows, mut changes) = (stored_rows.peekable(), changes.peekable());

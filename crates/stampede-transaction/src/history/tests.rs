@@ -47,8 +47,13 @@ impl Primary {
         let previous = self.rows.get(key);
         let count = write.compute_count(previous.and_then(|record| decode_count(record.value)));
         let row = Row::new().with("count", count.unwrap_or(0)).with("note", note);
-        StoredRow { expiry_ms: Some(9), version: None, row: row.to_ref().as_bytes() }
-            .encode(&mut value);
+        StoredRow {
+            expiry_ms: Some(9),
+            version: None,
+            on_expire: &[],
+            row: row.to_ref().as_bytes(),
+        }
+        .encode(&mut value);
         let effect = match write {
             Write::Put(_) => Effect::Put(&value),
             Write::Add(delta) => {

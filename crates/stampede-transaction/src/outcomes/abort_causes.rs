@@ -80,5 +80,5 @@ pub(super) fn find_abort_cause(replies: &Store, id: TransactionId) -> Option<Err
         |cause: &AbortCause| cause.sequence_bitmap >> (id.sequence % BLOCK_LENGTH) & 1 == 1;
     let AbortCause { code, operation_index, .. } = causes.into_iter().find(has_id)?;
     let message = format!("transaction {id} failed, and its client has received the full error");
-    Some(Error { code, operation_index, message })
+    Some(Error { operation_index, ..Error::new(code, message) })
 }

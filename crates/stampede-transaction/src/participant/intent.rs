@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::placeholder::Bindings;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
@@ -44,8 +45,8 @@ pub(crate) struct InstalledIntent {
     pub work_bytes: u32,
     unanswered_count: u32,
     is_wounded: bool,
-    /// The timestamp of its `Commit`, if that waits for a turn with budget.
-    pub deferred_commit: Option<CommitTimestamp>,
+    /// The timestamp and the bindings of its `Commit`, if that waits for a turn with budget.
+    pub deferred_commit: Option<Box<(CommitTimestamp, Vec<u8>)>>,
     /// Whether its body is [`IntentBody::Operations`].
     has_operations: bool,
 }
@@ -121,13 +122,13 @@ impl InstalledIntent {
 
     /// Logs and applies the writes, and releases the locks.
     #[inline]
-    pub fn commit_writes(&mut self, context: &mut Context, stamp: CommitStamp) {
+    pub fn commit_writes(&mut self, context: &mut Context, stamp: CommitStamp, bindings: &[u8]) {
         let lifetime_us = self.timer.get_age_us(context.now);
         context.policies.period.record_lifetime(lifetime_us);
         context.policies.timeouts.record_intent_lifetime(lifetime_us);
         context.policies.budget.charge_work(self.work_bytes as usize);
         if self.has_operations {
-            return self.commit_operations(context, stamp);
+            return self.commit_operations(context, stamp, bindings);
         }
         if let Some(expiry_ms) = write_intent_changes(context, self.index, stamp) {
             watch_expiry(context, expiry_ms);
@@ -228,8 +229,8 @@ impl InstalledIntent {
         self.send_inquiry(context, header);
     }
 
-    #[cold]
-    fn commit_operations(&mut self, context: &mut Context, stamp: CommitStamp) {
+    #[inline(never)]
+    fn commit_operations(&mut self, context: &mut Context, stamp: CommitStamp, bindings: &[u8]) {
         let payload = context.primary.get_state().get_intents().get_payload(self.index);
         let Some(Intent { body: IntentBody::Operations(operations), .. }) =
             payload.and_then(Intent::decode)
@@ -240,13 +241,17 @@ impl InstalledIntent {
         let (operations, mut results) = (operations.to_vec(), Vec::new());
         let mut execution = Execution::new(&mut results);
         repeat_operations(context, &mut execution, &operations, self.index);
+        if execution.has_placeholders() {
+            execution.bind_placeholders(&Bindings::decode(bindings, stamp.timestamp));
+        }
         write_changes(context, &execution, Some(self.index), id, stamp);
         self.remove_intent(context);
     }
 }
 
 /// Returns whether the intent of `execution` holds its operations, which the commit runs again. A
-/// lifetime then starts at the commit, however long the transaction waits in other partitions.
+/// lifetime then starts at the commit, however long the transaction waits in other partitions, and
+/// placeholders get their values.
 ///
 /// The retention of a dated key counts from its date instead (R33). Only at a memory limit must its commit
 /// run again, to charge the reserve.
@@ -256,7 +261,9 @@ fn needs_operations(context: &Context, execution: &Execution) -> bool {
         access.get_expiry_ms().is_some()
             && (!is_dated_key(access.key) || find_reached_limit(context).is_some())
     };
-    execution.has_large_update() || execution.get_accesses().iter().any(starts_lifetime)
+    execution.has_large_update()
+        || execution.has_placeholders()
+        || execution.get_accesses().iter().any(starts_lifetime)
 }
 
 /// Logs the intent of `execution`, which has run the operations of `prepare`.

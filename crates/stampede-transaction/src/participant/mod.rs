@@ -12,6 +12,7 @@ use stampede_protocol::commit::{DecidedIntent, Prepare, ReadMessage};
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{iterate_operations, validate_operations};
+use stampede_protocol::result::write_failure_result;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DeclineReason, DirectPrepare};
 use stampede_state::{AccessRecord, Intent, IntentBody, IntentHeader, PartitionState};
@@ -122,7 +123,7 @@ impl Participant {
         &mut self,
         context: &mut Context,
         home: Address,
-        DecidedIntent { index: intent_index, decider }: DecidedIntent,
+        DecidedIntent { index: intent_index, decider, bindings }: DecidedIntent,
         timestamp: CommitTimestamp,
     ) {
         self.reads.deciders.record_commit(decider, context.issue_timestamp());
@@ -131,7 +132,7 @@ impl Participant {
             && intent.index == intent_index
         {
             if intent.deferred_commit.is_none() {
-                self.commit_intent(context, home, slot, timestamp);
+                self.commit_intent(context, home, slot, timestamp, bindings);
             }
         } else {
             context.record_mark(Mark::DuplicateCommitIgnored);
@@ -176,9 +177,9 @@ impl Participant {
                 }
             }
             (JobKind::ResumeIntent, Stage::Installed(intent))
-                if let Some(timestamp) = intent.deferred_commit =>
+                if let Some(commit) = intent.deferred_commit.clone() =>
             {
-                self.commit_intent(context, home, job.slot, timestamp);
+                self.commit_intent(context, home, job.slot, commit.0, &commit.1);
             }
             (JobKind::ResumeIntent, Stage::Queued(_)) => self.resume_prepare(context, job.slot),
             _ => {}
@@ -386,6 +387,7 @@ impl Participant {
         home: Address,
         slot: Slot,
         timestamp: CommitTimestamp,
+        bindings: &[u8],
     ) {
         let Entry { header, stage: Stage::Installed(intent) } = &mut self.entries.slots[slot]
         else {
@@ -396,7 +398,7 @@ impl Participant {
                 || find_write_deferral(context) != Deferral::None)
         {
             context.record_mark(Mark::LargeCommitDeferred);
-            intent.deferred_commit = Some(timestamp);
+            intent.deferred_commit = Some(Box::new((timestamp, bindings.to_vec())));
             let partition = context.service.partition;
             return context.policies.budget.defer_job(Job {
                 partition,
@@ -408,6 +410,7 @@ impl Participant {
         intent.commit_writes(
             context,
             CommitStamp { timestamp, home: header.home, vote: header.vote },
+            bindings,
         );
         self.entries.remove_entry(context.service, slot);
         context.hold_message(home, GatedMessage::Acknowledge);
@@ -461,6 +464,13 @@ fn evaluate_prepare(
     let mut execution = Execution::new(results);
     let mut evaluation =
         evaluate_operations(context, &mut execution, prepare.operations, &requester, false);
+    // The vote holds the error, and an intent without writes keeps it true (R44).
+    if let Evaluation::Failed(error) = &evaluation
+        && execution.has_ordered_failure()
+    {
+        write_failure_result(execution.results, error);
+        evaluation = Evaluation::Ready;
+    }
     if matches!(evaluation, Evaluation::Ready)
         && let Err(error) = check_intent_work(context, &execution)
     {

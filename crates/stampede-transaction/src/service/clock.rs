@@ -7,6 +7,7 @@
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
 
+use crate::concurrency::WaiterId;
 use crate::records::read_metadata;
 
 pub(crate) const CLOCK_GROUP: &[u8] = b"clock";
@@ -21,6 +22,8 @@ pub(crate) struct Expiry {
     /// The key of the expiry index at which the next sweep of rows starts. It is empty unless locked rows
     /// have kept a sweep from reaching the later ones.
     pub row_cursor: Vec<u8>,
+    /// The positions of the sweep in the queues of the rows that block an `on_expire`.
+    pub waiter: Option<WaiterId>,
 }
 
 impl Expiry {
@@ -32,6 +35,7 @@ impl Expiry {
             logged_ms,
             key_sample_index: 0,
             row_cursor: Vec::new(),
+            waiter: None,
         }
     }
 

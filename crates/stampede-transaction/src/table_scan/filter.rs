@@ -9,10 +9,7 @@ pub(super) struct RowFilter<'a>(Vec<Condition<'a>>);
 impl<'a> RowFilter<'a> {
     pub fn new(check: &Operation<'a>) -> Self {
         let mut conditions = Vec::from_iter(check.iterate_conditions());
-        conditions.sort_by_key(|condition| match *condition {
-            Condition::Field { field, .. } => Some(field),
-            Condition::Exists(_) | Condition::Version(_) => None,
-        });
+        conditions.sort_by_key(|condition| Some(condition.get_comparison()?.field));
         Self(conditions)
     }
 
@@ -20,13 +17,12 @@ impl<'a> RowFilter<'a> {
     pub fn matches_row(&self, current: VersionedRow) -> bool {
         let mut fields = current.row.iterate().peekable();
         self.0.iter().all(|condition| {
-            let Condition::Field { field, comparison, operand } = *condition else {
+            let Some(comparison) = condition.get_comparison() else {
                 return condition.evaluate(Some(current));
             };
-            while fields.next_if(|(name, _)| name.as_bytes() < field).is_some() {}
-            fields.peek().is_some_and(|&(name, value)| {
-                name.as_bytes() == field && comparison.evaluate(value, operand)
-            })
+            while fields.next_if(|(name, _)| name.as_bytes() < comparison.field).is_some() {}
+            let field = fields.peek().filter(|(name, _)| name.as_bytes() == comparison.field);
+            comparison.evaluate(field.map(|&(_, value)| value))
         })
     }
 }

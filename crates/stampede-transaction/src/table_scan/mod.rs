@@ -37,7 +37,7 @@ use self::pending_rows::PendingRows;
 use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::execution::Access;
+use crate::execution::{Access, decode_row};
 use crate::history::RowAt;
 
 /// The bytes that one page may examine.
@@ -151,6 +151,8 @@ pub(crate) struct PageReader<'a> {
     clock_ms: u64,
     /// Concatenated [`PageRow`]s.
     rows: Vec<u8>,
+    /// See [`PartitionPage::on_expires`].
+    on_expires: Vec<u8>,
     /// Whether a visited row cannot be read yet, which makes the page void.
     is_waiting: bool,
     /// The work so far.
@@ -167,6 +169,7 @@ impl<'a> PageReader<'a> {
             cursor,
             clock_ms,
             rows: Vec::new(),
+            on_expires: Vec::new(),
             is_waiting: false,
             examined_bytes: 0,
         })
@@ -178,7 +181,7 @@ impl<'a> PageReader<'a> {
         let pending_rows = PendingRows::new(context, self.check.table);
         if pending_rows.has_intent_before(cursor.start_index) {
             self.examined_bytes += pending_rows.work_bytes;
-            return Ok(encode_page(&[], Some(&cursor), true));
+            return Ok(encode_page([&[]; 2], Some(&cursor), true));
         }
         let state = context.primary.get_state();
         let (store, orders) = (state.get_store(Space::Rows), ScanOrders::load(state));
@@ -204,17 +207,17 @@ impl<'a> PageReader<'a> {
         let last_key = self.read_rows(&source, &mut pass, inserted_range.as_ref());
         self.examined_bytes += source.pending_rows.work_bytes + context.history.take_work_bytes();
         if self.is_waiting {
-            return Ok(encode_page(&[], Some(&cursor), true));
+            return Ok(encode_page([&[]; 2], Some(&cursor), true));
         }
         let Some([group, sort_key]) = &last_key else {
-            return Ok(encode_page(&self.rows, None, false));
+            return Ok(encode_page([&self.rows, &self.on_expires], None, false));
         };
         store.skip_later_appends(&mut pass);
         let group_end = pass.get_group_end().or(Some(sort_key));
         let order_id = orders.register_order(&mut context.primary, order);
         cursor.positions.retain(|position| position.order_id != order_id);
         cursor.positions.push(Position { order_id, group, sort_key, group_end });
-        Ok(encode_page(&self.rows, Some(&cursor), false))
+        Ok(encode_page([&self.rows, &self.on_expires], Some(&cursor), false))
     }
 
     /// Spends half of the budget on the last rows of the group of `position`, if its next row was written
@@ -263,8 +266,17 @@ impl<'a> PageReader<'a> {
             let requester = &Requester { partition: service.partition, ..Requester::default() };
             // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
             let access = Access::new(record.key, store.hash_group(record.key.group), Mode::Guard);
-            self.select_row(key, record, || !locks.is_row_free(&access, requester))
-                .inspect(|row| encode(&mut self.rows, row));
+            if let Some(row) =
+                self.select_row(key, record, || !locks.is_row_free(&access, requester))
+            {
+                encode(&mut self.rows, &row);
+                if StoredRow::has_on_expire(record.value) {
+                    encode(
+                        &mut self.on_expires,
+                        &(self.rows.len(), decode_row(record.value).on_expire),
+                    );
+                }
+            }
         }
     }
 
@@ -313,10 +325,12 @@ impl<'a> PageReader<'a> {
         record: Record<'r>,
         is_locked: impl FnOnce() -> bool,
     ) -> Option<PageRow<'r>> {
-        let StoredRow { expiry_ms, version, row } =
+        let StoredRow { expiry_ms, version, on_expire, row } =
             StoredRow::decode(record.value).expect("stored rows are valid");
         let version = version.unwrap_or(record.version);
-        let ttl_ms = expiry_ms.map(|expiry_ms| compute_ttl_ms(expiry_ms, self.clock_ms, is_locked));
+        let ttl_ms = expiry_ms.map(|expiry_ms| {
+            compute_ttl_ms(expiry_ms, self.clock_ms, || !on_expire.is_empty() || is_locked())
+        });
         let current = VersionedRow { row: RowRef::from_trusted_bytes(row), version };
         let is_selected = ttl_ms != Some(0) && self.filter.matches_row(current);
         is_selected.then_some(PageRow { key, sort_key: record.key.sort_key, version, ttl_ms, row })
@@ -324,27 +338,31 @@ impl<'a> PageReader<'a> {
 }
 
 /// Returns the remaining lifetime of a row, which is 0 if it has expired. A row does not expire while
-/// `is_locked` holds, because the holder of the lock may renew it.
+/// `is_retained` holds: the holder of a lock may renew it, and an `on_expire` applies with the deletion.
 ///
 /// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write.
 pub(crate) fn compute_ttl_ms(
     expiry_ms: u64,
     clock_ms: u64,
-    is_locked: impl FnOnce() -> bool,
+    is_retained: impl FnOnce() -> bool,
 ) -> u64 {
-    if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_locked().into() }
+    if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_retained().into() }
 }
 
 fn is_in_table(group: &[u8], table: &[u8]) -> bool {
     split_group(group).is_some_and(|(name, _)| name == table)
 }
 
-fn encode_page(rows: &[u8], next_cursor: Option<&ScanCursor>, is_waiting: bool) -> Vec<u8> {
+fn encode_page(
+    [rows, on_expires]: [&[u8]; 2],
+    next_cursor: Option<&ScanCursor>,
+    is_waiting: bool,
+) -> Vec<u8> {
     let (mut cursor, mut page) = (Vec::new(), Vec::new());
     if let Some(next_cursor) = next_cursor {
         let group_ends = next_cursor.positions.iter().filter_map(|position| position.group_end);
         encode(&mut cursor, &(next_cursor, Vec::from_iter(group_ends), &next_cursor.bounds));
     }
-    encode(&mut page, &PartitionPage { rows, cursor: &cursor, is_waiting });
+    encode(&mut page, &PartitionPage { rows, cursor: &cursor, is_waiting, on_expires });
     page
 }

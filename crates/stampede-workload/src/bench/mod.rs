@@ -4,6 +4,7 @@ mod bound;
 pub mod demo;
 mod deployment;
 mod feeds;
+mod hold_recording;
 mod network;
 pub mod options;
 mod probe;

@@ -69,6 +69,7 @@ fn check_data_directory(format_name: &str) {
         let (table, key) = split_group(record.key.group).unwrap();
         let StoredRow { expiry_ms, row, .. } = StoredRow::decode(record.value).unwrap();
         let line = RowLine {
+            on_expire: None::<()>,
             table: String::from_utf8_lossy(table),
             key: key.into(),
             sort_key: record.key.sort_key.into(),

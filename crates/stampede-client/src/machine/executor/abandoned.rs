@@ -39,11 +39,15 @@ struct RowWrite {
 
 fn iterate_row_writes(operations: &[u8]) -> impl Iterator<Item = RowWrite> {
     let is_user_write = |item: &Operation| item.kind.is_write() && !is_reserved_table(item.table);
-    iterate_operations(operations).filter(is_user_write).map(|write| RowWrite {
-        row_hash: xxh3_64_with_seed(write.sort_key, xxh3_64(write.group)),
-        is_addition: write.kind == OperationKind::Update
+    iterate_operations(operations).filter(is_user_write).flat_map(|write| {
+        let is_addition = write.kind == OperationKind::Update
             && write.ttl_ms.is_none()
-            && write.iterate_adds().count() == write.iterate_changes().count(),
+            && write.iterate_adds().count() == write.iterate_changes().count();
+        let seed = xxh3_64(write.group);
+        write.iterate_sort_keys().map(move |sort_key| RowWrite {
+            row_hash: xxh3_64_with_seed(sort_key, seed),
+            is_addition,
+        })
     })
 }
 

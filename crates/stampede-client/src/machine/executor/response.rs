@@ -176,7 +176,7 @@ impl<C> Executor<C> {
         self.max_timestamp = self.max_timestamp.max(timestamp);
         let request = &mut self.requests[slot];
         if request.history == History::Settling
-            && iterate_operations(&request.body).any(|operation| operation.kind.has_result())
+            && iterate_operations(&request.body).any(|operation| operation.has_result())
         {
             request.history = History::Committed;
             self.withdraw_request(slot);

@@ -3,6 +3,7 @@
 mod backup;
 mod drain;
 mod feed;
+mod holds;
 mod init;
 mod orders;
 mod race;
@@ -18,6 +19,11 @@ use crate::{Options, Simulation};
 /// Returns former members of a partition to old disks on the healthy `simulation`, and audits the result.
 pub fn run_rollbacks(simulation: &mut Simulation, rng: &mut SmallRng) {
     rollback::roll_back_former_members(&mut Race::new(simulation, SmallRng::from_rng(rng)));
+}
+
+/// Runs stock holds under faults on the healthy `simulation`, and checks their history.
+pub fn run_holds(simulation: &mut Simulation, rng: &mut SmallRng) {
+    holds::run_holds(&mut Race::new(simulation, SmallRng::from_rng(rng)));
 }
 
 /// Runs a random command on the healthy `simulation`, and audits the result. Returns the second

@@ -8,7 +8,7 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::limits::MAX_SCAN_ROW_COUNT;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{ScanRef, iterate_operations};
-use stampede_protocol::result::{write_get_result, write_scan_result};
+use stampede_protocol::result::{write_failure_result, write_get_result, write_scan_result};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{Operation, OperationKind, VersionedRow};
 use stampede_store::Store;
@@ -68,6 +68,11 @@ pub(super) fn read_rows(
         };
         match result {
             Ok(Ok(())) => {}
+            // The home compares it with the results of the other partitions (R44).
+            Ok(Err(error)) if operation.is_ordered() => {
+                write_failure_result(results, &error.with_operation_index(index));
+                break;
+            }
             Ok(Err(error)) => {
                 let failure = Some(error.with_operation_index(index));
                 return Ok(Reading { failure, ..evaluator.reading });
@@ -102,7 +107,8 @@ impl Evaluator<'_> {
         if operation.kind == OperationKind::Get {
             write_get_result(results, row);
         }
-        Ok(operation.check_conditions(row))
+        let attach_row = |error| operation.attach_returned_rows(error, |_| Some(row?.row));
+        Ok(operation.check_conditions(row).map_err(attach_row))
     }
 
     fn scan_rows(

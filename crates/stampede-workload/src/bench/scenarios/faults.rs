@@ -10,13 +10,15 @@ use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
+use crate::bench::hold_recording::HoldLoad;
 use crate::bench::probe::Probes;
 use crate::bench::recording::{HistoryLoad, save_history};
 use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, RunResult};
 use crate::check::check_history;
-use crate::error::BenchError;
+use crate::error::{BenchError, attribute_to};
 use crate::history::DataType;
+use crate::holds::check_holds;
 use crate::load::{Clock, INTERVAL, LoadOptions};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,7 +36,7 @@ enum Fault {
     Stop,
 }
 
-/// Half of `rate` goes to lists and half to counters. Locks add a quarter.
+/// Half of `rate` goes to lists and half to counters. Locks and holds each add a quarter.
 pub(super) async fn run_faults(
     bench: &mut Bench<'_>,
     rate: u64,
@@ -56,6 +58,7 @@ pub(super) async fn run_faults(
         ),
         ("locks.json", HistoryLoad::start(&bench.deployment, DataType::Lock, &lock_options)?),
     ];
+    let holds = HoldLoad::start(&bench.deployment, &lock_options)?;
     let partitions: Vec<_> =
         (0..bench.deployment.partition_count.min(3)).map(PartitionId).collect();
     let probes = Probes::start(&bench.deployment, &options, &partitions)?;
@@ -65,10 +68,11 @@ pub(super) async fn run_faults(
 
     let window = start..clock.get_time().round_up(INTERVAL);
     loads.iter().for_each(|(_, history)| history.load.stop_at(window.end));
+    holds.load.stop_at(window.end);
     clock.sleep_until(window.end).await;
     let max_commit_gap = probes.find_max_gap(window.clone());
     let mut result = RunResult {
-        offered_rate: rate + lock_rate,
+        offered_rate: rate + 2 * lock_rate,
         window,
         max_commit_gap,
         ..bench.create_result()
@@ -94,12 +98,21 @@ pub(super) async fn run_faults(
         (bench.progress)(&report.to_string());
         result.violations.extend((!report.is_valid()).then(|| report.to_string()));
     }
+    let history = holds.finish(&bench.deployment, &mut result).await?;
+    if let Some(path) = &bench.options.scenario.history {
+        let (path, text) =
+            (path.with_extension("holds.json"), serde_json::json!(history).to_string());
+        std::fs::write(&path, text).map_err(attribute_to(&path))?;
+    }
+    let report = check_holds(&history);
+    (bench.progress)(&report.to_string());
+    result.violations.extend((!report.is_valid()).then(|| report.to_string()));
     Ok(result)
 }
 
 /// Alternates between faults and full health until `stop_time`. Returns the number of faults, and
 /// the longest time from the end of a fault until every partition was healthy.
-async fn inject_faults(
+pub(super) async fn inject_faults(
     bench: &mut Bench<'_>,
     clock: Clock,
     stop_time: Timestamp,

@@ -1,5 +1,6 @@
 //! `stampede import`.
 
+mod deferred_rows;
 mod write_mode;
 
 use std::fs::File;
@@ -22,6 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
+use self::deferred_rows::DeferredRows;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
@@ -193,14 +195,14 @@ async fn load_rows(
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
     let parser = spawn_blocking(move || {
-        let mut chunk = Transaction::new();
+        let (mut chunk, mut deferred_rows) = (Transaction::new(), DeferredRows::default());
         let result = source.read_rows(&parser_bar, key_counter, |put| {
-            put.iterate().for_each(|operation| chunk.push(&operation));
+            put.iterate().for_each(|operation| deferred_rows.route_put(&operation, &mut chunk));
             chunk.as_bytes().len() < CHUNK_BYTES
                 || sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
         });
         _ = sender.blocking_send(chunk);
-        result
+        (result, deferred_rows)
     });
     let mut has_raised_floor = false;
     while let Some(chunk) = chunks.recv().await {
@@ -212,6 +214,14 @@ async fn load_rows(
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
+    let (result, deferred_rows) = parser.await?;
+    loader.finish().await?;
+    for put in deferred_rows.into_puts() {
+        if expires_keys && !std::mem::replace(&mut has_raised_floor, true) {
+            raise_key_floor(client, Duration::ZERO).await?;
+        }
+        loader.add(&mode.create_writes(&put)).await?;
+    }
     // The key of a row can be ahead of the clock, and the floor stays behind it.
     let input_is_old = tokio::time::sleep(2 * MAX_KEY_CLOCK_SKEW);
     loader.finish().await?;
@@ -219,7 +229,7 @@ async fn load_rows(
         input_is_old.await;
         raise_key_floor(client, BATCH_TIMEOUT).await?;
     }
-    parser.await?
+    result
 }
 
 /// Waits for an unavailable partition for `retry_period`.

@@ -20,7 +20,7 @@ use clap::Args;
 use stampede_client::{
     Client, ErrorCode, Failure, IdempotencyKey, RowKey, Transaction, TransactionOptions,
 };
-use stampede_json::{Outcome, TransactionResponse};
+use stampede_json::{Outcome, RowView, TransactionResponse};
 
 use crate::cluster_arguments::ClusterArguments;
 use crate::json_error::JsonErrorForm;
@@ -131,7 +131,11 @@ impl RequestArguments {
             // The exit code reports the failure even if standard output is closed.
             _ = print_json(&TransactionResponse { idempotency_key, ..response });
         }
-        let Failure { error, label, .. } = failure;
+        let Failure { mut error, label, .. } = failure;
+        for row in error.rows.iter().flat_map(|rows| &rows.0) {
+            let row = serde_json::json!(row.as_ref().map(|row| RowView(row.to_ref())));
+            error.message += &format!("; row {row}");
+        }
         let context = match (error.code, key, error.operation_index, label) {
             (ErrorCode::OutcomeUnknown, Some(key), ..) => {
                 match transaction_status::format_command(key, &self.cluster) {

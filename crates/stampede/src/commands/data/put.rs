@@ -4,7 +4,7 @@ use std::path::Path;
 
 use clap::Args;
 use stampede_client::{Error, Transaction, TransactionOptions};
-use stampede_json::{JsonCondition, JsonRow, parse_json};
+use stampede_json::{JsonCondition, JsonOnExpire, JsonRow, parse_json};
 
 use super::transact::print_commit;
 use super::{RequestArguments, RowArguments, read_text};
@@ -22,6 +22,12 @@ pub struct Arguments {
     /// Delete the row after this time
     #[arg(long, value_name = "MS")]
     ttl_ms: Option<u64>,
+    /// With --ttl-ms: a JSON array of additions under the same key, which the expiry applies
+    #[arg(long, value_name = "UPDATES", requires = "ttl_ms")]
+    on_expire: Option<String>,
+    /// Print the stored row if a condition is false
+    #[arg(long)]
+    return_on_failure: bool,
     /// Write at most once under this key [default: a generated key]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
@@ -55,6 +61,14 @@ fn build_put(arguments: &Arguments, row: &[u8]) -> Result<Transaction, Error> {
     let mut put = transaction.put(arguments.address.to_row_key(), &row);
     if let Some(ttl_ms) = arguments.ttl_ms {
         put.set_ttl_ms(ttl_ms);
+    }
+    if let Some(on_expire) = &arguments.on_expire {
+        let on_expire = parse_json::<JsonOnExpire>(on_expire.as_bytes())
+            .and_then(|on_expire| on_expire.encode(arguments.address.to_row_key().key));
+        put.set_on_expire(&on_expire.map_err(name_argument("--on-expire"))?);
+    }
+    if arguments.return_on_failure {
+        put.return_on_failure();
     }
     for condition in &arguments.conditions {
         let condition = parse_json::<JsonCondition>(condition.as_bytes());

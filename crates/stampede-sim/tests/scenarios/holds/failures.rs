@@ -1,0 +1,73 @@
+//! R44, and `return_on_failure`.
+
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::{Comparison, Row, Transaction};
+use stampede_sim::Verdict;
+
+use super::Shop;
+use crate::support::*;
+
+#[test]
+fn first_failure_is_named_in_one_request_for_every_set_of_failing_operations() {
+    let Shop { mut simulation, .. } = Shop::new([0, 0]);
+    let keys = [2, 0, 1, 2, 0].map(|index| simulation.find_key(PartitionId(index)));
+    let request_count = intercept(&mut simulation, Verdict::Deliver, is_execute_request);
+    // The transaction without a write takes no locks.
+    for written_key in [None, Some(&keys[0]), Some(&keys[1]), Some(&keys[2])] {
+        for failure_mask in 1..1_u32 << keys.len() {
+            let mut transaction = Transaction::new();
+            for (index, key) in keys.iter().enumerate() {
+                transaction
+                    .check(("rows", key, &[index as u8]))
+                    .if_exists(failure_mask >> index & 1 == 1)
+                    .set_label("check");
+            }
+            if let Some(key) = written_key {
+                transaction.put(("written", key), &Row::new());
+            }
+            request_count.set(0);
+            let error = simulation.execute(0, &transaction).unwrap_err().error;
+            assert_eq!(
+                (error.operation_index, request_count.get()),
+                (Some(failure_mask.trailing_zeros()), 1)
+            );
+        }
+    }
+    assert!(keys.iter().all(|key| simulation.read_row(("written", key)).is_none()));
+}
+
+#[test]
+fn duplicate_is_not_sold_out_while_its_first_copy_is_unapplied() {
+    let mut shop = Shop::new([0, 1]);
+    shop.commit_without_applying(&shop.create_hold("1", 60_000));
+    let mut duplicate = Transaction::new();
+    duplicate.insert(("holds", &shop.item, "1"), &Row::new()).set_label("duplicate");
+    duplicate
+        .check(("stock", &shop.item, "east"))
+        .if_field("available", Comparison::Gte, 1)
+        .set_label("sold_out");
+    let ticket = shop.simulation.start_transaction(0, &duplicate);
+    shop.simulation.run_for(to_millis(20));
+    shop.release_commits();
+    assert_eq!(
+        shop.simulation.wait_for_transaction(ticket).unwrap_err().label.as_deref(),
+        Some("duplicate")
+    );
+}
+
+#[test]
+fn returned_row_includes_a_commit_that_is_not_applied_yet() {
+    let mut shop = Shop::new([3, 0]);
+    shop.commit_without_applying(&shop.create_addition("1", -1));
+    let mut purchase = Transaction::new();
+    purchase
+        .update(("stock", &shop.item, "east"))
+        .if_field("available", Comparison::Gte, 5)
+        .add("available", -5)
+        .return_on_failure();
+    let ticket = shop.simulation.start_transaction(0, &purchase);
+    shop.simulation.run_for(to_millis(20));
+    shop.release_commits();
+    let error = shop.simulation.wait_for_transaction(ticket).unwrap_err().error;
+    assert_eq!(error.get_row(), Some(&Row::new().with("available", 2)));
+}

@@ -1,0 +1,87 @@
+//! R42.
+
+use stampede_client::TransactionOptions;
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::limits::{MAX_RETAINED_RESULT_BYTES, MAX_ROW_BYTES};
+use stampede_protocol::{Comparison, Placeholder, Row, Transaction};
+use stampede_sim::Options;
+use stampede_sim::operator::{Capture, RestoreStream};
+
+use super::Shop;
+use crate::support::*;
+
+/// Asserts that the order and the hold "1" are bound alike, and that the hold returns its unit to north.
+#[track_caller]
+fn assert_hold_is_bound(shop: &mut Shop) {
+    let order = shop.simulation.read_row(("orders", &shop.shopper, "1")).unwrap();
+    let expected =
+        Row::new().with("warehouse", "north").with("time", order.get_integer("time").unwrap());
+    assert_eq!(shop.simulation.read_row(("holds", &shop.item, "1")), Some(expected));
+    assert_eq!(shop.read_stock(), [0, 0]);
+    shop.simulation.run_for(to_millis(3200));
+    assert_eq!(shop.read_stock(), [0, 1]);
+}
+
+#[test]
+fn new_primaries_bind_the_values_of_the_decision() {
+    let mut shop = Shop::new([0, 1]);
+    shop.commit_without_applying(&shop.create_hold("1", 3000));
+    for partition in [HOME, PARTICIPANT] {
+        let spare = shop.simulation.find_spare_server(partition);
+        shop.simulation.migrate(partition, spare);
+    }
+    shop.simulation.clear_filter();
+    assert_hold_is_bound(&mut shop);
+}
+
+#[test]
+fn restore_binds_an_intent_of_its_backup() {
+    let mut shop = Shop::new([0, 1]);
+    shop.commit_without_applying(&shop.create_hold("1", 3000));
+    let source = &mut shop.simulation;
+    let partitions = source.list_partitions();
+    let sources =
+        partitions.iter().map(|&partition| (partition, source.get_members(partition)[1])).collect();
+    let capture = Capture::start(source, 1, &sources);
+    source.wait_until("every stream follows the log", |_| capture.is_following());
+    partitions.iter().for_each(|&partition| capture.request_marker(source, partition));
+    source.wait_until("every stream has its marker", |_| capture.is_complete());
+    let backup = capture.finish();
+    assert_eq!(backup.intent_count, 1);
+    shop.simulation = create_cluster(Options::new(2, 3));
+    for image in &backup.images {
+        for send_request in [RestoreStream::send_records, RestoreStream::send_end] {
+            let ticket = send_request(RestoreStream { image, stream_id: 1 }, &mut shop.simulation);
+            shop.simulation.wait_for_reply(ticket);
+        }
+    }
+    assert_hold_is_bound(&mut shop);
+}
+
+#[test]
+fn write_that_could_not_be_bound_is_refused_before_it_is_logged() {
+    let Shop { mut simulation, item, .. } = Shop::new([0, 0]);
+    let (key, dated_row) = (("rows", &item), Row::new().with("time", Placeholder::CommitTime));
+    let [mut unbound, mut tested, mut oversized, mut retained] =
+        [(); _].map(|()| Transaction::new());
+    unbound.put(key, &Row::new().with("warehouse", Placeholder::Chosen(0)));
+    tested.put(key, &dated_row);
+    tested.check(key).if_field("time", Comparison::Ne, 0);
+    oversized.put(key, &dated_row.with("note", &*"x".repeat(MAX_ROW_BYTES - 20)));
+    retained.put(key, &Row::new().with("note", &*"x".repeat(MAX_RETAINED_RESULT_BYTES)));
+    retained.get(key);
+    retained.set_retain_results(true);
+    for (transaction, expected_code, expected_text) in [
+        (unbound, ErrorCode::InvalidRequest, "$chosen 0 is not"),
+        (tested, ErrorCode::InvalidRequest, "cannot test field"),
+        (oversized, ErrorCode::LimitExceeded, "for each placeholder"),
+        (retained, ErrorCode::LimitExceeded, "retain_results of"),
+    ] {
+        let options = TransactionOptions::default().with_idempotency_key(expected_text);
+        let ticket = simulation
+            .start_request(0, |machine, token| machine.execute(&transaction, &options, token));
+        let error = simulation.wait_for_transaction(ticket).unwrap_err().error;
+        assert!(error.code == expected_code && error.message.contains(expected_text), "{error}");
+        assert_eq!(simulation.read_row(key), None);
+    }
+}

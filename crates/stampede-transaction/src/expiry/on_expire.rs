@@ -1,0 +1,120 @@
+//! The expiry of a row with `on_expire`: one entry deletes the row and applies its additions (R43).
+
+use std::collections::BTreeMap;
+
+use stampede_protocol::Transaction;
+use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::{ExpiryUpdate, split_group};
+use stampede_store::{GroupHash, Key};
+
+use crate::changes::write_expiry;
+use crate::concurrency::{Requester, Verdict};
+use crate::context::Context;
+use crate::execution::{Access, Execution, Source};
+use crate::job::{Job, JobKind};
+use crate::slots::Slot;
+
+/// The rows whose locks keep overdue rows from applying their `on_expire`.
+#[derive(Default)]
+pub(crate) struct BlockedExpiries {
+    /// The hash of each row's group, by group and sort key.
+    rows: BTreeMap<(Vec<u8>, Vec<u8>), GroupHash>,
+}
+
+impl BlockedExpiries {
+    /// Iterates over an exclusive access to each row.
+    pub fn iterate_accesses<'a>(&self) -> impl Iterator<Item = Access<'a>> {
+        self.rows.iter().map(|((_, sort_key), &hash)| Access::from_owned_row(&[], hash, sort_key))
+    }
+
+    /// Queues the partition's sweep first for the rows that no stalled intent holds, in place of its earlier
+    /// positions. Overlapping guards of a sold-out row would otherwise keep its stock from ever returning.
+    /// Returns whether there are such rows. Nothing wakes the waiter, so the sweep must then poll.
+    pub fn enqueue_sweep(&self, context: &mut Context) -> bool {
+        let partition = context.service.partition;
+        let requester = Requester { partition, ..Requester::default() };
+        let mut results = Vec::new();
+        let mut execution = Execution::new(&mut results);
+        let is_live =
+            |access: &Access| context.locks.test_holders(access, &requester) != Verdict::Stalled;
+        execution.overdue_rows.extend(self.iterate_accesses().filter(is_live));
+        let waiter = &mut context.service.expiry.waiter;
+        if execution.overdue_rows.is_empty() {
+            context.locks.remove_waiter(waiter);
+            return false;
+        }
+        execution.await_overdue_rows();
+        let job = Job { partition, slot: Slot(0), kind: JobKind::CheckIntent };
+        context.locks.enqueue_waiter(waiter, &execution, requester, job, false);
+        true
+    }
+}
+
+/// Returns the operations of the encoded `on_expire` of the row `key`.
+pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
+    let (_, partition_key) = split_group(key.group).unwrap_or_default();
+    let mut updates = Transaction::with_capacity(2 * (on_expire.len() + partition_key.len()));
+    for update in ExpiryUpdate::iterate(on_expire) {
+        let Some((table, sort_key)) = str::from_utf8(update.table).ok().zip(update.get_sort_key())
+        else {
+            continue;
+        };
+        let mut builder = updates.update((table, partition_key, sort_key));
+        update.iterate_adds().for_each(|(field, delta)| _ = builder.add(field, delta));
+    }
+    updates
+}
+
+/// Deletes the overdue row `key` and applies its `updates` in an entry of their own, unless locks block
+/// them. An update that cannot apply to its row, for a type, an overflow or a size, is dropped.
+pub(super) fn expire_with_updates(
+    context: &mut Context,
+    key: Key,
+    mut updates: Transaction,
+    requester: &Requester,
+    blocked: &mut BlockedExpiries,
+) {
+    let requester = Requester { keeps_locks: false, waiter: None, ..*requester };
+    let (update_count, mut results) = (updates.get_operation_count(), Vec::new());
+    loop {
+        let state = context.primary.get_state();
+        let source = Source {
+            rows: state.get_store(Space::Rows),
+            keys: state.get_keys(),
+            key_retention: context.messenger.turn.settings.key_retention,
+            overdue_ranges: state.get_overdue_ranges(),
+            write_version: context.primary.get_next_index(),
+            // An updated row that is overdue itself expires after this one.
+            clock_ms: 0,
+            is_intent: false,
+            is_budget_exhausted: false,
+        };
+        let mut execution = Execution::new(&mut results);
+        let result = execution.run_operations(&source, updates.as_bytes());
+        let verdict = context.locks.test_execution(&mut execution, &requester);
+        context.policies.budget.charge_work(execution.get_work_bytes());
+        if verdict != Verdict::Free {
+            let copy_row = |access: &Access| {
+                ((access.key.group.to_vec(), access.key.sort_key.to_vec()), access.hash)
+            };
+            return blocked.rows.extend(execution.get_accesses().iter().map(copy_row));
+        }
+        let Err(error) = result else {
+            let counters = &mut context.statistics.counters;
+            counters.expired_row_count += 1;
+            counters.dropped_expiry_update_count +=
+                (update_count - updates.get_operation_count()) as u64;
+            // An entry changes a row at most once (R1).
+            context.primary.finish_entry();
+            write_expiry(context, key, Some(&execution));
+            context.primary.finish_entry();
+            return;
+        };
+        drop(execution);
+        let mut remaining = Transaction::new();
+        let others =
+            (0..).zip(updates.iterate()).filter(|&(index, _)| Some(index) != error.operation_index);
+        others.for_each(|(_, update)| remaining.push(&update));
+        updates = remaining;
+    }
+}

@@ -1,0 +1,87 @@
+"""Stream the orders of `shop.py` into PostgreSQL, each change exactly once.
+
+pip install 'psycopg[binary]'
+export STAMPEDE_CLUSTER=5e1f09c3@127.0.0.1:7400
+stampede feed create postgres --table orders
+python shop.py
+python orders_to_postgres.py postgresql://localhost/shop
+
+A feed delivers a page again until the next read acknowledges it. So each page is one PostgreSQL
+transaction, which also stores the last position of each partition, and skips what is not above it.
+"""
+
+import argparse
+import json
+from decimal import Decimal
+
+import psycopg
+from stampede import Change, Client, FeedPage
+
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS order_events (
+    event_id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    shopper bytea NOT NULL,
+    order_id bytea NOT NULL,
+    kind text NOT NULL,
+    fields json,
+    commit_time_us bigint
+);
+CREATE TABLE IF NOT EXISTS feed_positions (
+    feed text,
+    partition integer,
+    position numeric NOT NULL,
+    PRIMARY KEY (feed, partition)
+)
+"""
+COPY_EVENTS = "COPY order_events (shopper, order_id, kind, fields, commit_time_us) FROM STDIN"
+SELECT_POSITIONS = "SELECT partition, position FROM feed_positions WHERE feed = %s"
+UPSERT_POSITION = """
+INSERT INTO feed_positions VALUES (%s, %s, %s)
+ON CONFLICT (feed, partition) DO UPDATE SET position = excluded.position
+"""
+
+
+def convert_change(change: Change) -> tuple[object, ...]:
+    """Return the row of `order_events` for `change`. A field of bytes becomes hexadecimal text."""
+    fields = None if change.row is None else json.dumps(change.row, default=bytes.hex)
+    return change.key, change.sort_key, change.kind, fields, change.commit_time_us
+
+
+def store_page(database: psycopg.Connection, feed: str, page: FeedPage) -> None:
+    """Store the changes of `page` that are not stored yet."""
+    if page.lost_count:
+        raise RuntimeError(f"feed {feed!r} has dropped {page.lost_count} changes: scan the orders")
+    with database.transaction(), database.cursor() as cursor:
+        # An earlier consumer may still be running, or committing its last page.
+        cursor.execute("LOCK TABLE feed_positions IN EXCLUSIVE MODE")
+        positions: dict[int, Decimal] = dict(cursor.execute(SELECT_POSITIONS, [feed]).fetchall())
+        changes = [
+            change
+            for change in page.changes
+            if change.position > positions.get(change.partition, -1)
+        ]
+        with cursor.copy(COPY_EVENTS) as events:
+            for change in changes:
+                events.write_row(convert_change(change))
+        last_positions = {change.partition: change.position for change in changes}
+        cursor.executemany(UPSERT_POSITION, [(feed, *item) for item in last_positions.items()])
+
+
+def main() -> None:
+    """Copy the feed until it is empty, or with `--follow` until the process is stopped."""
+    parser = argparse.ArgumentParser(description="Stream a feed of orders into PostgreSQL.")
+    parser.add_argument("database_url")
+    parser.add_argument("--feed", default="postgres")
+    parser.add_argument("--follow", action="store_true", help="keep waiting for changes")
+    arguments = parser.parse_args()
+    with Client() as client, psycopg.connect(arguments.database_url, autocommit=True) as database:
+        database.execute(SCHEMA)
+        page = client.read_feed(arguments.feed)
+        while (has_changes := page.changes or page.lost_count) or arguments.follow:
+            if has_changes:
+                store_page(database, arguments.feed, page)
+            page = client.read_feed(arguments.feed, page.cursor)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,83 @@
+"""The example that streams orders into a real PostgreSQL server."""
+
+import contextlib
+import os
+import runpy
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+import pytest
+import stampede
+from conftest import BINARY
+
+EXAMPLE = Path(__file__).parents[1] / "examples" / "orders_to_postgres.py"
+
+
+@pytest.fixture
+def database_url():
+    """The URL of a new server, which listens only on a Unix socket."""
+    directories = [*map(str, Path("/usr/lib/postgresql").glob("*/bin")), os.environ["PATH"]]
+    program = shutil.which("pg_ctl", path=os.pathsep.join(directories))
+    if program is None:
+        pytest.skip("pg_ctl is not installed")
+    # PostgreSQL refuses to run as root.
+    user = "nobody" if os.getuid() == 0 else None
+    with tempfile.TemporaryDirectory(dir="/tmp") as directory:
+        shutil.chown(directory, user or os.getuid())
+
+        def run_pg_ctl(*arguments):
+            command = [program, "--silent", "--pgdata", f"{directory}/data", *arguments]
+            subprocess.run(command, user=user, cwd=directory, check=True)
+
+        run_pg_ctl("initdb", "--options", "--auth=trust --username=shop --no-sync")
+        run_pg_ctl("start", "--log", "log", "--options", f"-h '' -k {directory}")
+        try:
+            yield f"postgresql://shop@/postgres?host={directory}"
+        finally:
+            run_pg_ctl("stop", "--mode=immediate")
+
+
+def test_each_change_is_stored_once_through_crashes(private_servers, database_url):
+    addresses = [server["address"] for server in private_servers]
+    environment = {**os.environ, "STAMPEDE_CLUSTER": ",".join(addresses)}
+    subprocess.run(
+        [BINARY, "feed", "create", "postgres", "--table=orders"], env=environment, check=True
+    )
+    command, example = [sys.executable, EXAMPLE, database_url], runpy.run_path(str(EXAMPLE))
+    expected_events = []
+    with (
+        stampede.Client(addresses) as client,
+        psycopg.connect(database_url, autocommit=True) as database,
+    ):
+
+        def write_orders(state):
+            for number in range(50):
+                shopper, row = f"o'shopper\t{number}", {"state": state, "total": number}
+                write = stampede.Transaction().put("orders", shopper, "1", row=row)
+                client.execute(write, until_settled=True)
+                expected_events.append((shopper.encode(), row))
+
+        # Two consumers stop before they acknowledge a page: one before its commit, and one after.
+        database.execute(example["SCHEMA"])
+        write_orders("reserved")
+        for ending in (database.transaction(force_rollback=True), contextlib.nullcontext()):
+            with ending, stampede.Client(addresses) as consumer:
+                example["store_page"](database, "postgres", consumer.read_feed("postgres"))
+        assert database.execute("SELECT count(*) FROM order_events").fetchone() > (0,)
+
+        with subprocess.Popen([*command, "--follow"], env=environment) as process:
+            try:
+                write_orders("paid")
+                subprocess.run(command, env=environment, check=True, timeout=60)
+                os.kill(private_servers[0]["pid"], signal.SIGKILL)
+                write_orders("shipped")
+            finally:
+                process.kill()
+        subprocess.run(command, env=environment, check=True, timeout=60)
+        events = database.execute("SELECT shopper, fields FROM order_events ORDER BY 1, event_id")
+        assert events.fetchall() == sorted(expected_events, key=lambda event: event[0])
