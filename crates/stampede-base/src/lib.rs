@@ -19,5 +19,6 @@ pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, Syn
 pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
+pub use stampede_pacing::AdmissionController;
 pub use transaction_metrics::{KindLatencies, Trace, TransactionMetrics, TransactionTotals};
 pub use turn::Turn;

@@ -5,6 +5,8 @@ use std::time::Duration;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::peer::GrowthLimit;
 
+const SATURATED_BUSY_FRACTION: f32 = 0.8;
+
 /// How loaded the worker and its server are, as the driver measures it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Pressure {
@@ -29,6 +31,12 @@ pub struct Pressure {
 }
 
 impl Pressure {
+    /// Returns 1 for a worker that is idle, falling to 0 for one that is 80% busy.
+    #[inline]
+    pub fn compute_idle_share(&self) -> f32 {
+        (1.0 - self.busy_fraction / SATURATED_BUSY_FRACTION).max(0.0)
+    }
+
     /// Returns the limit at which the server refuses growth, if it has reached one.
     #[inline]
     pub fn get_reached_limit(&self) -> Option<GrowthLimit> {

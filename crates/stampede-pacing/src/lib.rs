@@ -1,12 +1,14 @@
-//! When servers and clients write to a connection.
+//! When servers and clients start a request, and when they write to a connection.
 //!
 //! Nothing here performs I/O or reads a clock. See `journal/send-policy.md`.
 
+mod admission;
 mod response_times;
 mod round_trips;
 mod send_policy;
 mod send_queues;
 
+pub use admission::AdmissionController;
 pub use response_times::ResponseTimes;
 pub use round_trips::RoundTrips;
 pub use send_policy::{SendConditions, SendPolicy, SendSettings, Urgency};

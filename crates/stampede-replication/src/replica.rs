@@ -119,7 +119,7 @@ impl Replica {
         self.consensus.get_primary().is_some_and(Primary::is_serving)
     }
 
-    /// Returns the number of held outputs that wait for a round in progress.
+    /// Returns the number of responses to clients that wait for replication.
     #[inline]
     pub fn count_held_outputs(&self) -> usize {
         self.consensus.get_primary().map_or(0, Primary::count_outputs_in_flight)

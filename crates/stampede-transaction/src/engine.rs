@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use stampede_base::Turn;
+use stampede_base::{Pressure, Turn};
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
@@ -13,7 +13,7 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
-use stampede_transport::{FailureDetector, Outbox};
+use stampede_transport::Outbox;
 
 use crate::caller::Caller;
 use crate::concurrency::LockManager;
@@ -93,15 +93,11 @@ impl Engine {
     }
 
     /// Makes jobs of the timeouts that are due. The turn's messages are handled first.
-    pub fn check_timeouts(&mut self, now: Timestamp, busy_fraction: f32, peers: &FailureDetector) {
+    pub fn check_timeouts(&mut self, now: Timestamp, pressure: &Pressure) {
         if self.due_checks.is_empty() && self.next_tick.take_if(|tick| *tick <= now).is_some() {
             let timeouts = &self.policies.timeouts;
             self.coordinator.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
-            let round_trips =
-                peers.iterate_responsive(now).map(|server| peers.get_min_round_trip(server));
-            let round_trip = round_trips.max().unwrap_or_default();
-            let vote_latency = self.policies.period.get_vote_latency();
-            self.coordinator.adapt_window(busy_fraction, vote_latency, round_trip);
+            self.coordinator.adapt_window(pressure, now);
             self.participant.schedule_checks(now, timeouts, |job| self.due_checks.push_back(job));
             self.policies.budget.release_jobs();
             self.locks.release_memory();
@@ -142,11 +138,6 @@ impl Engine {
     /// Returns the token of each primary, with which clients issue direct attempts (R16).
     pub fn list_tokens(&self) -> Vec<(PartitionId, HomeToken)> {
         self.coordinator.list_tokens()
-    }
-
-    /// Returns whether large executions have used the budget of the latest turn.
-    pub fn is_budget_exhausted(&self) -> bool {
-        self.policies.budget.is_exhausted()
     }
 
     /// Returns whether this turn has budget left to attach a partition with `state`.

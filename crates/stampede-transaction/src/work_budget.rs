@@ -12,9 +12,9 @@ use crate::job::Job;
 
 /// A turn starts no large execution once the earlier ones have examined this much.
 const TURN_BYTES: usize = 8 << 20;
-/// A small transaction needs several turns. So if the budget made a turn this long, the turns of
-/// the same time after it have none.
-const LONG_TURN: Duration = Duration::from_millis(50);
+/// A small transaction needs several turns. So a turn that has spent its budget is followed by as much
+/// time without large executions, up to this.
+const MAX_YIELD_TIME: Duration = Duration::from_millis(50);
 
 /// The large executions of the current turn.
 #[derive(Default)]
@@ -33,11 +33,8 @@ pub(crate) struct WorkBudget {
 impl WorkBudget {
     pub fn begin_turn(&mut self, now: Timestamp) {
         let previous_start = std::mem::replace(&mut self.turn_start, now);
-        if self.is_exhausted()
-            && previous_start >= self.paused_until
-            && now - previous_start >= LONG_TURN
-        {
-            self.paused_until = now + LONG_TURN;
+        if self.is_exhausted() && previous_start >= self.paused_until {
+            self.paused_until = now + (now - previous_start).min(MAX_YIELD_TIME);
         }
         self.work_bytes = if now < self.paused_until { TURN_BYTES } else { 0 };
         self.logged_bytes = 0;

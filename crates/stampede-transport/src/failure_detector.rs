@@ -24,7 +24,7 @@ const WATCH_DURATION: Duration = Duration::from_secs(10);
 
 /// How many failure timeouts a pong may take while other bytes arrive, as on a saturated link.
 const PONG_TIMEOUT_FACTOR: u32 = 3;
-/// The same while the peer acknowledges appends and the pongs of all peers are late. The link then
+/// The same while the peer acknowledges appends and every peer has had late pongs. The link then
 /// works in both directions, and elections would only add to the queues that delay the pong.
 const QUEUED_PONG_TIMEOUT_FACTOR: u32 = 10;
 
@@ -398,7 +398,7 @@ impl FailureDetector {
             peer.last_pong = now.min(peer.last_pong + stall);
             let (silence, pong_age) = (now - peer.last_frame, now - peer.last_pong);
             let is_pong_queued =
-                is_worker_slow && now - peer.last_acknowledgement < settings.failure_timeout;
+                !is_peer_delay && now - peer.last_acknowledgement < settings.failure_timeout;
             let factor =
                 if is_pong_queued { QUEUED_PONG_TIMEOUT_FACTOR } else { PONG_TIMEOUT_FACTOR };
             let is_silent = silence >= settings.failure_timeout

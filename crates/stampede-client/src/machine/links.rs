@@ -14,6 +14,7 @@ mod server_clock;
 
 use std::time::Duration;
 
+use stampede_pacing::AdmissionController;
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::write_frame;
@@ -76,14 +77,6 @@ pub enum Output<'a> {
     Send(ConnectionId, &'a mut Vec<u8>),
     /// Close the connection. The machine ignores further input from it.
     Close(ConnectionId),
-}
-
-/// Identifies a request window.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum WindowKey {
-    Link(LinkIndex),
-    /// That of all links together.
-    Total,
 }
 
 /// Whether a link can take a request.
@@ -197,8 +190,6 @@ pub(super) struct Links {
     pub pacer: Pacer,
     /// The outstanding requests of all links.
     outstanding_count: u32,
-    /// Those that were on suspected links at the last check. They do not count in the total window.
-    stalled_count: u32,
     /// Includes every link that is connecting and not suspected.
     connecting_links: Vec<LinkIndex>,
     next_check_at: Timestamp,
@@ -220,7 +211,6 @@ impl Links {
             flush_queue: Vec::new(),
             pacer: Pacer::default(),
             outstanding_count: 0,
-            stalled_count: 0,
             connecting_links: Vec::new(),
             next_check_at: Timestamp::NEVER,
             first_serial: 0,
@@ -382,27 +372,35 @@ impl Links {
         }
     }
 
-    /// Returns the request window that keeps a new transaction from the link `index`, if any.
+    /// Returns whether the request window of the link `index` takes another transaction.
     #[inline]
-    pub fn find_full_window(&self, index: LinkIndex) -> Option<WindowKey> {
+    pub fn has_capacity(&mut self, index: LinkIndex) -> bool {
         let link_count = self.links[index as usize].outstanding_count;
-        if self.pacer.get_link_window(index).has_capacity(link_count) {
-            Some(WindowKey::Total).filter(|&key| !self.has_capacity(key))
-        } else {
-            Some(WindowKey::Link(index))
+        self.pacer.get_window(index).has_capacity(link_count)
+    }
+
+    /// Pings the link `index` at a low rate, because its full window sends no transaction that would.
+    pub fn ping_full_link(&mut self, index: LinkIndex, now: Timestamp) {
+        if self.is_responsive(index) && self.pacer.is_separate_ping_due(index, now) {
+            self.send_control(index, PartitionId::NONE, RequestBody::Ping, now);
         }
     }
 
-    /// Returns whether the request window `key` takes another transaction.
+    /// Updates and returns the controller of the link `index`, whose backlog has `queue_delay`.
     #[inline]
-    pub fn has_capacity(&self, key: WindowKey) -> bool {
-        match key {
-            WindowKey::Link(index) => self.find_full_window(index).is_none(),
-            WindowKey::Total => self
-                .pacer
-                .get_total_window()
-                .has_capacity(self.outstanding_count.saturating_sub(self.stalled_count)),
-        }
+    pub fn update_controller(
+        &mut self,
+        index: LinkIndex,
+        queue_delay: Duration,
+        now: Timestamp,
+    ) -> &mut AdmissionController {
+        let controller = &mut self.pacer.get_window(index).controller;
+        controller.update_state(
+            self.links[index as usize].outstanding_count as usize,
+            queue_delay,
+            now,
+        );
+        controller
     }
 
     /// Returns the direct link to the server of the link `index`.
@@ -703,7 +701,7 @@ impl Links {
             return None;
         }
         self.next_check_at = Timestamp::NEVER;
-        self.stalled_count = 0;
+        let mut has_stalled_requests = false;
         self.close_redundant_seeds();
         for index in 0..self.get_link_count() {
             let link = &self.links[index as usize];
@@ -726,10 +724,9 @@ impl Links {
                 self.handle_silence(index, now);
             }
             let link = &self.links[index as usize];
-            self.stalled_count += if link.is_suspected { link.outstanding_count } else { 0 };
+            has_stalled_requests |= link.is_suspected && link.outstanding_count > 0;
             self.next_check_at = self.next_check_at.min(link.get_silence_deadline(&self.settings));
         }
-        let has_stalled_requests = self.stalled_count > 0;
         if has_stalled_requests {
             self.next_check_at = self.next_check_at.min(now + STALLED_CHECK_INTERVAL);
         }
@@ -829,19 +826,15 @@ mod tests {
     }
 
     #[test]
-    fn requests_to_a_silent_server_do_not_fill_the_total_window() {
+    fn slow_server_does_not_limit_the_requests_to_another() {
         let (mut links, mut now) = (create_links(2), Timestamp(0));
         (0..2).for_each(|index| links.handle_connected(index, now));
-        while links.pacer.get_total_window().has_capacity(100) {
+        (0..200).for_each(|number| links.send_request(number % 2, PartitionId(0), &(), now));
+        while links.has_capacity(0) {
             links.send_control(0, PartitionId::NONE, RequestBody::Ping, now);
             now = now + Duration::from_millis(110);
             links.handle_pong(0, now);
         }
-        (0..100).for_each(|_| links.send_request(0, PartitionId(0), &(), now));
-        assert_eq!(links.find_full_window(1), Some(WindowKey::Total));
-        while links.check_silence(now) != Some(true) {
-            now = now + STALLED_CHECK_INTERVAL;
-        }
-        assert_eq!(links.find_full_window(1), None);
+        assert!(links.has_capacity(1));
     }
 }

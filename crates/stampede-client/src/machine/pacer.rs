@@ -6,11 +6,9 @@ use std::time::Duration;
 use stampede_pacing::{ResponseTimes, SendConditions, SendPolicy, SendSettings, Urgency};
 use stampede_protocol::time::Timestamp;
 
-use super::request_window::{MIN_MEASURED_COUNT, RequestWindow};
+use super::request_window::RequestWindow;
 
-/// The bounds on the pings of a client, and on those of one link, which alone binds a limited link.
-const MIN_TRANSACTIONS_PER_PING: u32 = 8;
-const MIN_PING_INTERVAL: Duration = Duration::from_millis(10);
+/// The shortest time between two pings of a link.
 const MIN_LINK_PING_INTERVAL: Duration = Duration::from_millis(40);
 /// The ping interval of any client while its response times suggest a queue in the network.
 const DELAY_PING_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,16 +24,18 @@ struct LinkPace {
     next_ping_at: Timestamp,
 }
 
+impl LinkPace {
+    #[inline]
+    fn has_overdue_ping(&self, now: Timestamp) -> bool {
+        self.ping_times.front().is_some_and(|&sent_at| self.window.is_ping_overdue(sent_at, now))
+    }
+}
+
 /// Decides when each link is written, and whether it takes another transaction.
 #[derive(Default)]
 pub(super) struct Pacer {
     /// Has an element for each link.
     links: Vec<LinkPace>,
-    /// With many servers, no link has enough requests in flight for its own window to limit them.
-    total_window: RequestWindow,
-    next_ping_at: Timestamp,
-    /// The transactions since the last ping.
-    transaction_count: u32,
     response_times: ResponseTimes,
     /// The longest round trip of a ping, which decays with each later one.
     peak_round_trip: Option<Duration>,
@@ -63,36 +63,46 @@ impl Pacer {
         outstanding_count: u32,
         now: Timestamp,
     ) -> bool {
-        self.transaction_count = self.transaction_count.saturating_add(1);
-        self.total_window.count_transaction();
+        if !self.links[index as usize].window.is_limited() {
+            self.check_pending_ping(index, now);
+        }
         let link = &mut self.links[index as usize];
         link.window.count_transaction();
-        // A limited link has few transactions, so it would get too few of the client's pings to recover.
-        let is_due = link.window.is_limited()
-            || (now >= self.next_ping_at
-                && self.transaction_count >= MIN_TRANSACTIONS_PER_PING
-                && (outstanding_count >= MIN_MEASURED_COUNT || self.total_window.is_limited()))
+        let is_due = link.window.needs_ping(outstanding_count)
             || (now >= self.next_delay_ping_at
                 && self.policy.is_active()
                 && self.response_times.compute_queueing_delay() > self.settings.tolerated_delay);
         is_due && now >= link.next_ping_at
     }
 
+    /// Returns whether the link `index` may take a ping that accompanies no transaction.
+    pub fn is_separate_ping_due(&self, index: u32, now: Timestamp) -> bool {
+        let link = &self.links[index as usize];
+        link.ping_times.is_empty() && now >= link.next_ping_at + MIN_LINK_PING_INTERVAL
+    }
+
     pub fn record_ping(&mut self, index: u32, now: Timestamp) {
         let link = &mut self.links[index as usize];
         link.ping_times.push_back(now);
-        link.window.record_ping(now);
-        self.total_window.record_ping(now);
         link.next_ping_at = now + MIN_LINK_PING_INTERVAL;
         self.next_delay_ping_at = now + DELAY_PING_INTERVAL;
-        (self.next_ping_at, self.transaction_count) = (now + MIN_PING_INTERVAL, 0);
+    }
+
+    /// Tells the window of the link `index` if its oldest ping is overdue.
+    #[inline]
+    fn check_pending_ping(&mut self, index: u32, now: Timestamp) {
+        if self.links[index as usize].has_overdue_ping(now) {
+            let is_late = |link: &&LinkPace| link.window.is_limited() || link.has_overdue_ping(now);
+            let late_server_count = self.links.iter().filter(is_late).count();
+            self.get_window(index).record_overdue_ping(late_server_count);
+        }
     }
 
     pub fn record_pong(&mut self, index: u32, now: Timestamp) {
+        self.check_pending_ping(index, now);
         let link = &mut self.links[index as usize];
         if let Some(sent_at) = link.ping_times.pop_front() {
             link.window.record_pong(sent_at, now);
-            self.total_window.record_pong(sent_at, now);
             let decayed_peak = self.peak_round_trip.map(|peak| peak * 7 / 8);
             self.peak_round_trip = decayed_peak.max(Some(now - sent_at));
         }
@@ -102,18 +112,12 @@ impl Pacer {
     #[inline]
     pub fn record_commit(&mut self, index: u32, sent_at: Timestamp, now: Timestamp) {
         self.links[index as usize].window.record_commit(sent_at, now);
-        self.total_window.record_commit(sent_at, now);
         self.response_times.record_response(sent_at, now);
     }
 
     #[inline]
-    pub fn get_link_window(&self, index: u32) -> &RequestWindow {
-        &self.links[index as usize].window
-    }
-
-    #[inline]
-    pub fn get_total_window(&self) -> &RequestWindow {
-        &self.total_window
+    pub fn get_window(&mut self, index: u32) -> &mut RequestWindow {
+        &mut self.links[index as usize].window
     }
 
     #[inline]
@@ -154,6 +158,7 @@ impl Pacer {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::machine::request_window::MIN_MEASURED_COUNT;
 
     /// Returns how long output waits after a second of transactions that take 10 ms.
     fn measure_hold(round_trip: Duration) -> Duration {
@@ -183,7 +188,7 @@ mod tests {
     fn quiet_link_is_not_limited_for_long_after_a_stall() {
         let (mut pacer, mut now) = (Pacer::default(), Timestamp(0));
         (0..64).for_each(|_| pacer.add_link());
-        while pacer.get_link_window(0).has_capacity(MIN_MEASURED_COUNT) {
+        while pacer.get_window(0).has_capacity(MIN_MEASURED_COUNT) {
             pacer.record_ping(0, now);
             now = now + Duration::from_millis(110);
             pacer.record_pong(0, now);
@@ -196,6 +201,6 @@ mod tests {
                 pacer.record_pong(index, now + Duration::from_millis(15));
             }
         }
-        assert!(!pacer.get_link_window(0).is_limited());
+        assert!(!pacer.get_window(0).is_limited());
     }
 }

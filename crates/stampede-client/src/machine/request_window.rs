@@ -5,9 +5,9 @@
 //! it. It answers a ping as soon as it reads it, so a late pong shows exactly those queues. See
 //! `journal/client-pacing.md`.
 
-use std::cell::Cell;
 use std::time::Duration;
 
+use stampede_pacing::AdmissionController;
 use stampede_protocol::time::Timestamp;
 
 /// The round trip that a limit maintains, which is far enough from the servers' own timeouts. Only
@@ -26,8 +26,6 @@ const MAX_REDUCTION_FACTOR: u64 = 4;
 const QUEUE_REDUCTION_COUNT: u32 = 8;
 /// A limit is removed when it is this multiple of what the client needs.
 const SLACK_FACTOR: u64 = 8;
-/// The fewest pings without a timely pong that start a provisional limit.
-const MIN_PENDING_PING_COUNT: u32 = 3;
 /// Late pongs start no limit on fewer requests in flight, which are an unlikely cause of the delay.
 pub(super) const MIN_MEASURED_COUNT: u32 = 32;
 const MIN_LIMIT: u64 = 8;
@@ -47,8 +45,10 @@ struct Round {
     min_round_trip_us: u64,
 }
 
-/// The limit on the requests in flight to one server, or to all. It starts without a limit.
+/// The limit on the requests in flight to one server. It starts without a limit.
 pub(super) struct RequestWindow {
+    /// Decides when the transactions that wait for this window are refused.
+    pub controller: AdmissionController,
     limit: u64,
     target_us: u64,
     round: Round,
@@ -58,16 +58,15 @@ pub(super) struct RequestWindow {
     /// The shortest round trip ever, which is an upper bound on that of the path.
     path_round_trip_us: u64,
     /// Whether the limit has deferred a request since its last update.
-    was_full: Cell<bool>,
+    was_full: bool,
     /// The requests in flight at the last call of [`Self::has_capacity`].
-    outstanding_count: Cell<u64>,
+    outstanding_count: u64,
+    /// The number of servers whose pongs are late, at least 1. Their windows share the minimum counts.
+    late_server_count: u64,
     /// The mean round trip of the previous round.
     previous_mean_us: u64,
     /// The requests in flight at the end of the previous round.
     previous_outstanding_count: u64,
-    /// The pings since the last timely pong, and when the first of them was sent.
-    pending_ping_count: u32,
-    first_pending_ping_at: Timestamp,
     /// Whether only missing pongs have started the limit, so that one timely pong ends it.
     is_provisional: bool,
     /// The reductions that must precede the next rise of the target.
@@ -83,12 +82,12 @@ impl Default for RequestWindow {
             reduced_at: Timestamp::default(),
             first_reduced_limit: None,
             path_round_trip_us: MAX_TARGET_US,
-            was_full: Cell::new(false),
-            outstanding_count: Cell::new(0),
+            was_full: false,
+            outstanding_count: 0,
+            late_server_count: 1,
+            controller: AdmissionController::default(),
             previous_mean_us: 0,
             previous_outstanding_count: 0,
-            pending_ping_count: 0,
-            first_pending_ping_at: Timestamp::default(),
             is_provisional: false,
             remaining_reduction_count: 0,
         }
@@ -96,6 +95,10 @@ impl Default for RequestWindow {
 }
 
 impl RequestWindow {
+    pub fn get_limit(&self) -> u64 {
+        self.limit
+    }
+
     #[inline]
     pub fn is_limited(&self) -> bool {
         self.limit != NO_LIMIT
@@ -104,17 +107,28 @@ impl RequestWindow {
     /// Returns whether another request may be sent while `outstanding_count` are unanswered, and
     /// records that demand.
     #[inline]
-    pub fn has_capacity(&self, outstanding_count: u32) -> bool {
+    pub fn has_capacity(&mut self, outstanding_count: u32) -> bool {
         let is_full = u64::from(outstanding_count) >= self.limit;
-        self.outstanding_count.set(outstanding_count.into());
-        self.was_full.set(self.was_full.get() | is_full);
+        self.outstanding_count = outstanding_count.into();
+        self.was_full |= is_full;
         !is_full
+    }
+
+    /// Returns whether the round trip must be measured. By Little's law, that is while responses are late.
+    /// The client has `total_count` requests in flight to all servers.
+    #[inline]
+    pub fn needs_ping(&self, total_count: u32) -> bool {
+        let timely_count =
+            self.controller.compute_completed_cost(Duration::from_micros(self.target_us));
+        self.is_limited()
+            || total_count >= MIN_MEASURED_COUNT && self.outstanding_count > timely_count as u64
     }
 
     /// Counts a transaction that is sent.
     #[inline]
     pub fn count_transaction(&mut self) {
         self.round.sent_count += 1;
+        self.controller.count_start(1);
     }
 
     /// Records the commit of a transaction from `sent_at`.
@@ -124,19 +138,18 @@ impl RequestWindow {
         self.round.total_response_us += now.count_us_since(sent_at);
     }
 
-    /// Records a ping, and stops the growth of the requests in flight if earlier pongs are overdue.
-    /// The higher an overload is, the later the pongs arrive that would show it.
-    pub fn record_ping(&mut self, now: Timestamp) {
-        if self.pending_ping_count == 0 {
-            self.first_pending_ping_at = now;
-        }
-        self.pending_ping_count = self.pending_ping_count.saturating_add(1);
-        if !self.is_limited()
-            && self.may_cause_queue()
-            && self.pending_ping_count >= MIN_PENDING_PING_COUNT
-            && now.count_us_since(self.first_pending_ping_at) >= 2 * self.target_us
-        {
-            (self.limit, self.is_provisional) = (self.outstanding_count.get(), true);
+    /// Returns whether the pong for a ping from `sent_at` is late.
+    #[inline]
+    pub fn is_ping_overdue(&self, sent_at: Timestamp, now: Timestamp) -> bool {
+        now.count_us_since(sent_at) >= self.target_us + self.path_round_trip_us.min(self.target_us)
+    }
+
+    /// Stops the growth of the requests in flight, because this is one of `late_server_count` servers whose
+    /// pongs are overdue. The higher an overload is, the later the pongs arrive that would measure it.
+    pub fn record_overdue_ping(&mut self, late_server_count: usize) {
+        self.late_server_count = late_server_count as u64;
+        if !self.is_limited() && self.may_cause_queue() {
+            (self.limit, self.is_provisional) = (self.outstanding_count, true);
         }
     }
 
@@ -144,9 +157,6 @@ impl RequestWindow {
     pub fn record_pong(&mut self, sent_at: Timestamp, now: Timestamp) {
         let round_trip_us = now.count_us_since(sent_at);
         self.path_round_trip_us = self.path_round_trip_us.min(round_trip_us);
-        if round_trip_us <= 2 * self.target_us {
-            self.pending_ping_count = 0;
-        }
         if round_trip_us <= self.target_us && std::mem::take(&mut self.is_provisional) {
             self.limit = NO_LIMIT;
         }
@@ -171,7 +181,7 @@ impl RequestWindow {
         let (round, target_us) = (std::mem::take(&mut self.round), self.target_us);
         let mean_us = (round.total_sample_us / round.sample_count).max(round.min_round_trip_us);
         let duration_us = now.count_us_since(round.start);
-        let was_full = self.was_full.take();
+        let was_full = std::mem::take(&mut self.was_full);
         if !self.is_limited() || std::mem::take(&mut self.is_provisional) {
             // After a stall that has ended, only the first pongs are late.
             if mean_us.min(last_sample_us) > 2 * target_us && self.may_cause_queue() {
@@ -183,10 +193,13 @@ impl RequestWindow {
             self.first_reduced_limit = None;
             let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
             let is_idle = 4 * mean_us <= target_us || self.is_path_delay(mean_us);
-            let needed_count =
-                (round.total_response_us / duration_us).max(self.outstanding_count.get());
+            let needed_count = (round.total_response_us / duration_us).max(self.outstanding_count);
             // Requests that stall in a server send no packets, so their timely pongs show no capacity.
-            let max_growth = if was_full { round.sent_count } else { u64::MAX };
+            let max_growth = if was_full {
+                round.sent_count.max((self.limit < MIN_LIMIT).into())
+            } else {
+                u64::MAX
+            };
             self.limit += if is_idle { self.limit } else { growth }.min(max_growth);
             // Removing a limit that defers requests would send the whole backlog at once.
             if !was_full && self.limit > SLACK_FACTOR * needed_count.max(MIN_LIMIT) {
@@ -202,23 +215,27 @@ impl RequestWindow {
             self.reduce_limit(self.limit * (target_us + mean_us) / (2 * mean_us), now);
         }
         self.previous_mean_us = mean_us;
-        self.previous_outstanding_count = self.outstanding_count.get();
+        self.previous_outstanding_count = self.outstanding_count;
         self.update_target(mean_us);
     }
 
     fn may_cause_queue(&self) -> bool {
-        self.outstanding_count.get() >= MIN_MEASURED_COUNT.into()
+        self.outstanding_count * self.late_server_count >= MIN_MEASURED_COUNT.into()
+    }
+
+    fn compute_min_limit(&self) -> u64 {
+        MIN_LIMIT.div_ceil(self.late_server_count)
     }
 
     /// Returns whether the round trip `mean_us` has outlasted the reductions from `first_limit`, and
     /// so is no queue of this client.
     fn is_delay_external(&self, first_limit: u64, mean_us: u64) -> bool {
         // The round shows the effect of the reductions only if they had taken effect before it.
-        let max_outstanding_count =
-            self.outstanding_count.get().max(self.previous_outstanding_count);
+        let max_outstanding_count = self.outstanding_count.max(self.previous_outstanding_count);
         let is_draining =
             8 * mean_us < 7 * self.previous_mean_us || max_outstanding_count > 2 * self.limit;
-        let is_reduced = self.limit <= (first_limit / MAX_REDUCTION_FACTOR).max(MIN_LIMIT);
+        let is_reduced =
+            self.limit <= (first_limit / MAX_REDUCTION_FACTOR).max(self.compute_min_limit());
         !is_draining
             && self.remaining_reduction_count == 0
             && (is_reduced || self.is_path_delay(mean_us))
@@ -240,7 +257,7 @@ impl RequestWindow {
     }
 
     fn reduce_limit(&mut self, limit: u64, now: Timestamp) {
-        (self.limit, self.reduced_at) = (limit.max(MIN_LIMIT), now);
+        (self.limit, self.reduced_at) = (limit.max(self.compute_min_limit()), now);
         self.first_reduced_limit.get_or_insert(self.limit);
     }
 }
@@ -329,7 +346,7 @@ mod tests {
         let mut window = RequestWindow::default();
         for sent_at in (0..600_000).step_by(40_000) {
             assert!(window.has_capacity(MIN_MEASURED_COUNT - 1) && !window.is_limited());
-            window.record_ping(Timestamp(sent_at));
+            window.record_overdue_ping(1);
             window.record_pong(Timestamp(sent_at), Timestamp(sent_at + 150_000));
         }
     }
@@ -338,7 +355,7 @@ mod tests {
     fn overdue_pongs_stop_the_growth_until_one_is_timely() {
         let mut window = RequestWindow::default();
         assert!(window.has_capacity(100));
-        [0, 40_000, 80_000].into_iter().for_each(|now| window.record_ping(Timestamp(now)));
+        window.record_overdue_ping(1);
         assert!(window.has_capacity(99) && !window.has_capacity(100));
         window.record_pong(Timestamp(0), Timestamp(90_000));
         assert!(window.is_limited());

@@ -1,76 +1,60 @@
-//! Admission control: bounds the requests that a worker has in flight, and queues the rest fairly.
+//! The scheduler of a worker: it starts, queues or refuses each request of a client.
 //!
-//! Work that is admitted finishes in a few round trips, however much is offered. The excess waits
-//! here, where it holds no lock and no timer, and a request is refused on arrival if its expected wait
-//! is too long for its timeout. See `journal/overload.md` and `journal/shedding-by-expected-wait.md`.
+//! Work that starts finishes in a few round trips, however much is offered. The excess waits here,
+//! where it holds no lock and no timer. See `journal/one-scheduler.md`.
 
 pub(super) mod access;
-mod limit;
-pub(super) mod metadata;
-mod turn_budget;
-mod wait_estimate;
+pub(super) mod class;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use stampede_base::ByteQueue;
-use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
+use stampede_base::{AdmissionController, ByteQueue};
+use stampede_protocol::client::{Request, Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::Frame;
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::TransactionRequest;
 use stampede_transport::RequestSource;
 
-use self::limit::{InFlightLimit, MIN_LIMIT};
-use self::metadata::MetadataQueue;
-use self::turn_budget::TurnBudget;
-use self::wait_estimate::WaitEstimate;
+use self::class::{Class, HotPartitions, MetadataBudgets, MetadataKind, classify_request};
 use super::throttle::OutputThrottle;
 use crate::{ClientHandle, Destination, Environment};
 
-/// The time in a socket from which the worker reads instead of admitting.
-const MAX_READ_DELAY: Duration = Duration::from_millis(20);
-/// A queue with a shorter delay may be a burst. A request needs this time to finish once it starts.
-const BURST_DELAY: Duration = Duration::from_millis(200);
-/// A request queues if its expected wait is at most the rest of its timeout divided by this.
-const TIMEOUT_DIVISOR: u32 = 3;
-/// An overload counts as lasting for this long after a request was shed. Slow rounds admit in bursts.
-const SHEDDING_PERIOD: Duration = Duration::from_millis(750);
-/// A lasting overload shortens the queue to this multiple of the limit. A flow within its share of
-/// that is not refused.
-const SHEDDING_QUEUE_FACTOR: usize = 2;
-/// Earlier refusals stop counting once the queue has been empty for this long.
-const DRAINED_PERIOD: Duration = Duration::from_millis(20);
-const MIN_FLOW_SHARE: usize = 4 * QUANTUM;
-const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// The requests that leave the queue at once. A whole backlog would make turns of tens of milliseconds.
+/// The lowest limit on the requests in flight.
+const MIN_IN_FLIGHT_COUNT: usize = 32;
+/// The same for an idle worker, whose completion rate shows its load and not its capacity.
+const IDLE_IN_FLIGHT_COUNT: f32 = 256.0;
+/// An idle worker does not count this many transactions that wait for other partitions. They take none of
+/// its time, and those for a failed server would otherwise fill the limit.
+const IDLE_TASK_COUNT: f32 = 4096.0;
+/// A turn starts the requests that complete in this time, because a worker answers no ping during a
+/// turn. Input that has waited longer in a socket is read before more requests start.
+const TARGET_TURN_TIME: Duration = Duration::from_millis(20);
+/// The requests that leave the queue at once, so that they execute while they are in the cache. An overload
+/// refuses nothing of a flow within its share of that many.
 const MAX_DEQUEUED_COUNT: usize = 128;
-/// The requests that one flow has admitted before the next flow takes its turn.
-const QUANTUM: usize = 8;
-/// A partition is hot if it has more than an eighth of the last thousand or so queued requests.
-const WINDOW_SAMPLE_COUNT: u32 = 1024;
-const HOT_SAMPLE_COUNT: u16 = 128;
-const PARTITION_BUCKET_COUNT: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
-    /// Learns the outcome of an earlier request, or has no timeout, like a page of a table or a feed.
-    /// It takes its turn, because it needs a round, but only [`MAX_QUEUED_BYTES`] sheds it.
-    Settlement,
-    Ordinary,
-    /// New work for a hot partition.
-    Hot,
-}
+/// Above this cost of all queued requests, a flow may hold only an equal share of it.
+const MAX_QUEUED_COST: usize = 64 << 20;
+/// The cost of a request is its size in bytes plus this.
+const REQUEST_BASE_COST: usize = 128;
+/// The cost that a flow may start in one round of the deficit round robin.
+const QUANTUM_COST: isize = 512;
 
 /// The unit of fairness: the requests of one connection and class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Flow {
+struct FlowKey {
     client: ClientHandle,
     class: Class,
+}
+
+#[derive(Default)]
+struct Flow {
+    requests: ByteQueue<QueuedRequest>,
+    /// The cost that the flow may still start. A large request makes it negative for several rounds.
+    deficit: isize,
 }
 
 #[derive(Clone, Copy)]
@@ -78,93 +62,101 @@ struct QueuedRequest {
     request_id: u64,
     partition: PartitionId,
     arrival_time: Timestamp,
-    timeout_ms: u32,
-    /// Such a request expects a short wait, and is slower once it starts.
-    arrived_in_overload: bool,
+    /// Only [`MAX_QUEUED_COST`] refuses a request without a timeout.
+    timeout_ms: Option<u32>,
 }
 
 impl QueuedRequest {
-    /// Returns whether it is too late to start the request, which may then take `run_time`.
-    fn is_overdue(&self, run_time: Duration, now: Timestamp) -> bool {
-        let delay = now - self.arrival_time;
-        let timeout = Duration::from_millis(self.timeout_ms.into());
-        if self.arrived_in_overload {
-            delay >= timeout / 4
-        } else {
-            delay >= BURST_DELAY && delay + run_time >= timeout * 7 / 8
-        }
+    fn get_timeout(&self) -> Option<Duration> {
+        self.timeout_ms.map(|timeout_ms| Duration::from_millis(timeout_ms.into()))
+    }
+
+    fn is_overdue(
+        &self,
+        controller: &AdmissionController,
+        is_sheddable: bool,
+        now: Timestamp,
+    ) -> bool {
+        self.get_timeout().is_some_and(|timeout| {
+            controller.is_overdue(now - self.arrival_time, timeout, is_sheddable)
+        })
     }
 }
 
-pub(super) struct AdmissionQueue {
-    limit: InFlightLimit,
+pub(super) struct RequestScheduler {
+    controller: AdmissionController,
     /// How many more requests may start before the next [`Self::update_limit`].
     free_count: usize,
-    pub turn_budget: TurnBudget,
-    last_shed: Option<Timestamp>,
-    /// When a request last left the queue to start.
-    last_dequeued_at: Timestamp,
-    wait_estimate: WaitEstimate,
-    /// The requests refused in the current overload.
-    refused_count: usize,
-    flows: BTreeMap<Flow, ByteQueue<QueuedRequest>>,
-    last_served_flow: Option<Flow>,
-    queued_count: usize,
-    queued_bytes: usize,
-    spare_buffer: ByteQueue<ClientHandle>,
-    /// Counts of queued requests, by partition id modulo the length.
-    request_counts: Box<[u16; PARTITION_BUCKET_COUNT]>,
-    sample_count: u32,
-    /// The queue delay of the request that last left the queue, or of one that has since waited longer.
+    /// How many more requests may start in this turn.
+    turn_free_count: usize,
+    /// Whether this turn has read a request that had waited for [`TARGET_TURN_TIME`] in its socket.
+    is_input_delayed: bool,
+    /// No flow is empty.
+    flows: BTreeMap<FlowKey, Flow>,
+    last_served_flow: Option<FlowKey>,
+    queued_cost: usize,
+    /// How long the oldest request has waited that needs only room in the limit.
     queue_delay: Duration,
-    /// Kept so that shedding allocates nothing.
+    /// When [`Self::dequeue_requests`] is next due if nothing completes meanwhile.
+    deadline: Timestamp,
+    spare_buffer: ByteQueue<(ClientHandle, Class)>,
+    hot_partitions: HotPartitions,
+    metadata_budgets: MetadataBudgets,
+    pub throttle: OutputThrottle,
+    /// Kept so that a refusal allocates nothing.
     refusal: Response<'static>,
     pub shed_count: u64,
-    /// Admitted requests that wait for their client to read its responses.
-    pub throttle: OutputThrottle,
-    pub metadata: MetadataQueue,
 }
 
-impl Default for AdmissionQueue {
+impl Default for RequestScheduler {
     fn default() -> Self {
         let error = Error::new(ErrorCode::Overloaded, "the server is overloaded");
         Self {
-            limit: InFlightLimit::default(),
-            free_count: InFlightLimit::default().get_count(),
-            turn_budget: TurnBudget::default(),
-            last_shed: None,
-            last_dequeued_at: Timestamp::default(),
-            wait_estimate: WaitEstimate::default(),
-            refused_count: 0,
+            controller: AdmissionController::default(),
+            free_count: MIN_IN_FLIGHT_COUNT,
+            turn_free_count: 0,
+            is_input_delayed: false,
             flows: BTreeMap::new(),
             last_served_flow: None,
-            queued_count: 0,
-            queued_bytes: 0,
-            spare_buffer: ByteQueue::default(),
-            request_counts: Box::new([0; PARTITION_BUCKET_COUNT]),
-            sample_count: 0,
+            queued_cost: 0,
             queue_delay: Duration::ZERO,
+            deadline: Timestamp::NEVER,
+            spare_buffer: ByteQueue::default(),
+            hot_partitions: HotPartitions::default(),
+            metadata_budgets: MetadataBudgets::default(),
+            throttle: OutputThrottle::default(),
             refusal: Response { request_id: 0, body: ResponseBody::Refused(error) },
             shed_count: 0,
-            throttle: OutputThrottle::default(),
-            metadata: MetadataQueue::default(),
         }
     }
 }
 
-impl AdmissionQueue {
+impl RequestScheduler {
     /// Returns whether [`Self::dequeue_requests`] has nothing to do.
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.queued_bytes == 0 && self.throttle.is_empty()
+        self.queued_cost == 0 && self.throttle.is_empty()
     }
 
-    /// Returns how long requests currently wait here.
+    /// Returns how long transactions currently wait here.
     pub fn get_queue_delay(&self) -> Duration {
-        if self.queued_bytes == 0 { Duration::ZERO } else { self.queue_delay }
+        self.queue_delay
     }
 
-    /// Returns whether the request in `frame` may start now. Otherwise it has been queued or shed.
+    /// Returns when [`Self::dequeue_requests`] is next due if nothing completes meanwhile.
+    pub fn get_deadline(&self, now: Timestamp) -> Timestamp {
+        self.deadline.max(now)
+    }
+
+    /// Renews the budget of a turn.
+    #[inline]
+    pub fn begin_turn(&mut self) {
+        self.turn_free_count =
+            self.controller.compute_completed_cost(TARGET_TURN_TIME).max(MIN_IN_FLIGHT_COUNT / 2);
+        self.is_input_delayed = false;
+    }
+
+    /// Returns whether the request in `frame` may start now. Otherwise it has been queued or refused.
     #[inline]
     pub fn admit_request(
         &mut self,
@@ -172,229 +164,250 @@ impl AdmissionQueue {
         frame: Frame<'_>,
         environment: &mut Environment,
     ) -> bool {
-        if environment.turn.now > source.arrival_time + MAX_READ_DELAY {
-            self.limit.last_backlog = Some(environment.turn.now);
-            self.free_count = 0;
+        if environment.turn.now > source.arrival_time + TARGET_TURN_TIME {
+            (self.is_input_delayed, self.free_count) = (true, 0);
         }
         // While there is room, counting every request is cheaper than decoding it.
-        if self.free_count > 0
-            && self.queued_bytes == 0
-            && self.turn_budget.get_remaining_count() > 0
-        {
-            self.free_count -= 1;
-            self.turn_budget.count_request();
-            self.limit.admitted_count += 1;
-            self.wait_estimate.started_count += 1;
+        if self.count_startable_requests() > 0 && self.queued_cost == 0 {
+            self.controller.count_arrival(1);
+            self.count_starts(1);
             return true;
         }
-        let Ok(request) = frame.decode() else { return true };
-        let Some(class) = classify_request(&request, source.client.access) else { return true };
-        self.enqueue_request(source, frame, &request, class, environment);
+        let Ok(request) = frame.decode::<Request>() else { return true };
+        let Some((mut class, timeout_ms)) = classify_request(&request, source.client.access) else {
+            return true;
+        };
+        if class == Class::Ordinary && self.hot_partitions.count_request(frame.partition) {
+            class = Class::Hot;
+        }
+        let RequestSource { client, arrival_time } = source;
+        let (request_id, partition) = (request.request_id, frame.partition);
+        let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms };
+        self.controller.count_arrival(1);
+        self.controller.record_timeout(request.get_timeout().unwrap_or_default());
+        self.enqueue_request(FlowKey { client, class }, request, frame.bytes, environment);
         false
+    }
+
+    /// Returns whether a metadata request of `client` may run now, and if so charges it.
+    pub fn try_start_metadata_request(
+        &mut self,
+        client: ClientHandle,
+        kind: MetadataKind,
+        environment: &Environment,
+    ) -> bool {
+        let key = FlowKey { client, class: Class::Metadata(kind) };
+        let can_start = self.queued_cost == 0 && self.get_ready_time(key) <= environment.turn.now;
+        if can_start {
+            self.metadata_budgets.charge_request(kind, environment);
+        }
+        can_start
+    }
+
+    /// Queues a request that [`Self::admit_request`] has passed, until the budget of `class` permits it.
+    pub fn defer_request(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        request_id: u64,
+        class: Class,
+        environment: &mut Environment,
+    ) {
+        let (partition, arrival_time) = (frame.partition, environment.turn.now);
+        let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms: None };
+        self.enqueue_request(FlowKey { client, class }, request, frame.bytes, environment);
     }
 
     fn enqueue_request(
         &mut self,
-        source: RequestSource,
-        frame: Frame<'_>,
-        request: &Request<'_>,
-        class: Class,
+        key: FlowKey,
+        request: QueuedRequest,
+        bytes: &[u8],
         environment: &mut Environment,
     ) {
-        let RequestSource { client, arrival_time } = source;
-        let (request_id, timeout_ms) = (request.request_id, get_timeout_ms(request));
-        let (now, timeout) = (environment.turn.now, Duration::from_millis(timeout_ms.into()));
-        self.limit.record_timeout(timeout);
-        let is_hot = class == Class::Ordinary && self.count_request(frame.partition);
-        let flow = Flow { client, class: if is_hot { Class::Hot } else { class } };
-        if self.queued_bytes == 0 {
-            (self.queue_delay, self.wait_estimate.backlog_start) = (now - arrival_time, now);
-        }
-        let is_drained = self.queued_bytes == 0 && now - self.last_dequeued_at >= DRAINED_PERIOD;
-        // Otherwise each burst would be refused, and so extend an overload that has ended.
-        if is_drained || !self.is_shedding(now) {
-            self.refused_count = 0;
-        }
-        let request = QueuedRequest {
-            request_id,
-            partition: frame.partition,
-            arrival_time,
-            timeout_ms,
-            arrived_in_overload: self.refused_count > self.queued_count,
+        let (now, flow_count) = (environment.turn.now, self.flows.len());
+        let (length, byte_count) = (self.flows.get(&key))
+            .map_or((0, 0), |flow| (flow.requests.get_length(), flow.requests.get_byte_count()));
+        let cost = bytes.len() + REQUEST_BASE_COST;
+        let flow_cost = byte_count + length * REQUEST_BASE_COST + cost;
+        let is_excess = match key.class {
+            Class::Ordinary | Class::Hot => {
+                let is_sheddable = length * flow_count > MAX_DEQUEUED_COUNT;
+                is_sheddable && self.controller.is_excess(length * flow_count)
+                    || request.is_overdue(&self.controller, is_sheddable, now)
+            }
+            Class::Metadata(kind) => kind.is_excess(length * flow_count, environment),
+            Class::Settlement | Class::Throttled => false,
         };
-        let run_time = BURST_DELAY + self.limit.get_replication_time();
-        let max_wait = timeout.saturating_sub(run_time) / TIMEOUT_DIVISOR;
-        // The rate before a burst was that of the load, and shows nothing about the capacity.
-        let is_burst = self.refused_count == 0 && self.queue_delay < BURST_DELAY.min(max_wait);
-        let flow_count = self.flows.len().max(1);
-        let queue = self.flows.entry(flow).or_default();
-        let exceeds_share =
-            queue.get_byte_count() + frame.bytes.len() > MAX_QUEUED_BYTES / flow_count;
-        let mut preceding_count = self.queued_count.min(queue.get_length() * flow_count);
-        // Refusals shorten the queue of a lasting overload, at up to twice the rate of its excess.
-        if preceding_count >= SHEDDING_QUEUE_FACTOR * self.limit.get_count() {
-            preceding_count += self.refused_count / 2;
-        }
-        let is_excess = request.is_overdue(run_time, now)
-            || (!is_burst
-                && queue.get_length() >= MIN_FLOW_SHARE
-                && self.wait_estimate.exceeds_wait(preceding_count, max_wait));
-        if (is_excess && class != Class::Settlement)
-            || (self.queued_bytes >= MAX_QUEUED_BYTES && exceeds_share)
-        {
+        if is_excess || self.queued_cost.min(flow_cost * flow_count) >= MAX_QUEUED_COST {
             self.shed_count += 1;
-            self.refused_count += 1;
-            self.last_shed = Some(now);
-            return send_refusal(&mut self.refusal, client, request, environment);
+            self.controller.record_refusal();
+            return send_refusal(&mut self.refusal, key.client, request, environment);
         }
-        queue.push(request, |buffer| buffer.extend_from_slice(frame.bytes));
-        self.queued_count += 1;
-        self.queued_bytes += frame.bytes.len();
+        let flow = self.flows.entry(key).or_default();
+        flow.requests.push(request, |buffer| buffer.extend_from_slice(bytes));
+        self.queued_cost += cost;
+        self.deadline = now;
     }
 
-    fn is_shedding(&self, now: Timestamp) -> bool {
-        self.last_shed.is_some_and(|time| now - time <= SHEDDING_PERIOD)
-    }
-
-    /// Counts a request to `partition`, and returns whether that partition is hot.
-    fn count_request(&mut self, partition: PartitionId) -> bool {
-        self.sample_count += 1;
-        if self.sample_count.is_multiple_of(WINDOW_SAMPLE_COUNT / 2) {
-            self.sample_count = 0;
-            self.request_counts.iter_mut().for_each(|count| *count /= 2);
-        }
-        let count = &mut self.request_counts[usize::from(partition.0) % PARTITION_BUCKET_COUNT];
-        *count += 1;
-        *count > HOT_SAMPLE_COUNT / 2
-    }
-
-    /// Sets how many requests may start, given that `in_flight_count` are unanswered.
+    /// Sets how many requests may start, given that `response_count` wait for replication and
+    /// `task_count` for other partitions.
     #[inline]
-    pub fn update_limit(&mut self, in_flight_count: usize, environment: &Environment) {
-        let turn = &environment.turn;
-        self.wait_estimate.update_rates(in_flight_count, turn.now);
-        self.limit.update_count(in_flight_count, self.is_shedding(turn.now), turn);
+    pub fn update_limit(
+        &mut self,
+        response_count: usize,
+        task_count: usize,
+        environment: &Environment,
+    ) {
+        let in_flight_count = response_count + task_count;
+        let (now, pressure) = (environment.turn.now, &environment.turn.pressure);
+        let waiting_flows = self.flows.iter().filter(|(key, _)| key.class.is_limited());
+        let oldest_requests = waiting_flows.filter_map(|(_, flow)| flow.requests.iterate().next());
+        let delays = oldest_requests.map(|(request, _)| now - request.arrival_time);
+        self.queue_delay = delays.max().unwrap_or_default();
+        self.controller.update_state(in_flight_count, self.queue_delay, now);
         // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
         // But a worker that only read would commit nothing, and late pongs make the clients send less.
-        let limit = if self.limit.last_backlog == Some(turn.now) {
-            MIN_LIMIT
+        let limit = if self.is_input_delayed {
+            MIN_IN_FLIGHT_COUNT
         } else {
-            self.limit.get_count()
+            let idle_share = pressure.compute_idle_share();
+            let exempt_count = if self.controller.is_overloaded() {
+                0
+            } else {
+                task_count.min((IDLE_TASK_COUNT * idle_share) as usize)
+            };
+            self.controller
+                .compute_limit(idle_share, pressure.network_delay)
+                .max(MIN_IN_FLIGHT_COUNT)
+                .max((IDLE_IN_FLIGHT_COUNT * idle_share) as usize)
+                + exempt_count
         };
         self.free_count = limit.saturating_sub(in_flight_count);
-        if self.is_shedding(turn.now) {
-            self.free_count = self.free_count.min(self.limit.get_paced_count());
-        }
     }
 
-    /// Sheds the overdue requests, and returns as many others as may start, taking the flows in turn.
-    pub fn dequeue_requests(&mut self, environment: &mut Environment) -> ByteQueue<ClientHandle> {
-        let mut admitted = std::mem::take(&mut self.spare_buffer);
+    /// Refuses the overdue requests, and returns as many others as may start, taking the flows in turn.
+    pub fn dequeue_requests(
+        &mut self,
+        environment: &mut Environment,
+    ) -> ByteQueue<(ClientHandle, Class)> {
+        let mut started = std::mem::take(&mut self.spare_buffer);
         let now = environment.turn.now;
-        self.throttle.resume_requests(&mut admitted, now);
-        let run_time = BURST_DELAY + self.limit.get_replication_time();
-        self.flows.retain(|flow, queue| {
-            queue.drain_while(
-                |request| flow.class != Class::Settlement && request.is_overdue(run_time, now),
-                |request, bytes| {
-                    self.queued_count -= 1;
-                    self.queued_bytes -= bytes.len();
-                    self.shed_count += 1;
-                    self.refused_count += 1;
-                    self.last_shed = Some(now);
-                    send_refusal(&mut self.refusal, flow.client, request, environment);
-                },
-            );
-            if let Some((oldest, _)) = queue.iterate().next() {
-                self.queue_delay = self.queue_delay.max(now - oldest.arrival_time);
-            }
-            !queue.is_empty()
-        });
-        let kept_count = self.free_count.saturating_sub(MAX_DEQUEUED_COUNT);
-        while self.free_count > kept_count && self.turn_budget.get_remaining_count() > 0 {
-            let start = self.last_served_flow.take().map_or(Bound::Unbounded, Bound::Excluded);
-            let Some((&flow, queue)) = self.flows.range_mut((start, Bound::Unbounded)).next()
-            else {
-                if self.flows.is_empty() { break } else { continue }
-            };
-            (self.last_served_flow, self.last_dequeued_at) = (Some(flow), now);
-            let max_count = self.free_count.min(self.turn_budget.get_remaining_count());
-            let remaining_count = std::cell::Cell::new(QUANTUM.min(max_count));
-            queue.drain_while(
-                |_| remaining_count.get() > 0,
-                |request, bytes| {
-                    remaining_count.set(remaining_count.get() - 1);
-                    self.free_count -= 1;
-                    self.turn_budget.count_request();
-                    self.limit.admitted_count += 1;
-                    self.wait_estimate.started_count += 1;
-                    self.queued_count -= 1;
-                    self.queued_bytes -= bytes.len();
-                    // Another worker may have read the request after this turn began.
-                    self.queue_delay = now - request.arrival_time;
-                    admitted.push(flow.client, |buffer| buffer.extend_from_slice(bytes));
-                },
-            );
-            if queue.is_empty() {
-                self.flows.remove(&flow);
-            }
+        self.throttle.remove_idle_clients(now);
+        self.refuse_overdue_requests(environment);
+        while started.get_length() < MAX_DEQUEUED_COUNT
+            && let Some(key) = self.find_next_flow(now)
+        {
+            self.last_served_flow = Some(key);
+            self.serve_flow(key, &mut started, environment);
         }
-        admitted
+        let get_due_time = |&key: &FlowKey| match self.has_room(key.class) {
+            true => self.get_ready_time(key).min(now + TARGET_TURN_TIME),
+            false => now + TARGET_TURN_TIME,
+        };
+        self.deadline = self.flows.keys().map(get_due_time).min().unwrap_or(Timestamp::NEVER);
+        if self.turn_free_count == 0 && self.free_count > 0 {
+            self.deadline = now;
+        }
+        started
     }
 
     /// Takes back the result of [`Self::dequeue_requests`].
-    pub fn recycle_buffer(&mut self, mut buffer: ByteQueue<ClientHandle>) {
+    pub fn recycle_buffer(&mut self, mut buffer: ByteQueue<(ClientHandle, Class)>) {
         buffer.clear();
         self.spare_buffer = buffer;
     }
 
-    /// Returns when [`Self::dequeue_requests`] is next due if nothing completes meanwhile.
-    pub fn get_deadline(&self, now: Timestamp) -> Timestamp {
-        let deadline = match (self.queued_bytes, self.free_count) {
-            (0, _) => Timestamp::NEVER,
-            (_, 0) => now + MAX_READ_DELAY,
-            _ => now,
+    fn refuse_overdue_requests(&mut self, environment: &mut Environment) {
+        let (now, shed_count) = (environment.turn.now, self.shed_count);
+        let flow_count = self.flows.len();
+        self.flows.retain(|key, flow| {
+            let is_sheddable = flow.requests.get_length() * flow_count > MAX_DEQUEUED_COUNT;
+            flow.requests.drain_while(
+                |request| request.is_overdue(&self.controller, is_sheddable, now),
+                |request, bytes| {
+                    self.queued_cost -= bytes.len() + REQUEST_BASE_COST;
+                    self.shed_count += 1;
+                    send_refusal(&mut self.refusal, key.client, request, environment);
+                },
+            );
+            !flow.requests.is_empty()
+        });
+        if self.shed_count > shed_count {
+            self.controller.record_refusal();
+        }
+    }
+
+    /// Returns the first flow after the last served one that can start a request.
+    fn find_next_flow(&self, now: Timestamp) -> Option<FlowKey> {
+        let start = self.last_served_flow.map_or(Bound::Unbounded, Bound::Excluded);
+        let rotation = self.flows.range((start, Bound::Unbounded)).chain(&self.flows);
+        (rotation.map(|(&key, _)| key))
+            .find(|&key| self.has_room(key.class) && self.get_ready_time(key) <= now)
+    }
+
+    /// Moves one quantum of the flow `key` to `started`.
+    fn serve_flow(
+        &mut self,
+        key: FlowKey,
+        started: &mut ByteQueue<(ClientHandle, Class)>,
+        environment: &Environment,
+    ) {
+        let max_count = match key.class {
+            Class::Metadata(_) => 1,
+            Class::Throttled => usize::MAX,
+            _ => self.count_startable_requests(),
         };
-        deadline.min(self.throttle.get_deadline()).min(self.metadata.get_deadline()).max(now)
+        let flow = self.flows.get_mut(&key).expect("key is that of a flow");
+        let (deficit, count) = (Cell::new(flow.deficit.min(0) + QUANTUM_COST), Cell::new(0));
+        flow.requests.drain_while(
+            |_| deficit.get() > 0 && count.get() < max_count,
+            |_, bytes| {
+                let cost = bytes.len() + REQUEST_BASE_COST;
+                deficit.set(deficit.get() - cost as isize);
+                count.set(count.get() + 1);
+                self.queued_cost -= cost;
+                started.push((key.client, key.class), |buffer| buffer.extend_from_slice(bytes));
+            },
+        );
+        flow.deficit = deficit.get();
+        if flow.requests.is_empty() {
+            self.flows.remove(&key);
+        }
+        match key.class {
+            Class::Metadata(kind) if count.get() > 0 => {
+                self.metadata_budgets.charge_request(kind, environment)
+            }
+            Class::Metadata(_) | Class::Throttled => {}
+            _ => self.count_starts(count.get()),
+        }
     }
-}
 
-/// Returns the class of `request`, or `None` if it starts no work. One that ends a reservation never
-/// waits.
-#[inline]
-fn classify_request(request: &Request<'_>, access: AccessLevel) -> Option<Class> {
-    let RequestBody::Transaction(request) = &request.body else { return None };
-    match request {
-        TransactionRequest::Execute(execute)
-            if execute.reservation.is_some() && access > AccessLevel::ReadOnly =>
-        {
-            None
+    /// Returns the time from which the budgets of its connection and class permit a request of `key`.
+    fn get_ready_time(&self, FlowKey { client, class }: FlowKey) -> Timestamp {
+        match class {
+            Class::Throttled => self.throttle.get_resume_time(client),
+            Class::Metadata(kind) => self
+                .throttle
+                .get_resume_time(client)
+                .max(self.metadata_budgets.get_ready_time(kind)),
+            _ => Timestamp(0),
         }
-        TransactionRequest::Execute(execute) if is_key_settlement(execute.operations) => {
-            Some(Class::Settlement)
-        }
-        TransactionRequest::Execute(_) => Some(Class::Ordinary),
-        TransactionRequest::Reserve(reserve) | TransactionRequest::ReserveUnconfirmed(reserve)
-            if !reserve.operations.is_empty() =>
-        {
-            Some(Class::Ordinary)
-        }
-        TransactionRequest::Reserve(_)
-        | TransactionRequest::ReserveUnconfirmed(_)
-        | TransactionRequest::Schedule(_)
-        | TransactionRequest::Prepare(_) => None,
-        _ => Some(Class::Settlement),
     }
-}
 
-#[inline]
-fn get_timeout_ms(request: &Request<'_>) -> u32 {
-    match &request.body {
-        RequestBody::Transaction(TransactionRequest::Execute(execute)) => execute.timeout_ms,
-        RequestBody::Transaction(
-            TransactionRequest::Reserve(reserve) | TransactionRequest::ReserveUnconfirmed(reserve),
-        ) => reserve.timeout_ms,
-        _ => 0,
+    fn has_room(&self, class: Class) -> bool {
+        !class.is_limited() || self.count_startable_requests() > 0
+    }
+
+    #[inline]
+    fn count_startable_requests(&self) -> usize {
+        self.free_count.min(self.turn_free_count)
+    }
+
+    #[inline]
+    fn count_starts(&mut self, request_count: usize) {
+        self.free_count -= request_count;
+        self.turn_free_count -= request_count;
+        self.controller.count_start(request_count);
     }
 }
 

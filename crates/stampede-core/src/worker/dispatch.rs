@@ -20,7 +20,7 @@ use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
 
 use super::admission::access::{check_operation_access, check_table_access};
-use super::admission::metadata::MetadataKind;
+use super::admission::class::{Class, MetadataKind};
 use super::forwarding::publish_response_key;
 use super::marks::Mark;
 use super::relay::relay_agent_message;
@@ -276,11 +276,8 @@ impl Worker {
         while let Some((client, byte_count)) = engine.statistics.large_results.pop() {
             admission.throttle.record_result(client, byte_count, environment);
         }
-        let is_deferred = match check_operation_access(client.access, request) {
-            Err(error) => Err(error),
-            Ok(()) if admission.throttle.is_empty() => Ok(false),
-            Ok(()) => admission.throttle.try_defer(client, frame.bytes, environment.turn.now),
-        };
+        let is_deferred = check_operation_access(client.access, request)
+            .map(|()| admission.throttle.get_resume_time(client) > environment.turn.now);
         let partition = partitions
             .get_and_mark_dirty(frame.partition)
             .filter(|_| frame.partition != PartitionId::SYSTEM);
@@ -298,6 +295,7 @@ impl Worker {
                 create_address_error(frame.partition, environment.view.cluster.is_some())
             }
             (Ok(true), _) => {
+                admission.defer_request((client, frame), request_id, Class::Throttled, environment);
                 return environment.turn.record_mark(Mark::RequestDeferredForSlowClient);
             }
             (Err(error), _) => error,
@@ -318,32 +316,23 @@ impl Worker {
         Request { request_id, body }: Request<'_>,
     ) {
         let Self { admission, environment, .. } = self;
-        let is_admitted = MetadataKind::from_request(&body).map_or(Ok(true), |kind| {
-            let request = (client, frame, request_id);
-            admission.metadata.admit_request(kind, request, &admission.throttle, environment)
-        });
-        let result = match is_admitted {
-            Ok(true) => self.handle_request((client, frame), request_id, body),
-            other => other.map(|_| None),
-        };
+        if let Some(kind) = MetadataKind::from_request(&body)
+            && !admission.try_start_metadata_request(client, kind, environment)
+        {
+            let class = Class::Metadata(kind);
+            return admission.defer_request((client, frame), request_id, class, environment);
+        }
+        let result = self.handle_request((client, frame), request_id, body);
         self.send_result((client, frame), request_id, result);
     }
 
-    /// Handles those of the queued metadata requests that are due.
-    #[inline]
-    pub(super) fn resume_metadata_requests(&mut self) {
-        let Self { admission, environment, .. } = self;
-        if environment.turn.now < admission.metadata.get_deadline() {
-            return;
-        }
-        for request in admission.metadata.dequeue_requests(&admission.throttle, environment) {
-            let (client, frame) = (request.client, request.get_frame());
-            if !self.forward_to_owner(Origin::Client(client), frame)
-                && let Ok(Request { request_id, body }) = frame.decode()
-            {
-                let result = self.handle_request((client, frame), request_id, body);
-                self.send_result((client, frame), request_id, result);
-            }
+    /// Handles a metadata request that the scheduler has queued and charged.
+    pub(super) fn resume_metadata_request(&mut self, client: ClientHandle, frame: Frame<'_>) {
+        if !self.forward_to_owner(Origin::Client(client), frame)
+            && let Ok(Request { request_id, body }) = frame.decode()
+        {
+            let result = self.handle_request((client, frame), request_id, body);
+            self.send_result((client, frame), request_id, result);
         }
     }
 

@@ -13,6 +13,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_transport::{LocalAction, LocalFrames, RequestSource};
 
 use super::Worker;
+use super::admission::class::Class;
 use super::forwarding::handle_forwarding_message;
 use super::test_version::is_test_frame;
 use crate::{Environment, LocalBatch, Origin};
@@ -142,17 +143,20 @@ impl Worker {
     /// Starts as many of the queued requests as have room, now that the partitions are flushed.
     #[inline]
     pub(super) fn admit_queued_requests(&mut self) {
-        self.resume_metadata_requests();
         self.admission.update_limit(
-            self.partitions.get_in_flight_count() + self.engine.get_active_task_count(),
+            self.partitions.get_in_flight_count(),
+            self.engine.get_active_task_count(),
             &self.environment,
         );
         if self.admission.is_empty() {
             return;
         }
         let admitted = self.admission.dequeue_requests(&mut self.environment);
-        for (client, bytes) in admitted.iterate() {
-            self.push_to_inbox(Origin::Client(client), bytes);
+        for ((client, class), bytes) in admitted.iterate() {
+            match class {
+                Class::Metadata(_) => self.resume_metadata_request(client, to_frame(bytes)),
+                _ => self.push_to_inbox(Origin::Client(client), bytes),
+            }
         }
         self.admission.recycle_buffer(admitted);
         self.handle_inbox();
@@ -203,8 +207,10 @@ impl Worker {
         if let Some(owner) = self.find_other_owner(frame.partition) {
             return self.environment.outbox.forward_request(owner, source, frame);
         }
-        self.ingress.request_count += u64::from(!Request::is_prepare_frame(&frame));
-        if self.admission.admit_request(source, frame, &mut self.environment) {
+        // The home of a transaction admits it, and a worker with a backlog drops a client's `Prepare`.
+        let is_prepare = Request::is_prepare_frame(&frame);
+        self.ingress.request_count += u64::from(!is_prepare);
+        if is_prepare || self.admission.admit_request(source, frame, &mut self.environment) {
             self.push_to_inbox(Origin::Client(source.client), frame.bytes);
         }
     }

@@ -42,7 +42,7 @@ use stampede_protocol::routing::{RoutingTable, ServerInfo};
 use stampede_protocol::time::Timestamp;
 pub(crate) use stampede_transport::OwnerTable;
 
-use self::admission::AdmissionQueue;
+use self::admission::RequestScheduler;
 use self::agent::{Agent, AgentContext};
 use self::background::BackgroundWork;
 use self::capacity_limits::LimitNotifier;
@@ -88,7 +88,7 @@ pub struct Worker {
     partitions: PartitionTable,
     engine: transaction::Engine,
     ingress: Ingress,
-    admission: AdmissionQueue,
+    admission: RequestScheduler,
     agent: Agent,
     limit_notifier: LimitNotifier,
     rounds: RoundDispatcher,
@@ -109,7 +109,7 @@ impl Worker {
             cluster_record::load_record(record, &mut partitions, &mut environment)?;
         }
         Ok(Self {
-            admission: AdmissionQueue::default(),
+            admission: RequestScheduler::default(),
             agent: Agent::new(&mut environment),
             limit_notifier: LimitNotifier::default(),
             rounds: RoundDispatcher::default(),

@@ -269,7 +269,7 @@ impl Partition {
         first_parked.map_or(deadline, |((_, timeout), _)| deadline.min(timeout))
     }
 
-    /// Counts the responses and votes that wait for replication, and updates their `total_count`.
+    /// Counts the responses that wait for replication, and updates their `total_count`.
     #[inline]
     pub(super) fn update_in_flight_count(&mut self, total_count: &mut usize) {
         let count = self.replica.count_held_outputs();

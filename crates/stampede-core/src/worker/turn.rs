@@ -109,10 +109,6 @@ impl Worker {
     pub fn record_turn_cpu_time(&mut self, cpu_time: Duration) {
         if cpu_time >= MIN_LONG_TURN_TIME {
             self.environment.peers.record_long_turn(cpu_time);
-            // Large executions have their own bound, and fewer requests would not shorten their turn.
-            if !self.engine.is_budget_exhausted() {
-                self.admission.turn_budget.record_long_turn(cpu_time);
-            }
         }
     }
 
@@ -140,7 +136,7 @@ impl Worker {
         let unstable_bytes = self.environment.replication.get_unstable_bytes();
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
-        self.admission.turn_budget.begin_turn();
+        self.admission.begin_turn();
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();
@@ -193,8 +189,8 @@ impl Worker {
             self.agent.handle_peer_change(&mut self.environment);
         }
         self.partitions.handle_timeouts(&mut self.environment, &mut self.engine);
-        let (turn, peers) = (&self.environment.turn, &self.environment.peers);
-        self.engine.check_timeouts(turn.start_time, turn.pressure.busy_fraction, peers);
+        let turn = &self.environment.turn;
+        self.engine.check_timeouts(turn.start_time, &turn.pressure);
         let shutdown_deadline = self.advance_shutdown();
         let Environment { turn, view, outbox, .. } = &mut self.environment;
         view.limits.expire_notices(turn.now);

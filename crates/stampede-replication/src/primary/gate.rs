@@ -59,6 +59,8 @@ pub struct OutputGate {
     outputs: ByteQueue<HeldOutput>,
     /// The number of outputs whose round has not started.
     next_round_output_count: usize,
+    /// The number of outputs for clients.
+    response_count: usize,
     traces: VecDeque<HeldTrace>,
     /// The outputs that wait only for the commit of an earlier entry, and so pass `outputs`.
     late_outputs: ByteQueue<(LogIndex, Destination, PartitionId)>,
@@ -71,6 +73,7 @@ impl OutputGate {
     pub fn hold_output(&mut self, output: HeldOutput, message: &impl FrameBody) {
         self.outputs.push(output, |buffer| message.write_frame(buffer, output.partition));
         self.next_round_output_count += 1;
+        self.response_count += usize::from(matches!(output.destination, Destination::Client(_)));
     }
 
     /// Holds `message` until the entry `index` is committed.
@@ -97,6 +100,7 @@ impl OutputGate {
             |output| quorum.has_reached(output.condition),
             |HeldOutput { destination, partition, delivery, is_attached, .. }, bytes| {
                 let frame = Frame { partition, bytes };
+                self.response_count -= usize::from(matches!(destination, Destination::Client(_)));
                 if delivery == Delivery::Deferred {
                     context.outbox.send_deferred_frame(destination, frame, context.turn);
                 } else if is_attached && let Some(attachment) = self.attached.release_output() {
@@ -165,10 +169,10 @@ impl OutputGate {
         self.next_round_output_count > 0
     }
 
-    /// Returns the number of outputs that wait for a round in progress.
+    /// Returns the number of held responses to clients.
     #[inline]
-    pub fn count_in_flight(&self) -> usize {
-        self.outputs.get_length().saturating_sub(self.next_round_output_count)
+    pub fn get_response_count(&self) -> usize {
+        self.response_count
     }
 
     pub fn get_oldest_condition(&self) -> Option<Quorum> {

@@ -190,7 +190,7 @@ impl Primary {
     /// The outputs of a stalled primary do not count, or they would block its worker's other partitions.
     #[inline]
     pub fn count_outputs_in_flight(&self) -> usize {
-        if self.is_stalled { 0 } else { self.gate.count_in_flight() }
+        if self.is_stalled { 0 } else { self.gate.get_response_count() }
     }
 
     /// Returns whether the primary is stalled, and has no room for more held outputs.

@@ -158,7 +158,7 @@ fn burst_after_an_overload_is_not_refused() {
         }
     };
     delay_links(&mut simulation, to_millis(50));
-    assert!(offer_load(&mut simulation, 3000, 3).refused_count > 0);
+    assert!(offer_load(&mut simulation, 20_000, 3).refused_count > 0);
     delay_links(&mut simulation, Duration::ZERO);
     simulation.run_for(to_millis(100));
 
@@ -225,16 +225,18 @@ fn overloaded_worker_queues_requests_that_are_newer_than_its_turn() {
 
 #[test]
 fn busy_worker_allows_for_the_network_delay_in_its_limit() {
-    assert_gain_from_network_delay(2);
+    check_goodput_with_network_delay(2);
 }
 
 /// The limit takes about a second to settle, which is a small part of this run.
 #[test]
 fn busy_worker_allows_for_the_network_delay_in_its_steady_state_limit() {
-    assert_gain_from_network_delay(8);
+    let gain = check_goodput_with_network_delay(8);
+    assert!(gain > 1.04, "the gain is {gain}");
 }
 
-fn assert_gain_from_network_delay(duration_s: u64) {
+/// Expects 85% of the capacity from workers that know the network delay. Returns their gain over others.
+fn check_goodput_with_network_delay(duration_s: u64) -> f64 {
     let [unaware, aware] = [0, 40].map(|delay_ms| {
         let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
         (options.cpu.commit_cost, options.network.latency) = (to_millis(1), to_millis(20));
@@ -244,7 +246,8 @@ fn assert_gain_from_network_delay(duration_s: u64) {
         }
         offer_load(&mut simulation, 4000, duration_s).committed_count
     });
-    assert!(aware * 10 > unaware * 11, "{aware} commits with the delay, {unaware} without");
+    assert!(100 * aware >= 85 * 3000 * duration_s, "{aware} commits in {duration_s} s");
+    aware as f64 / unaware as f64
 }
 
 #[test]

@@ -246,7 +246,6 @@ fn expensive_transactions_do_not_starve_small_ones() {
 }
 
 #[test]
-#[should_panic(expected = "small transactions starve")]
 fn transactions_of_40_ms_do_not_starve_small_ones() {
     assert_small_transactions_commit(to_millis(40));
 }

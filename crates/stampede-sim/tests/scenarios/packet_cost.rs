@@ -91,10 +91,7 @@ fn goodput_holds_when_one_server_drains_a_sudden_load_slowly() {
     check_goodput_under_overload(1 + (1 << 32), 20_000.0);
 }
 
-/// An expected failure: see "Known issues" in the README. Any of several seeds may show an election,
-/// so a change of timings does not make the test pass.
 #[test]
-#[should_panic(expected = "the load has caused an election")]
 fn sudden_load_of_ten_times_the_network_capacity_causes_no_election() {
     let sale = SaleExperiment { rate: 20_000.0, duration_ms: 2000, ..BANDWIDTH_LIMITED_SALE };
     for seed in 1..=12 {

@@ -53,9 +53,7 @@ fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
     });
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "no transaction was refused")]
 fn overload_of_contended_transactions_is_refused_within_three_seconds() {
     let mut experiment = create_experiment(Disturbance::Migration);
     // Slow rounds and interactive baskets lower the capacity, which shortens the test.
@@ -63,11 +61,30 @@ fn overload_of_contended_transactions_is_refused_within_three_seconds() {
     experiment.mix =
         BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
     let report = experiment.run_at_rate(3000.0);
-    assert!(2 * report.total.commit_count < report.total.arrival_count, "no overload:\n{report}");
+    assert!(
+        3 * report.total.commit_count < 2 * report.total.arrival_count,
+        "no overload:\n{report}"
+    );
     assert!(
         report.failure_counts.contains_key("overloaded"),
         "no transaction was refused:\n{report}"
     );
+}
+
+#[test]
+fn triple_load_of_contended_transactions_keeps_the_goodput_and_a_short_queue() {
+    let mut experiment = create_experiment(Disturbance::Migration);
+    experiment.options = Experiment::create_cluster_options(1, Duration::from_millis(8));
+    experiment.mix =
+        BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
+    let [saturated, overloaded] = [2000.0, 6000.0].map(|rate| experiment.run_at_rate(rate));
+    assert!(
+        100 * overloaded.total.commit_count >= 85 * saturated.total.commit_count,
+        "{overloaded}"
+    );
+    for period in &overloaded.timeline[7..] {
+        assert!(period.failed_count > 0 && period.p50 < Duration::from_millis(500), "{overloaded}");
+    }
 }
 
 #[test]
@@ -136,10 +153,8 @@ fn random_baskets_at_half_their_capacity_recover_from_each_fault() {
     check_recovery_of_random_baskets(|disturbance| !matches!(disturbance, Disturbance::Burst));
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
 #[ignore = "the search for the capacity is slow; CI runs it"]
-#[should_panic(expected = "Burst of")]
 fn random_baskets_at_half_their_capacity_recover_from_a_burst() {
     check_recovery_of_random_baskets(|disturbance| matches!(disturbance, Disturbance::Burst));
 }

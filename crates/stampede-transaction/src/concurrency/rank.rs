@@ -1,7 +1,5 @@
 //! The total order in which conflicting transactions proceed.
 
-use std::time::Duration;
-
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::Priority;
@@ -77,11 +75,6 @@ impl PeriodEstimator {
     pub fn record_vote_latency(&mut self, latency_us: u64) {
         self.vote_latency_sum_us -= self.vote_latency_sum_us / LIFETIME_SAMPLE_COUNT;
         self.vote_latency_sum_us += latency_us.min(MAX_PERIOD_US);
-    }
-
-    /// Returns the mean latency of votes whose `Prepare` was not queued.
-    pub fn get_vote_latency(&self) -> Duration {
-        Duration::from_micros(self.vote_latency_sum_us / LIFETIME_SAMPLE_COUNT)
     }
 
     /// Returns the position of a transaction in wait queues.

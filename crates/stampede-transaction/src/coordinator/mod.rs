@@ -24,7 +24,7 @@ mod window;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::Turn;
+use stampede_base::{Pressure, Turn};
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken, ReadMessage};
@@ -49,10 +49,9 @@ use self::reads::{LockingRead, Reads, can_read_without_locks};
 use self::report::PendingReport;
 pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
-use self::task::{CONTENTION_MESSAGE, Phase, Progress, Task};
+use self::task::{Phase, Progress, Task};
 use self::tokens::TokenTable;
 use self::votes::Votes;
-use self::window::VOTE_ROUND_TRIP_COUNT;
 use crate::admission::{check_congestion, check_queue, check_reserves, create_overload_error};
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, PendingAdditions, Requester};
@@ -446,9 +445,15 @@ impl Coordinator {
             pending.resend_commits(context, true);
         }
         if let Attempt::Running(task) = &attempts.slots[job.slot]
-            && task.has_outlasted_deferral(context.now)
+            && task.has_outlasted_deferral(&attempts.window.controller, context.now)
         {
-            attempts.window.record_refusal(context.now);
+            attempts.window.controller.record_refusal();
+            return attempts.advance_task(context, job.slot, Task::refuse_transaction);
+        }
+        if let Attempt::Running(task) = &attempts.slots[job.slot]
+            && matches!(job.kind, JobKind::StartAttempt)
+        {
+            attempts.window.controller.count_start(task.votes.get_voters().len());
         }
         attempts.advance_task(context, job.slot, |task, context| match job.kind {
             JobKind::CheckAttempt => task.check_timeouts(context, results),
@@ -476,6 +481,7 @@ impl Coordinator {
                 Attempt::Running(task) => {
                     task.phase != Phase::Deferred && now - task.start_time >= checked_age
                         || now >= task.deadline
+                        || task.has_outlasted_deferral(&self.attempts.window.controller, now)
                 }
                 Attempt::Decided(pending) => pending.timer.is_due(now, retry_interval),
             };
@@ -489,15 +495,8 @@ impl Coordinator {
     }
 
     /// Adapts the [window] to the load of the worker, once in each tick.
-    pub fn adapt_window(
-        &mut self,
-        busy_fraction: f32,
-        vote_latency: Duration,
-        round_trip: Duration,
-    ) {
-        let vote_delay = vote_latency.saturating_sub(VOTE_ROUND_TRIP_COUNT * round_trip);
-        self.attempts.window.adapt_limit();
-        self.attempts.window.adapt_contended_limit(busy_fraction, vote_delay);
+    pub fn adapt_window(&mut self, pressure: &Pressure, now: Timestamp) {
+        self.attempts.window.update_limit(pressure, now);
     }
 
     /// Draws the home's token, reads the decisions of earlier primaries, and sends them again.
@@ -736,13 +735,10 @@ impl Coordinator {
             });
         }
         check_queue(context, is_stalled)?;
-        let is_contended = self.attempts.window.has_contended_participant(&votes, context.now);
-        if reservation.is_none() && !is_stalled && is_contended && self.attempts.window.must_defer()
-        {
-            let job = Job { partition: home, slot, kind: JobKind::StartAttempt };
-            if !self.attempts.window.try_defer(job, id.is_some(), context.now) {
-                return Err(create_overload_error(context, CONTENTION_MESSAGE));
-            }
+        let is_contended = reservation.is_none()
+            && !is_stalled
+            && self.attempts.window.has_contended_participant(&votes, context.now);
+        if is_contended && self.attempts.window.try_defer(context, slot, execute, &votes)? {
             context.record_mark(Mark::TaskDeferred);
             phase = Phase::Deferred;
         } else if reservation.is_none() && !votes.get_voters().is_empty() {

@@ -266,7 +266,7 @@ impl AttemptTable {
     ) {
         let Attempt::Running(task) = &mut self.slots[slot] else { return };
         self.active_task_count -= usize::from(!task.is_blocked);
-        self.window.remove_prepares(task);
+        self.window.prepare_count -= task.count_window_prepares();
         let attempt = task.votes.attempt;
         let granted_bytes = task.count_granted_bytes();
         let progress = step(task, context, &mut self.result_budget);
@@ -277,7 +277,7 @@ impl AttemptTable {
             self.index.remove_value(hash_attempt(home, attempt), slot);
             self.index.insert_value(hash_attempt(home, task.votes.attempt), slot);
         }
-        self.window.add_prepares(task);
+        self.window.prepare_count += task.count_window_prepares();
         self.active_task_count += usize::from(!task.is_blocked);
         if task.trace.is_sampled() {
             task.update_trace(context, &progress);
@@ -327,7 +327,7 @@ impl AttemptTable {
         self.result_budget.granted_bytes -= task.count_granted_bytes();
         service.load.remove_request(task.plan.get_request_length());
         self.active_task_count -= usize::from(!task.is_blocked);
-        self.window.remove_prepares(task);
+        self.window.prepare_count -= task.count_window_prepares();
         self.spare_buffers.recycle_plan(&mut task.plan);
         task.identity.id.inspect(|id| self.running_ids.remove_value(KeyHash::from_key(id), slot));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::Trace;
+use stampede_base::{AdmissionController, Trace};
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -146,7 +146,8 @@ impl Task {
     /// Returns the number of the task's `Prepare`s that the [window](super::window) counts.
     #[inline]
     pub fn count_window_prepares(&self) -> usize {
-        if self.stalled_participant.is_some() { 0 } else { self.votes.count_prepares() }
+        let is_counted = self.is_contended && self.stalled_participant.is_none();
+        if is_counted { self.votes.count_prepares() } else { 0 }
     }
 
     /// Returns the room that the task takes in the [budget for results](super::result_budget).
@@ -162,22 +163,24 @@ impl Task {
         (self.phase, self.is_blocked, self.stalled_participant) = (Phase::Deferred, true, None);
     }
 
-    /// Returns whether the task is deferred with so little of its timeout left that its work may be wasted.
-    pub fn has_outlasted_deferral(&self, now: Timestamp) -> bool {
+    /// Returns whether the task has been deferred for longer than `controller` permits.
+    pub fn has_outlasted_deferral(&self, controller: &AdmissionController, now: Timestamp) -> bool {
         self.phase == Phase::Deferred
-            && self.deadline - now <= (self.deadline - self.start_time) / 8
+            && controller.is_overdue(now - self.start_time, self.deadline - self.start_time, true)
     }
 
-    /// Starts a deferred task, or refuses it.
+    /// Ends a deferred task as `overloaded`.
+    pub fn refuse_transaction(&mut self, context: &mut Context) -> Progress {
+        let message = match self.votes.expected_bytes {
+            0 => CONTENTION_MESSAGE,
+            _ => "too many transactions with large results are in progress",
+        };
+        let error = create_overload_error(context, message);
+        self.abort_transaction(context, error)
+    }
+
+    /// Starts a deferred task.
     pub fn end_deferral(&mut self, context: &mut Context, results: &mut Vec<u8>) -> Progress {
-        if self.has_outlasted_deferral(context.now) {
-            let message = match self.votes.expected_bytes {
-                0 => CONTENTION_MESSAGE,
-                _ => "too many transactions with large results are in progress",
-            };
-            let error = create_overload_error(context, message);
-            return self.abort_transaction(context, error);
-        }
         let clock = &context.policies.client_clock;
         self.priority = clock.get_present(self.start_time);
         let present = clock.get_present(context.now);

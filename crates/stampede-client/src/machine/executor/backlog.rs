@@ -1,68 +1,97 @@
-//! The transactions that wait in the client because a request window is full.
+//! The transactions that wait in the client because the request window of their server is full.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::time::Timestamp;
 
-use crate::machine::requests::RequestId;
+use super::Executor;
+use crate::machine::links::LinkIndex;
+use crate::machine::requests::{RequestId, Slot, State};
 
-/// The longest wait of a transaction once another has been shed from the same backlog.
-const MAX_SHEDDING_WAIT: Duration = Duration::from_millis(200);
+/// A transaction waits for the window of a participant if that of its home is this many times larger.
+const BOTTLENECK_FACTOR: u64 = 4;
 
-struct Entry {
-    id: RequestId,
-    queued_at: Timestamp,
-    expires_at: Timestamp,
-}
+/// The requests that wait for one window, each with its arrival time.
+pub(super) type Backlog = VecDeque<(RequestId, Timestamp)>;
 
-/// The queue of one window. A disturbance that is shorter than the timeout only delays transactions.
-/// A lasting overload fails the excess early.
-#[derive(Default)]
-pub(super) struct Backlog {
-    entries: VecDeque<Entry>,
-    is_shedding: bool,
-}
-
-impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-    }
-
-    pub fn push_request(&mut self, id: RequestId, cutoff: Timestamp, now: Timestamp) {
-        // An eighth of the remaining time is left for running the transaction.
-        let expires_at = now + (cutoff - now) / 8 * 7;
-        self.entries.push_back(Entry { id, queued_at: now, expires_at });
-    }
-
-    /// Removes the oldest request if it has waited too long.
-    pub fn pop_expired(&mut self, now: Timestamp) -> Option<RequestId> {
-        let entry = self.entries.pop_front_if(|entry| {
-            now >= entry.expires_at
-                || (self.is_shedding && now >= entry.queued_at + MAX_SHEDDING_WAIT)
-        })?;
-        self.is_shedding |= now >= entry.queued_at + MAX_SHEDDING_WAIT;
-        Some(entry.id)
-    }
-
-    pub fn pop_oldest(&mut self) -> Option<RequestId> {
-        self.entries.pop_front().map(|entry| entry.id)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn first_expiry_sheds_every_request_beyond_the_shedding_wait() {
-        let mut backlog = Backlog::default();
-        for (id, now) in [(1, 0), (2, 3_000_000), (3, 6_900_000)] {
-            backlog.push_request(RequestId(id), Timestamp(now + 8_000_000), Timestamp(now));
+impl<C> Executor<C> {
+    /// Returns whether the new transaction in `slot` may be sent on `home_link` now. Otherwise it has
+    /// joined a backlog.
+    #[inline]
+    pub(super) fn admit_transaction(&mut self, slot: Slot, home_link: LinkIndex) -> bool {
+        let bottleneck =
+            if self.backlogs.is_empty() { None } else { self.find_bottleneck(slot, home_link) };
+        let (link, links) = (bottleneck.unwrap_or(home_link), &mut self.router.links);
+        links
+            .update_controller(link, Duration::ZERO, self.now)
+            .count_arrival(usize::from(link == home_link));
+        let is_admitted = links.has_capacity(home_link) && bottleneck.is_none();
+        if !is_admitted {
+            let id = self.requests.set_state(slot, State::Unsent);
+            self.backlogs.entry(link).or_default().push_back((id, self.now));
         }
-        assert_eq!(backlog.pop_expired(Timestamp(6_999_999)), None);
-        let expired =
-            Vec::from_iter(std::iter::from_fn(|| backlog.pop_expired(Timestamp(7_000_000))));
-        assert_eq!(expired, [RequestId(1), RequestId(2)]);
+        is_admitted
+    }
+
+    /// Returns the link with the smallest window among those of the transaction's servers that have a
+    /// backlog. A transaction loads its participants as well as its home.
+    #[cold]
+    fn find_bottleneck(&mut self, slot: Slot, home_link: LinkIndex) -> Option<LinkIndex> {
+        let partition_count = self.router.require_partition_count(self.now)?;
+        let partitions = iterate_keys(&self.requests[slot].body)
+            .map(|operation| PartitionId::from_key(operation.key, partition_count));
+        let links = Vec::from_iter(
+            partitions.filter_map(|partition| self.router.find_primary(partition, self.now)),
+        );
+        let mut get_limit = |link| self.router.links.pacer.get_window(link).get_limit();
+        (links.into_iter().chain([home_link]))
+            .filter(|link| self.backlogs.contains_key(link))
+            .min_by_key(|&link| {
+                get_limit(link) / if link == home_link { BOTTLENECK_FACTOR } else { 1 }
+            })
+    }
+
+    /// Refuses the transactions that have waited too long, and sends as many others as fit.
+    pub(super) fn dispatch_backlogs(&mut self) {
+        for link in Vec::from_iter(self.backlogs.keys().copied()) {
+            while let Some(&(id, arrival_time)) = self.backlogs[&link].front()
+                && self.try_dispatch_from_backlog(link, id, arrival_time)
+            {
+                self.backlogs.entry(link).or_default().pop_front();
+            }
+        }
+        self.backlogs.retain(|_, backlog| !backlog.is_empty());
+    }
+
+    /// Sends or refuses the oldest request of the backlog of `link`. Returns false if it must still wait.
+    fn try_dispatch_from_backlog(
+        &mut self,
+        link: LinkIndex,
+        id: RequestId,
+        arrival_time: Timestamp,
+    ) -> bool {
+        let Some(slot) = self.requests.find_slot(id) else { return true };
+        let (queue_delay, timeout) =
+            (self.now - arrival_time, self.requests[slot].session.cutoff - arrival_time);
+        let controller = self.router.links.update_controller(link, queue_delay, self.now);
+        controller.record_timeout(timeout);
+        if controller.is_overdue(queue_delay, timeout, true) {
+            controller.record_refusal();
+            if let Some(id) = self.requests[slot].id {
+                self.ids.record_gap(id);
+            }
+            let message = "the servers answer late, so the client did not send the transaction";
+            self.fail_request(slot, ErrorCode::Overloaded, message.to_owned());
+        } else if self.router.links.has_capacity(link) {
+            self.dispatch_admitted_request(slot);
+        } else {
+            self.router.links.ping_full_link(link, self.now);
+            return false;
+        }
+        true
     }
 }

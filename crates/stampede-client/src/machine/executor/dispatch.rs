@@ -9,7 +9,7 @@ use stampede_protocol::transaction::{Execute, Reserve, TransactionRequest};
 
 use super::{Answer, Executor};
 use crate::machine::forwarding::FORWARDING_TIMEOUT;
-use crate::machine::links::{Availability, LinkIndex, WindowKey};
+use crate::machine::links::{Availability, LinkIndex};
 use crate::machine::requests::{History, Kind, RequestId, Slot, State};
 use crate::outcome::Target;
 
@@ -25,8 +25,6 @@ pub(super) struct WaitKey {
 /// The result of looking for the recipient of a request.
 enum Routing {
     Send(LinkIndex),
-    /// The request window is full.
-    Defer(WindowKey),
     Wait,
     Finish(Answer),
 }
@@ -57,11 +55,22 @@ impl<C> Executor<C> {
         self.apply_routing(slot, routing);
     }
 
+    /// Like [`Self::dispatch_request`], for a request that has waited for a request window.
+    pub(super) fn dispatch_admitted_request(&mut self, slot: Slot) {
+        match self.route_request(slot) {
+            Routing::Send(link) => self.send_request(slot, link),
+            routing => self.apply_routing(slot, routing),
+        }
+    }
+
     #[inline]
     fn apply_routing(&mut self, slot: Slot, routing: Routing) {
         match routing {
-            Routing::Send(link) => self.send_request(slot, link),
-            Routing::Defer(key) => self.add_to_backlog(slot, key),
+            Routing::Send(link) => {
+                if !self.requests[slot].is_new_transaction() || self.admit_transaction(slot, link) {
+                    self.send_request(slot, link);
+                }
+            }
             Routing::Wait => self.enqueue_request(slot),
             Routing::Finish(answer) => self.complete_request(slot, answer),
         }
@@ -81,43 +90,6 @@ impl<C> Executor<C> {
         let queue = self.waiting.entry(self.get_wait_key(slot)).or_default();
         queue.push_back(self.requests.set_state(slot, State::Unsent));
         self.waiting_count += 1;
-    }
-
-    #[cold]
-    fn add_to_backlog(&mut self, slot: Slot, key: WindowKey) {
-        let id = self.requests.set_state(slot, State::Unsent);
-        let cutoff = self.requests[slot].session.cutoff;
-        self.backlogs.entry(key).or_default().push_request(id, cutoff, self.now);
-    }
-
-    /// Sheds the transactions that have waited too long for a request window, and sends as many
-    /// others as fit.
-    pub(super) fn dispatch_backlogs(&mut self) {
-        for key in Vec::from_iter(self.backlogs.keys().copied()) {
-            let mut backlog = self.backlogs.remove(&key).unwrap_or_default();
-            while let Some(id) = backlog.pop_expired(self.now) {
-                self.requests.find_slot(id).into_iter().for_each(|slot| self.shed_request(slot));
-            }
-            while self.router.links.has_capacity(key)
-                && let Some(id) = backlog.pop_oldest()
-            {
-                self.requests
-                    .find_slot(id)
-                    .into_iter()
-                    .for_each(|slot| self.dispatch_request(slot));
-            }
-            if !backlog.is_empty() {
-                self.backlogs.insert(key, backlog);
-            }
-        }
-    }
-
-    fn shed_request(&mut self, slot: Slot) {
-        if let Some(id) = self.requests[slot].id {
-            self.ids.record_gap(id);
-        }
-        let message = "the servers answer late, so the client did not send the transaction";
-        self.fail_request(slot, ErrorCode::Overloaded, message.to_owned());
     }
 
     fn get_wait_key(&self, slot: Slot) -> WaitKey {
@@ -198,11 +170,6 @@ impl<C> Executor<C> {
             return reject_partition(home, partition_count);
         }
         let link = self.router.find_primary(home, now);
-        if let Some(key) = link.and_then(|link| self.router.links.find_full_window(link))
-            && request.is_new_transaction()
-        {
-            return Routing::Defer(key);
-        }
         if link.is_some() && request.kind == Kind::Write && request.id.is_none() {
             let Some(generation) = self.router.require_generation(now) else {
                 return Routing::Wait;

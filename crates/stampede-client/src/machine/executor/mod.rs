@@ -26,7 +26,7 @@ use super::direct::DirectAttempts;
 use super::forwarding::ResponseForwarding;
 use super::home::HomeSelector;
 use super::ids::IdAllocator;
-use super::links::{ConnectionId, LinkIndex, WindowKey};
+use super::links::{ConnectionId, LinkIndex};
 use super::requests::{
     History, Kind, MAX_REQUEST_COUNT, RequestId, RequestTable, Session, Slot, State,
 };
@@ -114,7 +114,7 @@ pub(super) struct Executor<C> {
     waiting_count: usize,
     next_waiting_pass_at: Timestamp,
     /// The transactions that wait for each full request window.
-    backlogs: BTreeMap<WindowKey, Backlog>,
+    backlogs: BTreeMap<LinkIndex, Backlog>,
     /// The requests in backoff.
     delayed: BinaryHeap<Reverse<(Timestamp, RequestId)>>,
     /// The servers that will not answer the requests that they accepted for a partition.
@@ -471,8 +471,8 @@ mod tests {
             .router
             .links
             .add_link(Some(stampede_protocol::id::ServerId(1)), "db1:7400".to_owned());
-        let backlog = executor.backlogs.entry(WindowKey::Link(link)).or_default();
-        backlog.push_request(RequestId(1), Timestamp(5_000_000), Timestamp(0));
+        let backlog = executor.backlogs.entry(link).or_default();
+        backlog.push_back((RequestId(1), Timestamp(0)));
         executor.forget_cluster(&Error::new(ErrorCode::ClusterChanged, "another cluster"));
         executor.handle_timeouts();
         assert_eq!(executor.get_deadline(), Timestamp::NEVER);

@@ -94,10 +94,30 @@ fn lasting_overload_is_refused_at_once_and_shortens_the_queue() {
     for latencies in [&onset, &steady] {
         let max_latency = *latencies.refusals.last().unwrap();
         assert!(max_latency < to_millis(500), "a refusal took {max_latency:?}");
+        let p99 = latencies.get_commit_percentile(99);
+        assert!(p99 < to_millis(400), "the p99 is {p99:?}");
     }
     assert!(steady.commits.len() > 850 * CAPACITY, "{} commits", steady.commits.len());
     let p99 = steady.get_commit_percentile(99);
     assert!(p99 < to_millis(200), "the p99 is {p99:?}");
+}
+
+#[test]
+fn failover_at_80_percent_of_the_remaining_capacity_fails_no_request() {
+    let faults = [Simulation::kill_server, Simulation::pause_server];
+    for (inject_fault, recovery_ms) in faults.into_iter().zip([600, 1000]) {
+        // One survivor gets 7 of the 12 primaries, which it had 4 of.
+        let (mut simulation, rate) = (create_slow_cluster(), (CAPACITY * 4 / 7 * 4).div_ceil(5));
+        let before = start_deposits(&mut simulation, rate, 1000);
+        inject_fault(&mut simulation, SERVER);
+        let [during, after] = [recovery_ms, 1000]
+            .map(|duration_ms| start_deposits(&mut simulation, rate, duration_ms));
+        let [during, after] = [[before, during].concat(), after]
+            .map(|requests| collect_latencies(&mut simulation, requests));
+        assert_eq!(during.refusals.len() + after.refusals.len(), 0);
+        let p99 = after.get_commit_percentile(99);
+        assert!(p99 < to_millis(10), "the p99 is {p99:?} after {recovery_ms} ms");
+    }
 }
 
 /// Applies `disturb` under load, and expects the earlier latency and goodput a second after its repair.
