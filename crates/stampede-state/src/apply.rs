@@ -21,6 +21,8 @@ use crate::stores::{NoUndo, Stores};
 
 /// The number of writes whose cache misses overlap.
 const GROUP_LENGTH: usize = 64;
+/// How much a typical batch removes from the start of the expiry index, and adds to its end.
+const EXPIRY_INDEX_BYTES: usize = 256;
 
 /// A record that changes a store.
 struct Write<'a> {
@@ -84,6 +86,8 @@ pub(crate) fn apply_batch<'a>(
 ) -> Option<()> {
     state.intents.prefetch_items();
     state.decisions.prefetch_items();
+    state.prefetch_expiry_start(EXPIRY_INDEX_BYTES);
+    state.prefetch_expiry_end(EXPIRY_INDEX_BYTES);
     let (mut intents, mut decisions) = (TableChanges::default(), TableChanges::default());
     let mut batch = Batch {
         stores: &mut state.stores,

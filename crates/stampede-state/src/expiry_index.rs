@@ -1,60 +1,393 @@
 //! The rows that have an expiry time, in the order of that time.
 //!
-//! Each copy derives the index from its rows, so neither entries nor images hold it. It is one group,
-//! whose sort keys are the time (big-endian), the length of the row's group (`u16`) and the row's key.
+//! Each copy derives the index from its rows, so neither entries nor images hold it. An *index key* is the
+//! time (big-endian), the length of the row's group (`u16`) and the row's key. A *run* holds consecutive
+//! index keys, each after its length (`u16`).
+//!
+//! Rows with equal lifetimes enter at the end and leave at the start. So the first and the last run are plain
+//! buffers, and only whole runs pass through the tree between them (`journal/expiry-cost.md`).
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
+use stampede_protocol::encoding::append_bytes;
+use stampede_store::prefetch::prefetch_elements;
 use stampede_store::{Key, Record, Store};
 
-const INDEX_GROUP: &[u8] = b"";
+/// The group of the runs in the store. The sort key of a run is above all index keys of the earlier runs, and
+/// not above any of its own.
+const RUN_GROUP: &[u8] = b"";
+/// The last run takes no further key at this size. An insertion splits a run of twice this size.
+const RUN_BYTES: usize = 1 << 10;
+/// The length, the time and the length of the group.
+const HEADER_BYTES: usize = 12;
+const LENGTH_BYTES: usize = size_of::<u16>();
 
-/// Moves `row` from `old_expiry_ms` to `new_expiry_ms` in `index`.
-#[inline(never)]
-pub(crate) fn update_expiry_index(
-    index: &mut Store,
-    row: Key,
-    old_expiry_ms: Option<u64>,
-    new_expiry_ms: Option<u64>,
-) {
-    let mut sort_key = encode_expiry_key(0, row);
-    if let Some(expiry_ms) = old_expiry_ms {
-        sort_key[..size_of::<u64>()].copy_from_slice(&expiry_ms.to_be_bytes());
-        index.delete(Key { group: INDEX_GROUP, sort_key: &sort_key }, |_| {});
+/// The first and the last run of an index. Its methods take the store of the other runs as `runs`.
+#[derive(Default)]
+pub(crate) struct ExpiryIndex {
+    /// The first run is this buffer from `first_offset` on. It is empty only if the index is.
+    first_run: Vec<u8>,
+    first_offset: usize,
+    last_run: Vec<u8>,
+    /// No index key has a later time.
+    max_expiry_ms: u64,
+}
+
+impl ExpiryIndex {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.first_run.is_empty()
     }
-    if let Some(expiry_ms) = new_expiry_ms {
-        sort_key[..size_of::<u64>()].copy_from_slice(&expiry_ms.to_be_bytes());
-        let key = Key { group: INDEX_GROUP, sort_key: &sort_key };
-        index.put(Record { key, version: 0, value: &[] }, |_| {});
+
+    /// Returns the size of the runs that the store lacks.
+    pub fn get_byte_count(&self) -> usize {
+        self.get_first_run().len() + self.last_run.len()
+    }
+
+    /// Moves `row` from `old_expiry_ms` to `new_expiry_ms`.
+    #[inline(never)]
+    pub fn update_row(
+        &mut self,
+        runs: &mut Store,
+        row: Key,
+        old_expiry_ms: Option<u64>,
+        new_expiry_ms: Option<u64>,
+    ) {
+        // In this order, the renewal of the only row keeps the buffers.
+        if let Some(expiry_ms) = new_expiry_ms {
+            self.insert_row(runs, expiry_ms, row);
+        }
+        if let Some(expiry_ms) = old_expiry_ms {
+            self.remove_row(runs, expiry_ms, row);
+        }
+    }
+
+    /// Iterates over the expiry times and keys of the rows from the index key `start` on, the earliest first.
+    #[inline]
+    pub fn iterate_rows<'a>(
+        &'a self,
+        runs: &'a Store,
+        start: &'a [u8],
+    ) -> impl Iterator<Item = (u64, Key<'a>)> {
+        let stored_runs = std::iter::once(start).flat_map(|start| {
+            let sort_key = find_run(runs, start).map_or(start, |run| run.key.sort_key);
+            runs.scan(RUN_GROUP, (Bound::Included(sort_key), Bound::Unbounded), false)
+        });
+        let mut later_runs = stored_runs.map(|run| run.value).chain([&self.last_run[..]]);
+        let mut run = self.get_first_run();
+        std::iter::from_fn(move || {
+            loop {
+                match read_index_key(&mut run) {
+                    Some(key) if start.is_empty() || key >= start => return decode_expiry_key(key),
+                    Some(_) => {}
+                    None => run = later_runs.next()?,
+                }
+            }
+        })
+    }
+
+    /// Iterates over the first rows of [`Self::iterate_rows`], at least one, without loading the store.
+    #[inline]
+    pub fn iterate_first_rows(&self) -> impl Iterator<Item = (u64, Key<'_>)> {
+        let mut run = self.get_first_run();
+        std::iter::from_fn(move || decode_expiry_key(read_index_key(&mut run)?))
+    }
+
+    /// Starts to load the first `byte_count` bytes of the index keys.
+    #[inline]
+    pub fn prefetch_start(&self, byte_count: usize) {
+        prefetch_elements(&self.first_run, self.first_offset, byte_count);
+    }
+
+    /// Starts to load the room for index keys of `byte_count` bytes.
+    #[inline]
+    pub fn prefetch_end(&self, byte_count: usize) {
+        prefetch_elements(&self.last_run, self.last_run.len(), byte_count);
+    }
+
+    #[inline]
+    fn get_first_run(&self) -> &[u8] {
+        &self.first_run[self.first_offset..]
+    }
+
+    #[inline]
+    fn insert_row(&mut self, runs: &mut Store, expiry_ms: u64, row: Key) {
+        let run = if self.is_empty() {
+            &mut self.first_run
+        } else if expiry_ms > self.max_expiry_ms {
+            if self.last_run.len() >= RUN_BYTES {
+                put_run(runs, &self.last_run);
+                self.last_run.clear();
+            }
+            &mut self.last_run
+        } else {
+            return self.insert_key(runs, &encode_expiry_key(expiry_ms, row));
+        };
+        run.extend_from_slice(&encode_header(expiry_ms, row));
+        append_bytes(run, row.group);
+        append_bytes(run, row.sort_key);
+        self.max_expiry_ms = expiry_ms;
+    }
+
+    #[inline]
+    fn remove_row(&mut self, runs: &mut Store, expiry_ms: u64, row: Key) {
+        if self.iterate_first_rows().next() == Some((expiry_ms, row)) {
+            self.first_offset += HEADER_BYTES + row.group.len() + row.sort_key.len();
+        } else {
+            self.remove_key(runs, &encode_expiry_key(expiry_ms, row));
+        }
+        if self.get_first_run().is_empty() {
+            self.load_next_run(runs);
+        }
+    }
+
+    /// Replaces the exhausted first run.
+    #[inline(never)]
+    fn load_next_run(&mut self, runs: &mut Store) {
+        self.first_run.clear();
+        self.first_offset = 0;
+        let next_run = runs.scan(RUN_GROUP, (Bound::Unbounded, Bound::Unbounded), false).next();
+        if let Some(run) = next_run {
+            self.first_run.extend_from_slice(run.value);
+            let sort_key = IndexKey::from_slice(run.key.sort_key);
+            runs.delete(Key { group: RUN_GROUP, sort_key: &sort_key }, |_| {});
+        } else if self.last_run.is_empty() {
+            *self = Self::default();
+        } else {
+            std::mem::swap(&mut self.first_run, &mut self.last_run);
+        }
+    }
+
+    fn is_in_last_run(&self, key: &[u8]) -> bool {
+        read_index_key(&mut &self.last_run[..]).is_some_and(|first_key| first_key <= key)
+    }
+
+    /// Inserts the absent index key `key` at any position.
+    #[inline(never)]
+    fn insert_key(&mut self, runs: &mut Store, key: &[u8]) {
+        // Returns the offset of the second half if the run is to be split.
+        let insert_into = |run: &mut Vec<u8>| {
+            let offset = locate_key(run, key).start;
+            run.extend_from_slice(&(key.len() as u16).to_le_bytes());
+            run.extend_from_slice(key);
+            run[offset..].rotate_right(LENGTH_BYTES + key.len());
+            find_split_offset(run)
+        };
+        if self.is_in_last_run(key) {
+            if let Some(offset) = insert_into(&mut self.last_run) {
+                put_run(runs, self.last_run.drain(..offset).as_slice());
+            }
+        } else if let Some(run) = find_run(runs, key) {
+            let sort_key = IndexKey::from_slice(run.key.sort_key);
+            let mut value = Vec::with_capacity(run.value.len() + LENGTH_BYTES + key.len());
+            value.extend_from_slice(run.value);
+            if let Some(offset) = insert_into(&mut value) {
+                put_run(runs, value.drain(offset..).as_slice());
+            }
+            let key = Key { group: RUN_GROUP, sort_key: &sort_key };
+            runs.put(Record { key, version: 0, value: &value }, |_| {});
+        } else {
+            self.first_run.drain(..std::mem::take(&mut self.first_offset));
+            if let Some(offset) = insert_into(&mut self.first_run) {
+                put_run(runs, self.first_run.drain(offset..).as_slice());
+            }
+        }
+    }
+
+    /// Removes the index key `key`, if it is present, from any position.
+    #[inline(never)]
+    fn remove_key(&mut self, runs: &mut Store, key: &[u8]) {
+        if self.is_in_last_run(key) {
+            self.last_run.drain(locate_key(&self.last_run, key));
+        } else if let Some(run) = find_run(runs, key) {
+            let (range, sort_key) =
+                (locate_key(run.value, key), IndexKey::from_slice(run.key.sort_key));
+            let run_key = Key { group: RUN_GROUP, sort_key: &sort_key };
+            if range.len() == run.value.len() {
+                runs.delete(run_key, |_| {});
+            } else if let Some(mut run) = runs.get_mut(run_key, runs.hash_group(RUN_GROUP)) {
+                run.splice_value(0, range, &[]);
+            }
+        } else {
+            let range = locate_key(self.get_first_run(), key);
+            self.first_run.drain(self.first_offset + range.start..self.first_offset + range.end);
+        }
     }
 }
 
-/// Iterates over the expiry times and keys of the rows in `index` from the sort key `start` on, the
-/// earliest first.
-pub(crate) fn iterate_expiry_index<'a>(
-    index: &'a Store,
-    start: &'a [u8],
-) -> impl Iterator<Item = (u64, Key<'a>)> {
-    index
-        .scan(INDEX_GROUP, (Bound::Included(start), Bound::Unbounded), false)
-        .filter_map(|record| decode_expiry_key(record.key.sort_key))
+/// Stores the non-empty `run`, which is in no stored run's range of index keys.
+fn put_run(runs: &mut Store, run: &[u8]) {
+    let sort_key = read_index_key(&mut { run }).expect("a run has an index key");
+    runs.put(Record { key: Key { group: RUN_GROUP, sort_key }, version: 0, value: run }, |_| {});
 }
 
-/// Returns the sort key that the index has for `row` if that expires at `expiry_ms`.
-#[inline]
-pub fn encode_expiry_key(expiry_ms: u64, row: Key) -> SmallVec<[u8; 128]> {
-    let mut sort_key = SmallVec::from_slice(&expiry_ms.to_be_bytes());
-    for part in [&(row.group.len() as u16).to_be_bytes(), row.group, row.sort_key] {
-        sort_key.extend_from_slice(part);
+/// Returns the last stored run whose sort key is not above the index key `key`.
+fn find_run<'a>(runs: &'a Store, key: &[u8]) -> Option<Record<'a>> {
+    runs.scan(RUN_GROUP, (Bound::Unbounded, Bound::Included(key)), true).next()
+}
+
+/// Returns the bytes of `run` that hold the index key `key`, or else the empty range at which it belongs.
+fn locate_key(run: &[u8], key: &[u8]) -> Range<usize> {
+    stampede_store::prefetch::prefetch_all(run);
+    let get_time = |key: &[u8]| key.first_chunk().map(|bytes| u64::from_be_bytes(*bytes));
+    let mut remainder = run;
+    loop {
+        let offset = run.len() - remainder.len();
+        let Some(other) = read_index_key(&mut remainder) else { return offset..offset };
+        let ordering = get_time(other).cmp(&get_time(key)).then_with(|| other.cmp(key));
+        if ordering.is_ge() {
+            return offset..if ordering.is_eq() { run.len() - remainder.len() } else { offset };
+        }
     }
-    sort_key
 }
 
-/// Returns the expiry time and the row in a sort key of the index.
-pub fn decode_expiry_key(sort_key: &[u8]) -> Option<(u64, Key<'_>)> {
-    let (&[expiry_ms @ .., length_high, length_low], row) = sort_key.split_first_chunk::<10>()?;
+/// Returns where the second half of `run` starts, if it is too large and can be split.
+fn find_split_offset(run: &[u8]) -> Option<usize> {
+    if run.len() < 2 * RUN_BYTES {
+        return None;
+    }
+    let mut remainder = run;
+    let ends =
+        std::iter::from_fn(|| read_index_key(&mut remainder).map(|_| run.len() - remainder.len()));
+    ends.filter(|&end| end < run.len()).min_by_key(|end| end.abs_diff(run.len() / 2))
+}
+
+/// Removes the first index key from `run`.
+#[inline(always)]
+fn read_index_key<'a>(run: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, remainder) = run.split_first_chunk()?;
+    let key;
+    (key, *run) = remainder.split_at_checked(u16::from_le_bytes(*length).into())?;
+    Some(key)
+}
+
+#[inline(always)]
+fn encode_header(expiry_ms: u64, row: Key) -> [u8; HEADER_BYTES] {
+    let length = HEADER_BYTES - LENGTH_BYTES + row.group.len() + row.sort_key.len();
+    let mut header = [0; HEADER_BYTES];
+    header[..2].copy_from_slice(&(length as u16).to_le_bytes());
+    header[2..10].copy_from_slice(&expiry_ms.to_be_bytes());
+    header[10..].copy_from_slice(&(row.group.len() as u16).to_be_bytes());
+    header
+}
+
+type IndexKey = SmallVec<[u8; 128]>;
+
+/// Returns the index key of `row` if that expires at `expiry_ms`.
+pub fn encode_expiry_key(expiry_ms: u64, row: Key) -> IndexKey {
+    let mut key = IndexKey::from_slice(&encode_header(expiry_ms, row)[LENGTH_BYTES..]);
+    key.extend_from_slice(row.group);
+    key.extend_from_slice(row.sort_key);
+    key
+}
+
+/// Returns the expiry time and the row in the index key `key`.
+#[inline(always)]
+pub fn decode_expiry_key(key: &[u8]) -> Option<(u64, Key<'_>)> {
+    let (&[expiry_ms @ .., length_high, length_low], row) = key.split_first_chunk::<10>()?;
     let (group, sort_key) =
         row.split_at_checked(u16::from_be_bytes([length_high, length_low]).into())?;
     Some((u64::from_be_bytes(expiry_ms), Key { group, sort_key }))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// An index, and the set of index keys that it must equal.
+    struct Model {
+        index: ExpiryIndex,
+        runs: Store,
+        expiry_times: BTreeMap<u16, u64>,
+        expected_keys: BTreeSet<IndexKey>,
+    }
+
+    impl Model {
+        fn new() -> Self {
+            let (index, expiry_times, expected_keys) = Default::default();
+            Self { index, runs: Store::new(1), expiry_times, expected_keys }
+        }
+
+        fn set_expiry(&mut self, row_number: u16, expiry_ms: Option<u64>) {
+            // Every 50th key is larger than a run.
+            let sort_key_length = if row_number.is_multiple_of(50) {
+                3 * RUN_BYTES
+            } else {
+                usize::from(row_number % 20)
+            };
+            let row = Key { group: &row_number.to_le_bytes(), sort_key: &vec![7; sort_key_length] };
+            let old_expiry_ms = self.expiry_times.remove(&row_number);
+            self.expiry_times.extend(expiry_ms.map(|expiry_ms| (row_number, expiry_ms)));
+            if old_expiry_ms != expiry_ms {
+                self.index.update_row(&mut self.runs, row, old_expiry_ms, expiry_ms);
+                old_expiry_ms.map(|time| self.expected_keys.remove(&encode_expiry_key(time, row)));
+                self.expected_keys.extend(expiry_ms.map(|time| encode_expiry_key(time, row)));
+            }
+        }
+
+        fn remove_first_row(&mut self) {
+            let first_row = self.index.iterate_first_rows().next();
+            assert_eq!(
+                first_row,
+                self.expected_keys.first().and_then(|key| decode_expiry_key(key))
+            );
+            if let Some((_, row)) = first_row {
+                self.set_expiry(u16::from_le_bytes(row.group.try_into().unwrap()), None);
+            }
+        }
+
+        fn check_rows_from(&self, start: &[u8]) {
+            let keys = self.expected_keys.range(IndexKey::from_slice(start)..);
+            let expected = keys.map(|key| decode_expiry_key(key).unwrap());
+            assert!(self.index.iterate_rows(&self.runs, start).eq(expected));
+        }
+    }
+
+    #[test]
+    fn index_equals_a_sorted_set_under_random_updates() {
+        for seed in 0..12 {
+            let (mut model, mut rng) = (Model::new(), SmallRng::seed_from_u64(seed));
+            let (row_count, max_lifetime_ms) =
+                ([3, 100, 1500][seed as usize % 3], [1, 3, 50, 5000][seed as usize % 4]);
+            for step in 0..8000 {
+                let (row_number, clock_ms) = (rng.random_range(0..row_count), step / 2);
+                let expiry_ms = clock_ms + rng.random_range(0..max_lifetime_ms);
+                // The index alternately grows and drains.
+                match rng.random_range(0..[4, 12][step as usize / 2000 % 2]) {
+                    0..=2 => model.set_expiry(row_number, Some(expiry_ms)),
+                    3 => model.set_expiry(row_number, None),
+                    _ => model.remove_first_row(),
+                }
+                assert_eq!(model.index.is_empty(), model.expected_keys.is_empty());
+                if step % 100 == 0 {
+                    model.check_rows_from(&[]);
+                    let start_ms = rng.random_range(0..=expiry_ms);
+                    model.check_rows_from(&encode_expiry_key(start_ms, Key::default()));
+                }
+            }
+            (0..row_count).for_each(|_| model.remove_first_row());
+            assert_eq!((model.index.get_byte_count(), model.runs.get_byte_count()), (0, 0));
+        }
+    }
+
+    #[test]
+    fn runs_stay_small_and_well_filled_in_any_order_of_insertion() {
+        let orders: [fn(u64) -> u64; 4] =
+            [|number| number, |number| 9000 - number, |_| 5, |number| number * 7919 % 9001];
+        for compute_expiry in orders {
+            let mut model = Model::new();
+            for row_number in (0..9000_u16).filter(|number| !number.is_multiple_of(50)) {
+                model.set_expiry(row_number, Some(compute_expiry(row_number.into())));
+            }
+            assert!(model.index.get_byte_count() < 4 * RUN_BYTES);
+            let mut sizes = model.runs.iterate().map(|run| run.value.len());
+            assert!(sizes.all(|size| (RUN_BYTES - 32..2 * RUN_BYTES).contains(&size)));
+        }
+    }
 }

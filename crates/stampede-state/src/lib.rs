@@ -164,7 +164,26 @@ impl PartitionState {
         &'a self,
         start: &'a [u8],
     ) -> impl Iterator<Item = (u64, Key<'a>)> {
-        expiry_index::iterate_expiry_index(self.get_store(Space::Expiry), start)
+        self.stores.expiry_index.iterate_rows(self.get_store(Space::Expiry), start)
+    }
+
+    /// Iterates over the first of [`Self::iterate_expiring_rows`], as far as they are in one buffer. It is
+    /// empty only if no row expires.
+    #[inline]
+    pub fn iterate_first_expiring_rows(&self) -> impl Iterator<Item = (u64, Key<'_>)> {
+        self.stores.expiry_index.iterate_first_rows()
+    }
+
+    /// Starts to load the first `byte_count` bytes of the expiry index.
+    #[inline]
+    pub fn prefetch_expiry_start(&self, byte_count: usize) {
+        self.stores.expiry_index.prefetch_start(byte_count);
+    }
+
+    /// Starts to load the room for `byte_count` further bytes of the expiry index.
+    #[inline]
+    pub fn prefetch_expiry_end(&self, byte_count: usize) {
+        self.stores.expiry_index.prefetch_end(byte_count);
     }
 
     /// Returns the ranges of rows that count as deleted, without the rows that were written since.
@@ -178,7 +197,7 @@ impl PartitionState {
         let intents = self.intents.iterate();
         let mut accesses =
             intents.flat_map(|(_, intent)| AccessRecord::iterate(Intent::decode_accesses(intent)));
-        !self.get_store(Space::Expiry).is_empty()
+        !self.stores.expiry_index.is_empty()
             || self.get_keys().get_key_count() > 0
             || accesses.any(|access| access.get_expiry_ms().is_some())
     }
@@ -193,6 +212,7 @@ impl PartitionState {
         match space {
             Space::Intents => self.intents.get_item_count(),
             Space::Decisions => self.decisions.get_item_count(),
+            Space::Expiry => self.iterate_expiring_rows().count(),
             Space::Metadata => {
                 self.get_store(space).get_record_count()
                     + self.stores.changes.iterate_records().count()
@@ -201,7 +221,7 @@ impl PartitionState {
         }
     }
 
-    /// Iterates over the records of all spaces. An intent or a decision has no key.
+    /// Iterates over the records of all spaces but the derived expiry index. An intent or a decision has no key.
     pub fn iterate_records(&self) -> impl Iterator<Item = VersionedMutation<'_>> {
         let items = [(Space::Intents, &self.intents), (Space::Decisions, &self.decisions)];
         let items = items.into_iter().flat_map(|(space, table)| {
@@ -211,6 +231,7 @@ impl PartitionState {
         });
         let records = STORE_SPACES
             .into_iter()
+            .filter(|&space| space != Space::Expiry)
             .flat_map(|space| self.get_store(space).iterate().map(move |record| (space, record)));
         let keys = self.get_keys().iterate_after(None).map(|key| (Space::Rows, key.to_record()));
         let changes = self.stores.changes.iterate_records().map(|record| (Space::Metadata, record));
@@ -226,6 +247,7 @@ impl PartitionState {
         let store_bytes: usize = self.stores.stores.iter().map(Store::get_byte_count).sum();
         (store_bytes
             + self.get_keys().get_byte_count()
+            + self.stores.expiry_index.get_byte_count()
             + self.intents.get_byte_count()
             + self.stores.changes.get_byte_count()
             + self.decisions.get_byte_count()) as u64

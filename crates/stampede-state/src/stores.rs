@@ -14,7 +14,7 @@ use stampede_store::{GroupHash, Key, Record, Store};
 use crate::access::{AccessKind, AccessRecord, Term};
 use crate::change_buffers::{ChangeBuffers, decode_change_key, encode_change_group};
 use crate::digest::DigestPass;
-use crate::expiry_index::update_expiry_index;
+use crate::expiry_index::ExpiryIndex;
 use crate::key_table::{Fingerprint, KeyTable, PackedKey};
 use crate::outcome::OutcomeRecord;
 use crate::overdue_ranges::OverdueRanges;
@@ -56,6 +56,7 @@ pub(crate) struct Stores {
     pub max_timestamp: CommitTimestamp,
     /// The value of `max_version` when the newest pass of an image began.
     pub pass_start_version: Cell<LogIndex>,
+    pub expiry_index: ExpiryIndex,
     pub keys: KeyTable,
     pub stores: [Store; STORE_SPACES.len()],
     /// Whether the store has ever held a queued change.
@@ -72,6 +73,7 @@ impl Stores {
             max_timestamp: CommitTimestamp::ZERO,
             pass_start_version: Cell::new(0),
             stores: STORE_SPACES.map(|_| Store::new(hash_seed)),
+            expiry_index: ExpiryIndex::default(),
             keys: KeyTable::default(),
             has_stored_changes: false,
             changes: ChangeBuffers::default(),
@@ -330,8 +332,8 @@ impl Stores {
         );
         let new_expiry_ms = value.and_then(get_expiry_ms);
         if space == Space::Rows && old_expiry_ms != new_expiry_ms {
-            let index = &mut self.stores[get_store_index(Space::Expiry)];
-            update_expiry_index(index, key, old_expiry_ms, new_expiry_ms);
+            let runs = &mut self.stores[get_store_index(Space::Expiry)];
+            self.expiry_index.update_row(runs, key, old_expiry_ms, new_expiry_ms);
         }
     }
 
