@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The group of the metadata record that holds the [`KeyFloor`].
 pub(crate) const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
+/// How far release 0.1 let the time of a UUID be ahead.
+const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// One bound for each way in which a key states its age. Each change must join the entry that causes it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,6 +30,20 @@ pub(crate) struct KeyFloor {
     /// A second floor of UUIDs, which one primary's wall clock has set for a loss. It counts until a command
     /// states the time, or a clock contradicts it.
     pub provisional_unix_ms: u64,
+}
+
+impl KeyFloor {
+    /// Returns a Unix time above that of each UUID whose commit under release 0.1 may be missing.
+    /// `gap_end_ms` is the last time on the partition's clock at which that release lost or deleted one.
+    pub(super) fn compute_old_uuid_end_ms(&self, gap_end_ms: Option<u64>) -> u64 {
+        let ClockPair { unix_ms, clock_ms } = self.creation;
+        let is_upgraded = self.history_start.unix_ms < unix_ms || self.old_loss_clock_ms.is_some();
+        let has_later_loss = is_upgraded && self.undated_clock_ms >= Some(clock_ms);
+        let gap_end_ms = if has_later_loss { Some(clock_ms) } else { gap_end_ms };
+        // The partition's clock omits downtime, so this time errs late.
+        gap_end_ms
+            .map_or(0, |end_ms| (unix_ms + OLD_MAX_CLOCK_SKEW_MS).saturating_sub(clock_ms - end_ms))
+    }
 }
 
 /// One instant on the wall clock and on the partition's clock.
@@ -87,5 +103,23 @@ impl DateFloor {
     pub(super) fn apply_due_steps(&mut self, clock_ms: u64) -> bool {
         let due_steps = self.steps.iter().filter(|step| step.clock_ms <= clock_ms);
         due_steps.map(|step| step.date).max().is_some_and(|date| self.raise_date(date))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn uuid_of_release_0_1_may_be_dated_a_minute_after_its_loss() {
+        let creation = ClockPair { unix_ms: 9_000_000, clock_ms: 500_000 };
+        let mut floor = KeyFloor { creation, ..KeyFloor::default() };
+        assert_eq!(floor.compute_old_uuid_end_ms(None), 0);
+        assert_eq!(floor.compute_old_uuid_end_ms(Some(400_000)), 8_960_000);
+        assert_eq!(floor.compute_old_uuid_end_ms(Some(499_000)), 9_059_000);
+        floor.undated_clock_ms = Some(501_000);
+        assert_eq!(floor.compute_old_uuid_end_ms(None), 9_060_000);
+        floor.history_start = creation;
+        assert_eq!(floor.compute_old_uuid_end_ms(None), 0);
     }
 }

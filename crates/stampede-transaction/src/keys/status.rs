@@ -33,8 +33,6 @@ use crate::execution::{Execution, decode_row};
 const MAX_INSPECTION_BYTES: usize = 4 << 10;
 /// The rates of two machines' clocks differ by less than one part in this many.
 const CLOCK_RATE_DIVISOR: u64 = 1000;
-/// How far release 0.1 let the time of a UUID be ahead.
-const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// The row of a key that has failed or was cancelled.
 struct ClosedKey {
@@ -266,11 +264,7 @@ fn get_uuid_start_ms(context: &Context, key: Key, is_from_request: bool) -> u64 
     let floor = &context.service.key_floor;
     let retained_ms =
         floor.creation.unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
-    // The partition's clock omits downtime, so this time errs late.
-    let gap_end_ms = get_old_gap_end_ms(context, Some(key)).map_or(0, |end_ms| {
-        let gap_age_ms = (floor.creation.clock_ms - end_ms).saturating_sub(OLD_MAX_CLOCK_SKEW_MS);
-        floor.creation.unix_ms.saturating_sub(gap_age_ms)
-    });
+    let gap_end_ms = floor.compute_old_uuid_end_ms(get_old_gap_end_ms(context, Some(key)));
     retained_ms.max(gap_end_ms).max(if is_from_request { 0 } else { floor.history_start.unix_ms })
 }
 
