@@ -46,9 +46,12 @@ impl Operations {
         let consistency = match consistency {
             "strict" => Consistency::Strict,
             "snapshot" => Consistency::Snapshot,
+            "stale" => Consistency::Stale,
             _ => {
                 let name = quote_bytes(consistency.as_bytes());
-                let message = format!("consistency is {name}: expected \"strict\" or \"snapshot\"");
+                let message = format!(
+                    "consistency is {name}: expected \"strict\", \"snapshot\" or \"stale\""
+                );
                 return Err(PyValueError::new_err(message));
             }
         };

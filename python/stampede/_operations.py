@@ -9,10 +9,11 @@ from stampede import _native
 Key: TypeAlias = str | bytes
 """A partition key, sort key or idempotency key. A str stands for its UTF-8 encoding."""
 
-Consistency: TypeAlias = Literal["strict", "snapshot"]
+Consistency: TypeAlias = Literal["strict", "snapshot", "stale"]
 """A read level. "strict" is one serial order with all writes, which respects real time.
 
 "snapshot" is a prefix of timestamp order, with every acknowledged write of its rows and its client.
+"stale" is such a prefix from any copy, which may lack recent writes.
 """
 
 

@@ -1,6 +1,7 @@
 """The `consistency` of reads."""
 
 import asyncio
+import time
 
 import pytest
 import stampede
@@ -40,7 +41,15 @@ def test_interactive_transaction_refuses_a_snapshot_read(client, table):
 
 
 def test_unknown_level_is_refused(client, table):
-    with pytest.raises(ValueError, match='"stale": expected "strict" or "snapshot"'):
-        client.get(table, "a", consistency="stale")
+    with pytest.raises(ValueError, match='"weak": expected "strict", "snapshot" or "stale"'):
+        client.get(table, "a", consistency="weak")
     with pytest.raises(TypeError):
         Transaction(consistency=1)
+
+
+def test_stale_read_sees_a_write_or_the_state_before_it(client, table):
+    client.put(table, "a", row={"n": 1})
+    deadline = time.monotonic() + 30
+    while (row := client.get(table, "a", consistency="stale")) is None:
+        assert time.monotonic() < deadline
+    assert row == {"n": 1}

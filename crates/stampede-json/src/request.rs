@@ -42,13 +42,15 @@ pub struct TransactionRequest {
 }
 
 /// `strict` is one serial order with all writes, which respects real time. `snapshot` is a prefix of
-/// timestamp order, with every write of its rows that was acknowledged before it began.
+/// timestamp order, with every write of its rows that was acknowledged before it began. `stale` is such a
+/// prefix from any copy, which may lack recent writes.
 #[derive(ToSchema)]
 #[schema(as = Consistency, rename_all = "snake_case")]
 #[expect(dead_code, reason = "it only describes `Consistency`, whose crate has no schemas")]
 enum ConsistencySchema {
     Strict,
     Snapshot,
+    Stale,
 }
 
 impl TransactionRequest {

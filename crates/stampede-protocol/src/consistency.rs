@@ -21,19 +21,23 @@ pub enum Consistency {
     Strict,
     /// A prefix of timestamp order, with every acknowledged write of its rows and of its client
     Snapshot,
+    /// A prefix of timestamp order that may lack recent writes, from any copy
+    Stale,
 }
 
 impl Consistency {
     /// Rejects any level but [`Self::Strict`] for a transaction that `can_write`.
     #[inline]
     pub fn validate(self, can_write: bool) -> Result<(), Error> {
-        match self {
-            Self::Snapshot if can_write => Err(Error::new(
-                ErrorCode::InvalidRequest,
-                "consistency \"snapshot\" applies only to a read-only transaction, but this one can write",
-            )),
-            Self::Strict | Self::Snapshot => Ok(()),
-        }
+        let name = match self {
+            Self::Snapshot if can_write => "snapshot",
+            Self::Stale if can_write => "stale",
+            _ => return Ok(()),
+        };
+        let message = format!(
+            "consistency {name:?} applies only to a read-only transaction, but this one can write"
+        );
+        Err(Error::new(ErrorCode::InvalidRequest, message))
     }
 }
 

@@ -40,6 +40,7 @@ pub fn read_execute(mut body: &[u8]) -> Option<(u64, Execute<'_>)> {
         consistency: match read_byte(input) {
             None | Some(0) => Consistency::Strict,
             Some(1) => Consistency::Snapshot,
+            Some(2) => Consistency::Stale,
             Some(_) => return None,
         },
         age_ms: if input.is_empty() { 0 } else { read_integer(input)? },

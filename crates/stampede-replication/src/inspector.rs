@@ -1,5 +1,7 @@
 //! What a replica tells the planner, clients and operators about itself.
 
+use std::time::Duration;
+
 use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
@@ -9,6 +11,9 @@ use stampede_protocol::routing::Route;
 use crate::primary::Primary;
 use crate::restore::{get_restore_stream_id, get_version_clock_offset};
 use crate::{PrimaryReport, Replica, View};
+
+/// The entries of an older round are probably committed.
+const MAX_UNCOMMITTED_AGE: Duration = Duration::from_millis(20);
 
 /// The queries about a replica whose answers depend on the time and on which peers are responsive.
 #[derive(Clone, Copy)]
@@ -27,6 +32,26 @@ impl<'a> ReplicaInspector<'a> {
     /// Returns the primary that the replica is or follows, unless that primary is unresponsive.
     pub fn get_live_primary(self) -> Option<Member> {
         self.replica.consensus.get_live_primary(self.view)
+    }
+
+    /// Returns whether the replica is a member that follows a live primary, and lacks no commit that it knows of.
+    /// A follower learns of a commit with the next round, which an idle primary is slow to send.
+    pub fn is_recent_follower(self) -> bool {
+        let (log, turn) = (&self.replica.copy.log, self.view.turn);
+        let silence = turn.now - self.replica.consensus.timer.last_primary_contact;
+        self.get_live_primary().is_some()
+            && self
+                .replica
+                .get_configuration()
+                .is_some_and(|known| known.voters.contains(&turn.member))
+            && log.get_applied_index() == log.get_commit_index()
+            && (log.get_commit_index() == log.get_last_index() || silence < MAX_UNCOMMITTED_AGE)
+    }
+
+    /// Returns the follower's estimate of the clock against which rows expire.
+    pub fn estimate_clock_ms(self) -> Option<u64> {
+        let estimates = self.replica.copy.clock.estimates.iterate_estimates(self.view.turn.now);
+        estimates.map(|reading| reading.clock_ms).max()
     }
 
     /// Returns where the replica believes the partition to be.

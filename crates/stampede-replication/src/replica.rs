@@ -385,6 +385,13 @@ impl Replica {
         self.consensus.handle_peer_change(&mut self.copy, context);
     }
 
+    /// Applies a bounded amount of the committed entries that a follower has deferred.
+    pub fn apply_deferred_entries(&mut self) {
+        if self.get_applied_index() < self.get_commit_index() {
+            self.copy.apply_committed(APPLY_BYTES_PER_TURN);
+        }
+    }
+
     /// Sends and applies what this turn produced. Returns whether work is left for the next turn.
     #[inline]
     pub fn finish_turn(&mut self, context: &mut Context<'_>) -> bool {

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_store::GroupHash;
 
 use crate::PartitionState;
@@ -94,6 +95,7 @@ pub(crate) fn apply_batch<'a>(
         earlier_intents: &state.intents,
         writes: ArrayVec::new(),
         has_change_mutation: false,
+        timestamp: CommitTimestamp::ZERO,
         intents: &mut intents,
         decisions: &mut decisions,
     };
@@ -101,6 +103,12 @@ pub(crate) fn apply_batch<'a>(
     batch.apply_writes();
     drop(batch);
     intents.update_table(&mut state.intents)?;
+    let watched_rows = state.stores.watched_rows.get_mut();
+    if !watched_rows.is_empty() {
+        watched_rows.trim_additions(
+            state.intents.iterate().next().map_or(LogIndex::MAX, |(index, _)| index),
+        );
+    }
     decisions.update_table(&mut state.decisions)
 }
 
@@ -111,6 +119,8 @@ pub(crate) struct Batch<'a, 'input> {
     writes: ArrayVec<Write<'a>, GROUP_LENGTH>,
     /// Whether one of `writes` may put or delete a queued change.
     has_change_mutation: bool,
+    /// That of the changes that follow.
+    timestamp: CommitTimestamp,
     intents: &'a mut TableChanges<'input>,
     decisions: &'a mut TableChanges<'input>,
 }
@@ -129,7 +139,10 @@ impl<'a, 'input> Batch<'a, 'input> {
                 }
             },
             LogRecord::Access(access) => self.add_access(access, index),
-            LogRecord::Timestamp(timestamp) => self.stores.apply_timestamp(timestamp),
+            LogRecord::Timestamp(timestamp) => {
+                self.timestamp = timestamp;
+                self.stores.apply_timestamp(timestamp);
+            }
             LogRecord::Outcome(outcome) => {
                 self.add_write(record, index, Space::Outcomes, outcome.group, &[])
             }
@@ -174,6 +187,10 @@ impl<'a, 'input> Batch<'a, 'input> {
     #[inline(always)]
     fn add_access(&mut self, access: AccessRecord<'a>, index: LogIndex) {
         if access.kind.is_write() {
+            let watched_rows = self.stores.watched_rows.get_mut();
+            if !watched_rows.is_empty() {
+                watched_rows.record_write(&access, index, self.timestamp);
+            }
             self.add_write(
                 LogRecord::Access(access),
                 index,

@@ -23,6 +23,7 @@ mod spaces;
 mod stores;
 mod tag;
 mod undo;
+mod watched_rows;
 mod writer;
 
 use std::cell::RefCell;
@@ -58,6 +59,7 @@ pub use self::pending::PendingTable;
 use self::spaces::{STORE_SPACES, get_store_index};
 use self::stores::{NoUndo, Stores};
 use self::undo::UndoLog;
+pub use self::watched_rows::{RecentAddition, WatchedRow, WatchedRows};
 pub use self::writer::{EntryWriter, WriteObserver};
 
 /// Everything that the log of a partition changes. On a primary it includes the uncommitted entries.
@@ -190,6 +192,11 @@ impl PartitionState {
     #[inline]
     pub fn get_overdue_ranges(&self) -> &RefCell<OverdueRanges> {
         &self.stores.overdue_ranges
+    }
+
+    /// Returns the rows whose additions [`Self::apply_entries`] records.
+    pub fn get_watched_rows(&self) -> &RefCell<WatchedRows> {
+        &self.stores.watched_rows
     }
 
     /// Returns whether a row or a pending write has an expiry time.
@@ -331,6 +338,8 @@ impl PartitionState {
     /// Undoes the entries after `commit_index`. Returns whether any of them changed the state.
     pub fn undo_entries(&mut self, commit_index: LogIndex) -> bool {
         self.stores.overdue_ranges.take();
+        // The writes of a primary are not recorded.
+        self.stores.watched_rows.take();
         let undo = std::mem::take(&mut self.undo);
         undo.iterate_reverts(commit_index).for_each(|revert| self.apply_record(revert));
         (undo.get_last_index() > commit_index)

@@ -20,6 +20,7 @@ use crate::outcome::OutcomeRecord;
 use crate::overdue_ranges::OverdueRanges;
 use crate::spaces::{STORE_SPACES, get_store_index};
 use crate::undo::UndoLog;
+use crate::watched_rows::WatchedRows;
 
 /// Receives the before-images of writes.
 pub(crate) trait UndoSink {
@@ -50,6 +51,8 @@ pub(crate) struct Stores {
     pub digest: Option<Box<DigestPass>>,
     /// A cache, which readers extend.
     pub overdue_ranges: RefCell<OverdueRanges>,
+    /// Only a follower has any.
+    pub watched_rows: RefCell<WatchedRows>,
     /// No row has had a higher version.
     pub max_version: LogIndex,
     /// No entry has had a higher timestamp. An undo does not lower it, so copies may differ in it.
@@ -69,6 +72,7 @@ impl Stores {
         Self {
             digest: None,
             overdue_ranges: RefCell::default(),
+            watched_rows: RefCell::default(),
             max_version: 0,
             max_timestamp: CommitTimestamp::ZERO,
             pass_start_version: Cell::new(0),

@@ -51,6 +51,7 @@ pub use engine::{Engine, ServingPartition};
 pub use feed::{FeedMetrics, check_restored_feeds};
 pub use job::Job;
 pub use messenger::Messenger;
+pub use participant::FollowerCopy;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 pub use service::{Departure, PartitionService};
 pub use snapshot::{

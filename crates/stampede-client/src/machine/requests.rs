@@ -112,6 +112,8 @@ pub(super) struct PendingRequest<C> {
     pub direct_attempt: Option<AttemptId>,
     pub session: Session,
     pub attempt_count: u32,
+    /// How often a stale read was sent to a follower. From the second time on, any copy answers it.
+    pub follower_count: u32,
     /// When the last copy was sent.
     pub sent_at: Timestamp,
     /// The number of copies that were withdrawn from a suspected link.
@@ -130,6 +132,12 @@ impl<C> PendingRequest<C> {
         matches!(self.kind, Kind::Read | Kind::Write)
             && self.history == History::NotExecuted
             && self.session.reservation.is_none()
+    }
+
+    /// Returns whether the request is a stale read that may go to a follower once more.
+    #[inline]
+    pub fn accepts_follower(&self) -> bool {
+        self.session.consistency == Consistency::Stale && self.follower_count <= self.attempt_count
     }
 
     /// Returns whether the request may leave its suspected link for another path to the same answer. Each
@@ -198,6 +206,7 @@ impl<C> RequestTable<C> {
             direct_attempt: None,
             session,
             attempt_count: 1,
+            follower_count: 0,
             sent_at: Timestamp(0),
             stall_count: 0,
             last_error: None,

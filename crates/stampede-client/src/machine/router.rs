@@ -91,6 +91,7 @@ pub(super) struct Router {
     address_refresh_at: Timestamp,
     /// Where the rotation over all links continues.
     next_link: LinkIndex,
+    follower_request_count: usize,
 }
 
 impl Router {
@@ -142,6 +143,7 @@ impl Router {
             route_checked_at: Timestamp::NEVER,
             remaining_address_refresh_count: 0,
             address_refresh_at: Timestamp::default(),
+            follower_request_count: 0,
             next_link: 0,
         }
     }
@@ -211,6 +213,27 @@ impl Router {
             Some(Availability::Suspected) | None => return self.find_proxied(partition, now),
         }
         None
+    }
+
+    /// Returns the link to a copy of `partition` other than its primary, if one can take a request. Calls
+    /// alternate among the copies.
+    pub fn find_follower(&mut self, partition: PartitionId, now: Timestamp) -> Option<LinkIndex> {
+        let (primary, replicas) = (
+            self.primaries[partition.to_index()],
+            &self.table.routes[partition.to_index()].replicas,
+        );
+        let links = replicas.iter().filter_map(|server| self.server_links.get(server).copied());
+        let followers = links.filter(|&link| Some(link) != primary);
+        let count = followers.clone().count();
+        self.follower_request_count = self.follower_request_count.wrapping_add(1);
+        let mut rotation =
+            followers.cycle().skip(self.follower_request_count.checked_rem(count)?).take(count);
+        rotation.find(|&link| self.links.acquire_link(link, now) == Availability::Ready)
+    }
+
+    /// Returns whether the primary of `partition` is unknown or suspected.
+    pub fn is_primary_in_doubt(&self, partition: PartitionId) -> bool {
+        self.primaries[partition.to_index()].is_none_or(|link| self.links.is_suspected(link))
     }
 
     /// Returns a proxied link to the primary if it can take a request. Otherwise continues the search.

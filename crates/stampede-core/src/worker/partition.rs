@@ -3,6 +3,7 @@
 
 use stampede_base::ByteQueue;
 use stampede_placement::Planner;
+use stampede_protocol::Consistency;
 use stampede_protocol::client::{Request, RequestBody, ResponseBody};
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::control::PlannerMessage;
@@ -13,9 +14,9 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
-use stampede_protocol::transaction::TransactionRequest;
+use stampede_protocol::transaction::{Execute, TransactionRequest};
 use stampede_store::prefetch::prefetch_bytes;
-use stampede_transaction::{Caller, Engine, Job, PartitionService, ServingPartition};
+use stampede_transaction::{Caller, Engine, FollowerCopy, Job, PartitionService, ServingPartition};
 
 use super::agent::PartitionMeter;
 use super::planner_service::PlannerContext;
@@ -113,6 +114,20 @@ impl Partition {
                 }
             };
         }
+        if let TransactionRequest::Execute(execute) = request
+            && execute.consistency == Consistency::Stale
+        {
+            if self
+                .try_read_copy(Caller { client, request_id }, execute, environment, engine)
+                .is_some()
+            {
+                return;
+            }
+            // The client has chosen this copy, and knows the primary.
+            if !execute.is_resend {
+                return self.redirect_or_refuse(client, request_id, environment);
+            }
+        }
         engine.record_unserved_request(frame.partition, request);
         // A write that is parked beyond its timeout would end as `outcome_unknown`.
         let park_ms = environment.turn.settings.park_timeout.as_millis();
@@ -121,6 +136,24 @@ impl Partition {
         if is_urgent || !self.park_frame(Origin::Client(client), frame, environment) {
             self.redirect_or_refuse(client, request_id, environment);
         }
+    }
+
+    /// Answers a stale read on a replica that is no primary (R40). One that may be far behind answers only a
+    /// client that has tried elsewhere.
+    fn try_read_copy(
+        &mut self,
+        caller: Caller,
+        execute: &Execute,
+        environment: &mut Environment,
+        engine: &mut Engine,
+    ) -> Option<()> {
+        (self.replica.has_copy() && !self.replica.is_primary()).then_some(())?;
+        self.replica.apply_deferred_entries();
+        let inspector = environment.inspect(&self.replica);
+        (execute.is_resend || inspector.is_recent_follower()).then_some(())?;
+        let (partition, state) = (self.replica.get_partition(), self.replica.get_state());
+        let copy = FollowerCopy { partition, state, clock_ms: inspector.estimate_clock_ms() };
+        engine.try_read_copy(environment.borrow_messenger(), copy, caller, execute)
     }
 
     /// Serves a client's request for the planner. Parks, redirects or refuses any other.

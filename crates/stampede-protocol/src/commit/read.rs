@@ -54,4 +54,6 @@ pub enum ReadStep {
     ReadSnapshot(Epoch, CommitTimestamp),
     /// Reads the rows at this certified cut.
     ReadCut(Cut),
+    /// Reads the rows at this timestamp.
+    ReadStale(CommitTimestamp),
 }

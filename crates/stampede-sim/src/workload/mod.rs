@@ -251,8 +251,12 @@ impl Workload {
     fn start_wide_read(&mut self, clients: &mut Clients) {
         let rng = &mut clients.io.scheduler.rng;
         let is_snapshot = rng.random_bool(self.options.snapshot_fraction);
-        let consistency = if is_snapshot { Consistency::Snapshot } else { Consistency::Strict };
-        let operations = self.choose_generator(rng).generate_wide_read(rng);
+        let consistency = match is_snapshot {
+            true if self.history.get_transactions().len().is_multiple_of(2) => Consistency::Stale,
+            true => Consistency::Snapshot,
+            false => Consistency::Strict,
+        };
+        let operations = self.choose_generator(rng).generate_read_at_level(consistency, rng);
         let mut transaction = encode_transaction(&operations);
         transaction.set_consistency(consistency);
         if rng.random_bool(self.options.feature_probability) {

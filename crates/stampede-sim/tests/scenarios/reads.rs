@@ -5,6 +5,7 @@ mod feed_order;
 mod hot_rows;
 mod real_time;
 mod snapshots;
+mod stale;
 mod timestamp_order;
 
 use stampede_client::Commit;

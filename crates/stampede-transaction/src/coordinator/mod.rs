@@ -45,7 +45,8 @@ use self::conclusion::{
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;
 use self::plan::{Plan, Runs};
-use self::reads::{LockingRead, Reads, can_read_without_locks};
+pub(crate) use self::reads::can_read_without_locks;
+use self::reads::{LockingRead, Reads};
 use self::report::PendingReport;
 pub(crate) use self::table::hash_attempt;
 use self::table::{Attempt, AttemptTable};
@@ -783,7 +784,7 @@ impl Coordinator {
             is_contended,
             stalled_participant,
             follows_foreign_attempt: replaced_attempt.is_some() || execute.is_resend,
-            is_snapshot: execute.consistency == Consistency::Snapshot,
+            is_snapshot: execute.consistency != Consistency::Strict,
             timeout_count: 0,
             waiter: None,
             trace: start_trace(context, plan.get_home_operations()),

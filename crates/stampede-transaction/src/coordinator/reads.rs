@@ -5,6 +5,7 @@
 //! | Strict, while no row is known to be busy | A probe, and then a read of the unchanged rows |
 //! | Strict, otherwise | One read at the next certified cut |
 //! | Snapshot | A probe, and then a read at the highest clock |
+//! | Stale | One read at the clock of the home |
 //!
 //! A pass that fails is repeated until the retry interval ends. The read then takes locks, which guarantee
 //! progress and report every kind of outage.
@@ -48,7 +49,7 @@ const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 ///
 /// A check of versions needs the current ones, and idempotency keys have no history. Only the window of
 /// `Prepare`s bounds the work of large requests.
-pub(super) fn can_read_without_locks(execute: &Execute) -> bool {
+pub(crate) fn can_read_without_locks(execute: &Execute) -> bool {
     execute.id.is_none()
         && execute.reservation.is_none()
         && execute.attempt.is_none()
@@ -219,7 +220,7 @@ impl Reads {
         if uses_cut {
             self.await_cut(context, slot);
         } else {
-            self.start_pass(context, slot, Pass::Probing, |_| ReadStep::Probe);
+            self.start_first_pass(context, slot);
         }
         true
     }
@@ -384,9 +385,18 @@ impl Reads {
             }
             self.await_cut(context, slot);
         } else {
-            self.start_pass(context, slot, Pass::Probing, |_| ReadStep::Probe);
+            self.start_first_pass(context, slot);
         }
         None
+    }
+
+    fn start_first_pass(&mut self, context: &mut Context, slot: Slot) {
+        if self.slots[slot].request.consistency != Consistency::Stale {
+            return self.start_pass(context, slot, Pass::Probing, |_| ReadStep::Probe);
+        }
+        let timestamp = context.issue_timestamp();
+        self.slots[slot].timestamp = timestamp;
+        self.start_pass(context, slot, Pass::Reading, |_| ReadStep::ReadStale(timestamp));
     }
 
     fn record_demand(&mut self, turn: &Turn) {

@@ -86,6 +86,11 @@ impl Context<'_> {
 }
 
 impl<'a> HistoryView<'a> {
+    /// Returns a view in which all of `rows` are current.
+    pub fn from_rows(rows: &'a Store) -> Self {
+        Self { history: None, rows, partition: PartitionId::NONE, timestamp: CommitTimestamp::MAX }
+    }
+
     /// Returns the row `key`, whose group has `hash`.
     #[inline]
     pub fn read_row(self, key: Key, hash: GroupHash) -> RowAt {

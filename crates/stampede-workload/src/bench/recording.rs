@@ -158,8 +158,10 @@ struct HistoryRequest {
 
 impl HistoryWorkload {
     fn draw_wide_read(&self, rng: &mut SmallRng) -> HistoryRequest {
-        let consistency = if rng.random() { Consistency::Snapshot } else { Consistency::Strict };
-        let operations = self.shared.lock_recording().generator.generate_wide_read(rng);
+        let consistency = [Consistency::Strict, Consistency::Snapshot, Consistency::Stale]
+            [rng.random_range(0..3)];
+        let operations =
+            self.shared.lock_recording().generator.generate_read_at_level(consistency, rng);
         let mut transaction = encode_transaction(&operations);
         transaction.set_consistency(consistency);
         let index = self.shared.record_invocation(operations);

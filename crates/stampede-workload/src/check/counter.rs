@@ -399,7 +399,8 @@ impl Counter {
         condition.require_possible(self.is_possible(condition, None, intervals))
     }
 
-    /// A snapshot holds the additions that completed before it began, and any of the concurrent ones.
+    /// A snapshot holds the additions that completed before it began, and any of the concurrent ones. A
+    /// stale read may lack any.
     fn check_snapshot_condition(
         &self,
         condition: &Condition,
@@ -409,7 +410,8 @@ impl Counter {
         let is_applied = |add: &&Add| match &transactions[add.writer] {
             writer if condition.is_favored_by(add) => Some(writer.invocation) < snapshot.completion,
             writer => {
-                writer.outcome == Outcome::Committed
+                !snapshot.is_stale()
+                    && writer.outcome == Outcome::Committed
                     && writer.completion < Some(snapshot.invocation)
             }
         };

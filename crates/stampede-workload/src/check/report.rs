@@ -69,7 +69,7 @@ pub struct CheckReport {
     pub aborted_count: usize,
     /// The number of transactions whose client did not learn the outcome.
     pub unknown_count: usize,
-    /// The number of the commits that are snapshot reads.
+    /// The number of the commits that are snapshot or stale reads.
     pub snapshot_count: usize,
     /// The first few anomalies of each kind.
     pub anomalies: Vec<Anomaly>,
@@ -100,7 +100,11 @@ impl fmt::Display for CheckReport {
             self.unknown_count,
         )?;
         if self.snapshot_count > 0 {
-            write!(formatter, "; {} snapshot reads were checked as such", self.snapshot_count)?;
+            write!(
+                formatter,
+                "; {} snapshot or stale reads were checked as such",
+                self.snapshot_count
+            )?;
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! That order must be serial and agree with every known commit timestamp. It keeps the order of each
 //! client's transactions, and a snapshot follows every write of its rows that completed before it began.
+//! A stale read is any prefix.
 
 use super::counter::Counters;
 use super::graph::{DependencyGraph, Order};
@@ -51,6 +52,9 @@ fn add_real_time_orders(history: &History, graph: &mut DependencyGraph) {
         let transaction = &history.get_transactions()[index];
         let (operations, client_order) =
             (transaction.operations.iter(), transaction.client_id.map(Order::Client));
+        if transaction.is_stale() {
+            continue;
+        }
         if event_index == transaction.invocation {
             let row_orders = operations.filter(|_| transaction.is_snapshot()).map(get_row_order);
             row_orders.chain(client_order).for_each(|order| graph.follow_chain(order, index));

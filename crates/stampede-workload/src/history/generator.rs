@@ -2,6 +2,7 @@
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use stampede_protocol::Consistency;
 
 use super::{CounterState, Key, MAX_ADDS_PER_COUNTER, MicroOperation};
 
@@ -73,14 +74,26 @@ impl TransactionGenerator {
 
     /// Draws a read of two to four groups, each by one key or a scan. It reads a lock with its counter.
     pub fn generate_wide_read(&self, rng: &mut impl Rng) -> Vec<MicroOperation> {
+        self.generate_read_at_level(Consistency::Strict, rng)
+    }
+
+    /// Like [`Self::generate_wide_read`]. Most stale reads have one group, so that a follower can serve them.
+    pub fn generate_read_at_level(
+        &self,
+        consistency: Consistency,
+        rng: &mut impl Rng,
+    ) -> Vec<MicroOperation> {
         let mut operations = Vec::new();
-        let group_count = rng.random_range(2..=MAX_STEP_COUNT);
+        let is_narrow = consistency == Consistency::Stale && rng.random_bool(0.75);
+        let group_count = if is_narrow { 1 } else { rng.random_range(2..=MAX_STEP_COUNT) };
         for &Group { first_key, .. } in self.groups.choose_multiple(rng, group_count) {
             let key = first_key + rng.random_range(0..KEYS_PER_GROUP);
             if rng.random() {
                 operations.extend(self.generate_scan(first_key));
             } else {
                 operations.push(self.generate_read(key));
+                operations
+                    .extend((is_narrow && key != first_key).then(|| self.generate_read(first_key)));
             }
             operations.extend((self.data_type == DataType::Lock).then(|| create_lock_read(key)));
         }

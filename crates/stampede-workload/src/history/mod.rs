@@ -162,9 +162,14 @@ pub struct RecordedTransaction {
 }
 
 impl RecordedTransaction {
-    /// Returns whether the transaction is a snapshot read.
+    /// Returns whether the transaction is a snapshot read or a stale one.
     pub fn is_snapshot(&self) -> bool {
-        self.consistency == Consistency::Snapshot
+        self.consistency != Consistency::Strict
+    }
+
+    /// Returns whether the transaction is a stale read, which need not follow any write.
+    pub fn is_stale(&self) -> bool {
+        self.consistency == Consistency::Stale
     }
 
     /// Returns whether the result of the operation at `operation_index` must fit the serial order.

@@ -5,6 +5,7 @@ use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::forwarding::FORWARDABLE_FLAG;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::transaction::{Execute, Reserve, TransactionRequest};
 
 use super::{Answer, Executor};
@@ -20,6 +21,7 @@ pub(super) struct WaitKey {
     server: Option<ServerId>,
     needs_generation: bool,
     is_restore_check: bool,
+    accepts_follower: bool,
 }
 
 /// The result of looking for the recipient of a request.
@@ -101,7 +103,13 @@ impl<C> Executor<C> {
         let needs_generation = request.kind == Kind::AwaitReadiness
             || (request.kind == Kind::Write && request.id.is_none());
         let is_restore_check = request.kind == Kind::RestoreCheck;
-        WaitKey { partition: request.partition, server, needs_generation, is_restore_check }
+        WaitKey {
+            partition: request.partition,
+            server,
+            needs_generation,
+            is_restore_check,
+            accepts_follower: request.accepts_follower(),
+        }
     }
 
     /// Dispatches the requests of each queue, up to the first one that must still wait.
@@ -169,7 +177,21 @@ impl<C> Executor<C> {
         if home.0 >= partition_count {
             return reject_partition(home, partition_count);
         }
-        let link = self.router.find_primary(home, now);
+        if request.accepts_follower()
+            && iterate_operations(&request.body)
+                .any(|operation| PartitionId::from_key(operation.key, partition_count) != home)
+        {
+            // Only primaries can read several partitions at one timestamp.
+            request.follower_count = u32::MAX;
+        }
+        let mut link = self.router.find_primary(home, now);
+        let follower = (request.accepts_follower()
+            && (request.follower_count == 0
+                || link.is_none() && self.router.is_primary_in_doubt(home)))
+        .then(|| self.router.find_follower(home, now))
+        .flatten();
+        link = follower.or(link);
+        request.follower_count += u32::from(follower.is_some());
         if link.is_some() && request.kind == Kind::Write && request.id.is_none() {
             let Some(generation) = self.router.require_generation(now) else {
                 return Routing::Wait;
@@ -248,7 +270,8 @@ impl<C> Executor<C> {
                 let ids = if kind == Kind::Write { &mut self.ids } else { &mut self.prepared_ids };
                 let mut execute = Execute {
                     id,
-                    is_resend: request.history != History::NotExecuted,
+                    is_resend: request.history != History::NotExecuted
+                        || request.follower_count > 1,
                     priority: session.priority,
                     timeout_ms,
                     confirmed_sequence: id.map_or(0, |id| ids.get_confirmed_sequence(id)),

@@ -28,14 +28,14 @@ pub(super) struct Reading {
 }
 
 /// Why operations could not be evaluated.
-enum Obstacle {
+pub(super) enum Obstacle {
     /// A row has outlived its lifetime, but its deletion does not precede the timestamp.
     OverdueRow,
     /// The rows exceed the budget.
     LargeRows,
 }
 
-struct Evaluator<'a> {
+pub(super) struct Evaluator<'a> {
     history: HistoryView<'a>,
     rows: &'a Store,
     clock_ms: u64,
@@ -53,49 +53,67 @@ pub(super) fn read_rows(
     max_bytes: u32,
     results: &mut Vec<u8>,
 ) -> Result<Reading, ReadMessage<'static>> {
-    let mut evaluator = Evaluator {
-        history: context.open_history(timestamp).or(Err(ReadMessage::Outdated))?,
-        rows: context.primary.get_state().get_store(Space::Rows),
-        clock_ms: context.get_clock_ms(),
-        remaining_bytes: max_bytes as usize,
-        reading: Reading::default(),
-    };
-    results.clear();
-    for ((operation, access), index) in iterate_operations(operations).zip(accesses).zip(0..) {
-        let result = match operation.get_scan() {
-            Some(scan) => evaluator.scan_rows(scan, access, results).map(Ok),
-            None => evaluator.read_row(&operation, access, results),
-        };
-        match result {
-            Ok(Ok(())) => {}
-            // The home compares it with the results of the other partitions (R44).
-            Ok(Err(error)) if operation.is_ordered() => {
-                write_failure_result(results, &error.with_operation_index(index));
-                break;
-            }
-            Ok(Err(error)) => {
-                let failure = Some(error.with_operation_index(index));
-                return Ok(Reading { failure, ..evaluator.reading });
-            }
-            Err(Obstacle::OverdueRow) if access.range.is_none() => {
-                delete_row_if_overdue(context, access.key);
-                return Err(ReadMessage::Outdated);
-            }
-            Err(_) => return Err(ReadMessage::NeedsLocks),
+    let history = context.open_history(timestamp).or(Err(ReadMessage::Outdated))?;
+    let rows = context.primary.get_state().get_store(Space::Rows);
+    let evaluator = Evaluator::new(history, rows, context.get_clock_ms(), max_bytes as usize);
+    let rows_at = accesses.iter().map(|access| match access.range {
+        Some(_) => RowAt::Current,
+        None => history.read_row(access.key, access.hash),
+    });
+    match evaluator.run_operations(operations, accesses, rows_at, results) {
+        Ok(reading) => Ok(reading),
+        Err((Obstacle::OverdueRow, access)) if access.range.is_none() => {
+            delete_row_if_overdue(context, access.key);
+            Err(ReadMessage::Outdated)
         }
+        Err(_) => Err(ReadMessage::NeedsLocks),
     }
-    Ok(evaluator.reading)
 }
 
-impl Evaluator<'_> {
+impl<'a> Evaluator<'a> {
+    #[inline]
+    pub fn new(history: HistoryView<'a>, rows: &'a Store, clock_ms: u64, max_bytes: usize) -> Self {
+        Self { history, rows, clock_ms, remaining_bytes: max_bytes, reading: Reading::default() }
+    }
+
+    /// Runs `operations`, which have one of `accesses` and of `rows_at` each, and overwrites `results`.
+    #[inline]
+    pub fn run_operations<'list, 'input>(
+        mut self,
+        operations: &[u8],
+        accesses: &'list [Access<'input>],
+        rows_at: impl Iterator<Item = RowAt>,
+        results: &mut Vec<u8>,
+    ) -> Result<Reading, (Obstacle, &'list Access<'input>)> {
+        results.clear();
+        let inputs = iterate_operations(operations).zip(accesses).zip(rows_at);
+        for (((operation, access), row_at), index) in inputs.zip(0..) {
+            let result = match operation.get_scan() {
+                Some(scan) => self.scan_rows(scan, access, results).map(Ok),
+                None => self.read_row(&operation, access, row_at, results),
+            };
+            if let Err(error) = result.map_err(|obstacle| (obstacle, access))? {
+                let error = error.with_operation_index(index);
+                if operation.is_ordered() {
+                    // The home compares it with the results of the other partitions (R44).
+                    write_failure_result(results, &error);
+                } else {
+                    self.reading.failure = Some(error);
+                }
+                break;
+            }
+        }
+        Ok(self.reading)
+    }
+
     /// Runs a `get` or a `check`. The inner error is that of a false condition.
     fn read_row(
         &mut self,
         operation: &Operation,
         access: &Access,
+        row_at: RowAt,
         results: &mut Vec<u8>,
     ) -> Result<Result<(), Error>, Obstacle> {
-        let row_at = self.history.read_row(access.key, access.hash);
         self.reading.has_later_changes |= row_at != RowAt::Current;
         let record = match &row_at {
             RowAt::Current => (self.rows.get_with_hash(access.key, access.hash))
@@ -140,11 +158,11 @@ impl Evaluator<'_> {
     }
 
     /// Decodes a value with the version of its record, and charges it to the budget with its `sort_key`.
-    fn decode_record<'a>(
+    fn decode_record<'row>(
         &mut self,
         sort_key: &[u8],
-        (value, version): (&'a [u8], LogIndex),
-    ) -> Result<VersionedRow<'a>, Obstacle> {
+        (value, version): (&'row [u8], LogIndex),
+    ) -> Result<VersionedRow<'row>, Obstacle> {
         let remaining_bytes = self.remaining_bytes.checked_sub(sort_key.len() + value.len());
         self.remaining_bytes = remaining_bytes.ok_or(Obstacle::LargeRows)?;
         let stored = decode_row(value);

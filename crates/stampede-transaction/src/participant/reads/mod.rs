@@ -3,16 +3,19 @@
 
 mod deciders;
 mod evaluation;
+mod follower;
 
 use smallvec::SmallVec;
 use stampede_protocol::commit::{ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_state::PartitionState;
 use stampede_store::Key;
 
 use self::deciders::Deciders;
 use self::evaluation::read_rows;
+pub use self::follower::FollowerCopy;
 use crate::PartitionService;
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
@@ -120,7 +123,7 @@ impl ReadShares {
                 None
             }
             ReadStep::ReadUnchanged(_, timestamp) => Some(timestamp),
-            ReadStep::ReadSnapshot(_, timestamp) => {
+            ReadStep::ReadSnapshot(_, timestamp) | ReadStep::ReadStale(timestamp) => {
                 context.close_through(timestamp);
                 Some(timestamp)
             }
@@ -139,7 +142,8 @@ impl ReadShares {
         deadline: Option<Timestamp>,
     ) {
         let ShareRequest { home, step, max_result_bytes, timestamp } = request;
-        let (partition, accesses) = (context.service.partition, list_accesses(context, operations));
+        let (partition, accesses) =
+            (context.service.partition, list_accesses(context.primary.get_state(), operations));
         let lowest_vote = context.locks.find_lowest_vote_among(partition, &accesses);
         let is_unchanged_required = matches!(step, ReadStep::ReadUnchanged(..));
         let answer = if is_unchanged_required && lowest_vote.is_some() {
@@ -214,8 +218,8 @@ impl ReadShares {
 }
 
 /// Returns the row or the whole range of each of `operations`.
-fn list_accesses<'a>(context: &Context, operations: &'a [u8]) -> SmallVec<[Access<'a>; 2]> {
-    let rows = context.primary.get_state().get_store(Space::Rows);
+fn list_accesses<'a>(state: &PartitionState, operations: &'a [u8]) -> SmallVec<[Access<'a>; 2]> {
+    let rows = state.get_store(Space::Rows);
     let mut accesses = SmallVec::new();
     for operation in iterate_operations(operations) {
         let key = Key { group: operation.group, sort_key: operation.sort_key };

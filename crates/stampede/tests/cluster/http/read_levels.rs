@@ -19,17 +19,21 @@ async fn consistency_selects_a_read_level() {
     };
     assert_error(&post_request("snapshot", &writes).await, (400, "invalid_request"), "read-only");
     assert_error(
-        &post_request("stale", &reads).await,
+        &post_request("weak", &reads).await,
         (400, "invalid_request"),
-        "`strict` or `snapshot`",
+        "`strict`, `snapshot`, `stale`",
     );
     assert_eq!(post_request("strict", &writes).await.0, 200);
     for level in ["strict", "snapshot"] {
         let (_, body) = post_request(level, &reads).await;
         assert!((0..keys.len()).all(|index| body["results"][index]["row"]["n"] == 1), "{body}");
     }
+    let (status, body) = post_request("stale", &reads).await;
+    let is_atomic =
+        (1..keys.len()).all(|index| body["results"][index]["row"] == body["results"][0]["row"]);
+    assert!(status == 200 && is_atomic, "{body}");
     assert_eq!(
         http.description["components"]["schemas"]["Consistency"]["enum"],
-        json!(["strict", "snapshot"])
+        json!(["strict", "snapshot", "stale"])
     );
 }
