@@ -361,6 +361,7 @@ impl Engine {
                     step,
                     max_result_bytes,
                     operations,
+                    None,
                 )
             }
             CommitBody::Read(ref answer) => {
@@ -378,8 +379,11 @@ impl Engine {
             | JobKind::ResumeAttempt
             | JobKind::CheckAttempt
             | JobKind::ReportCommit
-            | JobKind::ResumeRead => coordinator.run_job(&mut context, job),
+            | JobKind::ResumeRead => coordinator.run_job(&mut context, &mut participant.reads, job),
             _ => participant.run_job(&mut context, job),
+        }
+        if let Some(read) = participant.reads.answered.take() {
+            coordinator.finish_answered_read(&mut context, read);
         }
     }
 

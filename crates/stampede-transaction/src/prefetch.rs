@@ -9,7 +9,7 @@
 
 use arrayvec::ArrayVec;
 use stampede_base::prefetch::Lookups;
-use stampede_protocol::commit::{CommitBody, CommitMessage};
+use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
@@ -166,6 +166,15 @@ impl<'a> Prefetcher<'a> {
                 let hash = hash_attempt(partition, message.attempt);
                 coordinator.attempts.index.prefetch_bucket(hash);
                 self.acknowledgements.push(hash);
+                return None;
+            }
+            CommitBody::Read(ReadMessage::Request { operations, .. }) => {
+                state.prefetch_rows();
+                self.shares.push(Share { state, operations, logged: Logged::Nothing });
+                return Some(0);
+            }
+            CommitBody::Read(_) => {
+                coordinator.prefetch_read(message.attempt);
                 return None;
             }
             _ => {}

@@ -114,6 +114,8 @@ pub(super) struct PendingRequest<C> {
     pub attempt_count: u32,
     /// How often a stale read was sent to a follower. From the second time on, any copy answers it.
     pub follower_count: u32,
+    /// Whether its last routing has chosen a follower.
+    pub is_for_follower: bool,
     /// When the last copy was sent.
     pub sent_at: Timestamp,
     /// The number of copies that were withdrawn from a suspected link.
@@ -207,6 +209,7 @@ impl<C> RequestTable<C> {
             session,
             attempt_count: 1,
             follower_count: 0,
+            is_for_follower: false,
             sent_at: Timestamp(0),
             stall_count: 0,
             last_error: None,

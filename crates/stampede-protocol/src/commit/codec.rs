@@ -3,7 +3,8 @@
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare};
+use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage, ReadStep};
+use crate::cut::{Cut, MemberDigest};
 use crate::encoding::{append_bytes, read_slice, read_varint, write_slice, write_varint};
 use crate::frame::{FrameBody, decode, decode_next, encode};
 use crate::id::{Incarnation, PartitionId, ServerId};
@@ -28,6 +29,9 @@ const INQUIRE: u8 = 11;
 const ACKNOWLEDGE: u8 = 12;
 const REPLICATING: u8 = 13;
 const READ: u8 = 14;
+/// The two most frequent kinds of [`ReadMessage`].
+const READ_CUT: u8 = 30;
+const READ_RESULTS: u8 = 31;
 const PREPARED_FEED_ADDITION: u8 = 15;
 const COMMIT_WITH_BINDINGS: u8 = 16;
 
@@ -84,6 +88,14 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Inquire(intent_index) => (INQUIRE, intent_index),
             CommitBody::Acknowledge => (ACKNOWLEDGE, 0),
             CommitBody::Replicating => (REPLICATING, 0),
+            CommitBody::Read(ReadMessage::Request {
+                step: ReadStep::ReadCut(_),
+                max_result_bytes,
+                ..
+            }) => (READ_CUT, max_result_bytes.into()),
+            CommitBody::Read(ReadMessage::Results { was_busy, .. }) => {
+                (READ_RESULTS, was_busy.into())
+            }
             CommitBody::Read(_) => (READ, 0),
         };
         let header = Header {
@@ -125,6 +137,15 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             CommitBody::Commit(DecidedIntent { decider: Some(decider), .. }) => {
                 output.extend_from_slice(&decider.0.to_le_bytes())
             }
+            CommitBody::Read(ReadMessage::Request {
+                step: ReadStep::ReadCut(cut),
+                operations,
+                ..
+            }) => {
+                output.extend_from_slice([cut.timestamp.0, cut.members.0].map(U64::new).as_bytes());
+                append_bytes(output, operations);
+            }
+            CommitBody::Read(ReadMessage::Results { results, .. }) => append_bytes(output, results),
             CommitBody::Read(message) => encode(output, message),
             _ => {}
         }
@@ -181,6 +202,21 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         INQUIRE => CommitBody::Inquire(argument),
         ACKNOWLEDGE => CommitBody::Acknowledge,
         REPLICATING => CommitBody::Replicating,
+        READ_CUT => {
+            let ([timestamp, members], operations) = <[U64; 2]>::ref_from_prefix(remainder).ok()?;
+            let cut = Cut {
+                timestamp: CommitTimestamp(timestamp.get()),
+                members: MemberDigest(members.get()),
+            };
+            CommitBody::Read(ReadMessage::Request {
+                step: ReadStep::ReadCut(cut),
+                max_result_bytes: argument.try_into().ok()?,
+                operations,
+            })
+        }
+        READ_RESULTS => {
+            CommitBody::Read(ReadMessage::Results { was_busy: argument != 0, results: remainder })
+        }
         READ => CommitBody::Read(decode(remainder).ok()?),
         _ => return None,
     };
@@ -229,10 +265,16 @@ mod tests {
                 decider: Some(Incarnation(20)),
                 bindings: b"",
             }),
-            CommitBody::Read(crate::commit::ReadMessage::Results {
-                was_busy: true,
-                results: b"row",
+            CommitBody::Read(ReadMessage::Results { was_busy: true, results: b"row" }),
+            CommitBody::Read(ReadMessage::Request {
+                step: ReadStep::ReadCut(Cut {
+                    timestamp: CommitTimestamp(21),
+                    members: MemberDigest(22),
+                }),
+                max_result_bytes: 23,
+                operations: b"get",
             }),
+            CommitBody::Read(ReadMessage::Outdated),
             CommitBody::Abort,
             CommitBody::Release(4),
             CommitBody::Running,

@@ -67,6 +67,7 @@ use crate::outcomes::{
     admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,
     respond_if_decided, respond_to_resend,
 };
+use crate::participant::{AnsweredRead, ReadShares};
 use crate::retry::{ISOLATION_DELAY, TimeoutEstimator};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -419,9 +420,19 @@ impl Coordinator {
         }
     }
 
-    pub fn run_job(&mut self, context: &mut Context, job: Job) {
+    /// Starts to load the read whose current pass is `attempt`.
+    #[inline]
+    pub fn prefetch_read(&self, attempt: AttemptId) {
+        self.reads.prefetch_read(attempt);
+    }
+
+    pub fn finish_answered_read(&mut self, context: &mut Context, read: AnsweredRead) {
+        self.reads.finish_answered_read(context, read);
+    }
+
+    pub fn run_job(&mut self, context: &mut Context, shares: &mut ReadShares, job: Job) {
         if matches!(job.kind, JobKind::ResumeRead) {
-            if let Some(read) = self.reads.run_job(context, job) {
+            if let Some(read) = self.reads.run_job(context, shares, job) {
                 self.start_locking_read(context, &read);
             }
             return;

@@ -26,7 +26,7 @@ use stampede_protocol::result::is_failure_result;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionResponse};
 
-use super::conclusion::{pace_callers, start_trace};
+use super::conclusion::{finish_trace, pace_callers, start_trace};
 use super::plan::{Plan, Runs, Share, SpareBuffers};
 use super::votes::compute_result_share;
 use crate::caller::Caller;
@@ -35,6 +35,7 @@ use crate::execution::MAX_SMALL_WORK_BYTES;
 use crate::job::{Job, JobKind};
 use crate::marks::Mark;
 use crate::messenger::{Address, ImmediateMessage, ImmediateResponse};
+use crate::participant::{AnsweredRead, ReadShares};
 use crate::slots::{Slot, Slots};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -233,7 +234,7 @@ impl Reads {
         clock: CommitTimestamp,
         answer: &ReadMessage,
     ) -> Option<LockingRead> {
-        let slot = Slot((sender.attempt.number % (1 << SLOT_BITS)) as u32);
+        let slot = to_slot(sender.attempt);
         self.slots.get_item(context.service.partition, slot)?;
         let read = Some(&mut self.slots[slot]).filter(|read| read.attempt == sender.attempt)?;
         let index = read.parts.binary_search_by_key(&sender.partition, |part| part.share.partition);
@@ -297,7 +298,12 @@ impl Reads {
     }
 
     /// Reads at the certified cut if the read in `job.slot` waits for it, or enforces its timeout.
-    pub fn run_job(&mut self, context: &mut Context, job: Job) -> Option<LockingRead> {
+    pub fn run_job(
+        &mut self,
+        context: &mut Context,
+        shares: &mut ReadShares,
+        job: Job,
+    ) -> Option<LockingRead> {
         let read = self.slots.get_item(job.partition, job.slot)?;
         let cut = context.messenger.turn.cut_status.certified;
         if read.lock_time <= context.now {
@@ -305,10 +311,56 @@ impl Reads {
         }
         if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
             context.statistics.counters.cut_read_count += 1;
-            self.slots[job.slot].timestamp = cut.timestamp;
-            self.start_pass(context, job.slot, Pass::Reading, |_| ReadStep::ReadCut(cut));
+            let (read, step) = (&mut self.slots[job.slot], ReadStep::ReadCut(cut));
+            read.timestamp = cut.timestamp;
+            if let [part] = &mut read.parts[..]
+                && part.share.partition == job.partition
+            {
+                (part.is_awaited, read.awaited_count) = (true, 1);
+                read.enter_pass(context, job.slot, Pass::Reading);
+                let server = Some(context.messenger.turn.member.server);
+                let home = Address { partition: job.partition, server, attempt: read.attempt };
+                let (max_bytes, operations) =
+                    (MAX_SMALL_WORK_BYTES as u32, read.plan.get_request());
+                shares.handle_request(
+                    context,
+                    home,
+                    step,
+                    max_bytes,
+                    operations,
+                    Some(read.caller),
+                );
+            } else {
+                self.start_pass(context, job.slot, Pass::Reading, |_| step);
+            }
         }
         None
+    }
+
+    /// Ends a read whose response is held, unless it has moved on to another pass.
+    pub fn finish_answered_read(&mut self, context: &mut Context, answered: AnsweredRead) {
+        let slot = to_slot(answered.attempt);
+        let read = self.slots.get_item(context.service.partition, slot);
+        if read.is_none_or(|read| read.attempt != answered.attempt) {
+            return;
+        }
+        let Read { caller, mut plan, trace, needs_cuts, .. } =
+            self.remove_read(context.service, slot);
+        self.spare_buffers.recycle_plan(&mut plan);
+        if answered.was_busy && needs_cuts {
+            self.record_demand(context.messenger.turn);
+        }
+        pace_callers(context, &[caller], answered.result_bytes);
+        context
+            .statistics
+            .counters
+            .count_response(&TransactionResponse::Committed { results: &[] }, true);
+        finish_trace(context, trace, TransactionKind::Read);
+    }
+
+    #[inline]
+    pub fn prefetch_read(&self, attempt: AttemptId) {
+        self.slots.prefetch_slot(to_slot(attempt), size_of::<Read>());
     }
 
     /// Passes a job for each overdue read to `schedule`.
@@ -473,6 +525,11 @@ impl Read {
             )
         })
     }
+}
+
+#[inline]
+fn to_slot(attempt: AttemptId) -> Slot {
+    Slot((attempt.number % (1 << SLOT_BITS)) as u32)
 }
 
 /// Returns whether a cut is likely to be certified soon.

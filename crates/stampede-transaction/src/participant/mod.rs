@@ -21,7 +21,7 @@ use stampede_store::Key;
 pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
-use self::reads::ReadShares;
+pub(crate) use self::reads::{AnsweredRead, ReadShares};
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{

@@ -191,7 +191,7 @@ impl<C> Executor<C> {
         .then(|| self.router.find_follower(home, now))
         .flatten();
         link = follower.or(link);
-        request.follower_count += u32::from(follower.is_some());
+        request.is_for_follower = follower.is_some();
         if link.is_some() && request.kind == Kind::Write && request.id.is_none() {
             let Some(generation) = self.router.require_generation(now) else {
                 return Routing::Wait;
@@ -237,6 +237,7 @@ impl<C> Executor<C> {
         request_id.0 |= self.select_forwarding_flag(slot, link);
         let request = &mut self.requests[slot];
         let partition = request.partition.unwrap_or(PartitionId::NONE);
+        request.follower_count += u32::from(request.is_for_follower);
         let (session, operations) = (request.session, request.body.as_slice());
         let remaining_ms = (session.cutoff - self.now).as_millis();
         let timeout_ms = u32::try_from(remaining_ms).unwrap_or(u32::MAX).max(1);

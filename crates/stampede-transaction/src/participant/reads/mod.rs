@@ -6,9 +6,10 @@ mod evaluation;
 mod follower;
 
 use smallvec::SmallVec;
-use stampede_protocol::commit::{ReadMessage, ReadStep};
+use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::result::is_failure_result;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_state::PartitionState;
 use stampede_store::Key;
@@ -19,6 +20,7 @@ pub use self::follower::FollowerCopy;
 use crate::PartitionService;
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
+use crate::caller::Caller;
 use crate::claims::{KeyRange, Mode};
 use crate::concurrency::{LockManager, WaiterId};
 use crate::context::Context;
@@ -35,6 +37,15 @@ struct ShareRequest {
     max_result_bytes: u32,
     /// The share waits for the intents that may commit at or below this.
     timestamp: CommitTimestamp,
+    /// The client of a read that has no other share and is at home here. It gets the results directly.
+    caller: Option<Caller>,
+}
+
+/// A read whose only share has held the response.
+pub(crate) struct AnsweredRead {
+    pub attempt: AttemptId,
+    pub was_busy: bool,
+    pub result_bytes: usize,
 }
 
 struct WaitingShare {
@@ -50,6 +61,8 @@ struct WaitingShare {
 pub(crate) struct ReadShares {
     waiting: Slots<WaitingShare>,
     pub deciders: Deciders,
+    /// The engine passes it to the home after each job.
+    pub answered: Option<AnsweredRead>,
     results: Vec<u8>,
 }
 
@@ -66,6 +79,7 @@ impl ReadShares {
         step: ReadStep,
         max_result_bytes: u32,
         operations: &[u8],
+        caller: Option<Caller>,
     ) {
         if check_restored(context).and_then(|()| check_congestion(context)).is_err() {
             return send_answer(context, home, ReadMessage::NeedsLocks);
@@ -73,7 +87,7 @@ impl ReadShares {
         let Some(timestamp) = Self::admit_step(context, step) else {
             return send_answer(context, home, ReadMessage::Outdated);
         };
-        let request = ShareRequest { home, step, max_result_bytes, timestamp };
+        let request = ShareRequest { home, step, max_result_bytes, timestamp, caller };
         self.run_share(context, request, operations, None);
     }
 
@@ -141,7 +155,7 @@ impl ReadShares {
         operations: &[u8],
         deadline: Option<Timestamp>,
     ) {
-        let ShareRequest { home, step, max_result_bytes, timestamp } = request;
+        let ShareRequest { home, step, max_result_bytes, timestamp, caller } = request;
         let (partition, accesses) =
             (context.service.partition, list_accesses(context.primary.get_state(), operations));
         let lowest_vote = context.locks.find_lowest_vote_among(partition, &accesses);
@@ -175,7 +189,19 @@ impl ReadShares {
                 Err(answer) => answer,
             }
         };
-        send_answer(context, home, answer);
+        match (caller, answer) {
+            (Some(caller), ReadMessage::Results { was_busy, results })
+                if !is_failure_result(results) =>
+            {
+                caller.hold_commit(&mut context.primary, results, timestamp);
+                self.answered = Some(AnsweredRead {
+                    attempt: home.attempt,
+                    was_busy,
+                    result_bytes: results.len(),
+                });
+            }
+            (_, answer) => send_answer(context, home, answer),
+        }
     }
 
     fn insert_share(
