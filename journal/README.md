@@ -21,6 +21,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [idempotency-keys](idempotency-keys.md) | `aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy |
 | [commit-timestamps](commit-timestamps.md) | One hybrid logical clock gives the serial order and the commit time |
 | [strict-reads-at-cuts](strict-reads-at-cuts.md) | Strict reads of contended rows share one closed timestamp per period, and take no locks |
+| [stale-reads](stale-reads.md) | A backup answers a read of one partition, and keeps a history only of the busy rows that are read |
 | [dated-keys](dated-keys.md) | A key holds its cluster, time and scope, and the server decides by one floor. With absolute deadlines, that ended seven wrong answers |
 | [row-lifetimes](row-lifetimes.md) | A partition's clock survives failovers without a wall clock |
 
@@ -83,6 +84,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [feeds-in-timestamp-order](feeds-in-timestamp-order.md) | A row history, and feeds that sort additions instead of delaying them |
+| [order-of-additions](order-of-additions.md) | A home raises its participants' clocks while it replicates, so a feed keeps the real-time order of each row with any clocks |
+| [cost-of-feeds](cost-of-feeds.md) | Append-only buffers for queued changes: the two feeds of a sale fell from 9,600 to 6,500 instructions per transaction |
 | [change-feed](change-feed.md), [table-scans](table-scans.md) | A queue of changes in the replicated state; scans whose cursor survives a failover |
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
 | [import-erased-fields](import-erased-fields.md) | A CSV import checks the stored rows, and then writes updates |

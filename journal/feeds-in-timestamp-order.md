@@ -26,7 +26,7 @@ Each feed has its own index. One index per table would be wrong for a feed that 
 
 The retention drops records in the order of application. A late addition below a dropped one would show a row that includes it, so it counts as lost too.
 
-The price is real time. A model tester saw a feed invert two consecutive additions of different clients, twice, with clocks 50 ms or more apart and link delays of 5 to 25 ms, and never without skew. Taking turns had excluded that.
+The price is real time. A model tester saw a feed invert two consecutive additions of different clients, twice, with clocks 50 ms or more apart and link delays of 5 to 25 ms, and never without skew. Taking turns had excluded that. [R39](order-of-additions.md) has since removed it.
 
 ## Positions and versions
 
