@@ -75,7 +75,7 @@ One entry per design decision, with the problem, the options with their numbers,
 
 | Entry | Decision, and what it gained |
 |---|---|
-| [shedding-by-expected-wait](shedding-by-expected-wait.md) | A request is refused on arrival if its expected wait is too long for its timeout |
+| [one-scheduler](one-scheduler.md) | One controller derives the limits and the refusals from the rates of arrivals and completions. It replaced [refusal by the expected wait](shedding-by-expected-wait.md) |
 | [overload](overload.md) | Admission limits the requests in flight, and queues the rest fairly |
 | [limits](limits.md) | Bounds on growth, and on the work of one transaction |
 | [shutdown-delay](shutdown-delay.md) | A stop keeps HTTP open until load balancers have seen the probe fail |

@@ -1,9 +1,66 @@
 # One scheduler for each worker
 
-## Target design
+## Problem
 
-- **One controller** (`stampede-pacing/src/admission.rs`) measures arrivals and completions. The concurrency limit, the budget of a turn and the refusals all follow from those two rates.
-- **One queue** in each worker holds every request that waits, in a flow for each connection and class, served by deficit round robin.
-- **One rule** refuses work.
-- A turn that spent its budget on large executions is followed by as much time without any.
-- A client has one window for each server.
+Seven adaptive limits could act on one checkout: two client windows, the limits by CPU time, by round latency and by turn time, and two limits on `Prepare`s. Each had its own measurement.
+Five queues had their own rules for refusing work. Refusal [by the expected wait](shedding-by-expected-wait.md) let the queue of a real overload grow to a third of the timeout, and contended
+transactions were refused only after about 5 s.
+
+## Design
+
+| Part | Rule |
+|---|---|
+| Controller (`stampede-pacing/src/admission.rs`) | Measures arrivals and completions. A sample ends once as much has completed as is in flight, so the batches of slow rounds do not bias it |
+| Limit in flight | The completion rate times a target latency: 80 ms on a busy worker, 20 ms in an overload, and up to an eighth of the timeout as the worker becomes idle |
+| Budget of a turn | The completion rate times 20 ms |
+| Refusal | An overload starts when the queue delay reaches `2/3 x timeout x (2 - load)`, and at least 100 ms. `load` is the arrival rate over the highest recent completion rate, the lower of two intervals of 150 ms, and between 1 and 2. The queue is then cut to 100 ms, until an interval has no refusal |
+| Queue | One deficit round robin over connections and classes, charged by size. It also holds the metadata requests and those of clients that read slowly |
+| Large executions | A turn that has spent its budget is followed by as much time without any |
+| Client | One window for each server. Its backlog has the same refusal rule |
+
+A stall has no load above 1, and a burst has it for one interval, so both queue. Three times the capacity is refused within half a second.
+
+The contended tasks keep their own queue at the home, because only a plan names the participants, and because they start in rank order. It has a second instance of the controller, charged by participants.
+The credits for log bytes and the budget for large results are unchanged.
+
+## Results
+
+The overload code, without its unit tests, went from 2,128 lines and 73 constants (21 durations) to 1,962 and 51 (13).
+
+Simulated, one run each unless stated, in commits a second. The basket rows have six servers and half reads, and were measured before the last changes of the worker's queue.
+
+| Load | Before | After |
+|---|--:|--:|
+| CPU-bound with round trips of 40 ms, 4,000 offered, capacity 3,000 | 2,300 | 2,790 |
+| Baskets of 20 rows, 20,000 offered | 8,860 | 13,050 |
+| The same with 2% interactive, 30,000 offered | 8,800 | 12,000 |
+| Baskets of 2 to 200 rows, 8,000 offered | 4,880 | 6,730 |
+| Baskets of 2 to 60 rows, round trips of 8 ms, 6,000 offered | 3,790 | **2,160** |
+| Links of 1 MB/s, 4 servers, 3 clients, 6,500 offered; checkout p99 | 1,790; 3.3 s | 1,910; 0.4 s |
+| 24 servers, 6 clients, 20,000 offered; failovers | 4,860; 25 | 10,000; 0 |
+| 4 servers, 100 clients, 6,000 offered | 1,100 | **930** |
+| 4 servers, 3 clients, 20,000 offered: seeds with an election | 4 of 8 | 0 of 16 |
+
+**Costs.**
+
+- Where locks and slow rounds are the limit, additions and reads commit in groups that grow with the backlog. The former backlog of several seconds so committed more than one of 100 ms. A queue of 300 ms gave 2,360.
+  Those samples last for hundreds of milliseconds, so the first refusal comes after about a second.
+- An overload below twice the capacity looks like a surge that will drain. Its queue first grows to the threshold, and is then refused at once.
+- `sudden_load_of_ten_times_the_network_capacity_causes_no_election` also needed a change of the failure detector. The long pong timeout now lasts while every peer has had a late pong in the last two seconds,
+  not only while all are late. That also lowered the failing seeds of `commits_continue_beside_slow_inbound_links_with_equal_queues` from a third to about one in a hundred, or the clients' new pings did: the two were not separated.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The latency target alone for contended tasks | At 8 ms round trips it shrank the groups, and with them the rate: 1,200 instead of 1,970. The window still halves when waiting causes more messages than voting, and the controller bounds it only on a saturated worker |
+| A target that jumps at 80% busy | One period below that admitted eight times as much: 530 commits a second instead of 4,880. It is now continuous |
+| No bound on reads without locks | 13,950 at 20,000 offered, but 4,000 at 30,000: reads timed out and ran again with locks |
+| Charging their parts to the worker's limit instead | 890 to 10,160 over four loads, each below the bound on parts |
+| A bound of 512 parts, as before | After a burst, reads took locks and sustained the backlog. That was the failure of `random_baskets_at_half_their_capacity_recover_from_a_burst`. It is now 2,048 |
+| Counting transactions that await votes on an idle worker | Those for a failed server filled its limit |
+| Deleting the client's total window, and nothing else | 24 clients fell from 1,510 to 460 commits a second. No link reached 32 requests in time, and each kept 8. The late links now share both numbers, and a link is pinged as soon as its responses are late |
+| A window of 1 for every late link | One server with jitter paused commits for 2 s |
+| Waiting only for the home's window | The other homes' checkouts kept the hottest server's link 630 ms behind. A transaction now waits for a participant whose window is four times smaller |
+| A shorter client window, whose target is an estimated base delay plus 40 ms | 1,300 to 1,910 over eight seeds, against 1,820 to 1,960 over sixteen |
+| A quantum of 11 requests | At 2 ms for each, a quiet connection waited 150 ms, and one of 200 failovers took 1.15 s. It is now three |
