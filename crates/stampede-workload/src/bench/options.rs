@@ -45,6 +45,8 @@ pub enum Scenario {
     Failover,
     /// All servers are killed after a sale, and load their logs again
     Restart,
+    /// A sale that lasts until every server has completed two checkpoint cycles, and then a restart
+    Checkpoints,
     /// Each server in turn stops gracefully and starts again during a sale, as in an upgrade
     RollingRestart,
     /// Three times the measured maximum rate (or three times --rate), then half of it

@@ -81,6 +81,11 @@ impl Usage {
         }
     }
 
+    /// Returns the value of `sample` on each server that has it, in the order of their addresses.
+    pub(super) fn list_values(&self, sample: &str) -> Vec<f64> {
+        self.metrics.values().filter_map(|text| parse_value(text, sample)).collect()
+    }
+
     fn compute_stage_mean_ms(
         &self,
         start: &Self,
@@ -96,18 +101,20 @@ impl Usage {
 
     /// Sums over the servers. Returns `None` if one stopped or restarted, rather than too little.
     fn compute_growth(&self, start: &Self, sample: &str) -> Option<f64> {
-        let prefix = format!("stampede_{sample} ");
-        let parse_counter = |text: &str| {
-            text.lines().find_map(|line| line.strip_prefix(&prefix))?.parse::<f64>().ok()
-        };
         let compute_difference = |(end, start): (&String, &String)| {
-            Some(parse_counter(end)? - parse_counter(start)?).filter(|&growth| growth >= 0.0)
+            Some(parse_value(end, sample)? - parse_value(start, sample)?)
+                .filter(|&growth| growth >= 0.0)
         };
         if self.metrics.is_empty() || self.metrics.keys().ne(start.metrics.keys()) {
             return None;
         }
         self.metrics.values().zip(start.metrics.values()).map(compute_difference).sum()
     }
+}
+
+fn parse_value(metrics: &str, sample: &str) -> Option<f64> {
+    let prefix = format!("stampede_{sample} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&prefix))?.parse().ok()
 }
 
 /// Divides the I/O among the `server_counters` of a result by `commit_count`.

@@ -1,6 +1,7 @@
 //! What each scenario does to a cluster, and which figures it adds to the report.
 
 mod baskets;
+mod checkpoints;
 mod failover;
 mod faults;
 mod migration;
@@ -26,6 +27,7 @@ pub(super) fn get_default_rate(scenario: Scenario) -> u64 {
         Scenario::FlashSale
         | Scenario::Failover
         | Scenario::Restart
+        | Scenario::Checkpoints
         | Scenario::RollingRestart
         | Scenario::Overload => 20_000,
         Scenario::ProductionSale | Scenario::HotRows => 25_000,
@@ -62,7 +64,9 @@ pub(super) async fn run_scenario(
         Scenario::SaleStart => sale_start::run_sale_start(bench, rate, duration).await,
         Scenario::Migration => migration::run_migration(bench, rate).await,
         Scenario::Failover => failover::run_failover(bench, rate, duration).await,
-        Scenario::Restart => restart::run_restart(bench, rate, duration).await,
+        Scenario::Restart | Scenario::Checkpoints => {
+            restart::run_restart(bench, rate, duration).await
+        }
         Scenario::RollingRestart => rolling_restart::run_rolling_restart(bench, rate).await,
         Scenario::Overload => overload::run_overload(bench, rate, duration).await,
         Scenario::Baskets => baskets::run_baskets(bench, rate, duration).await,

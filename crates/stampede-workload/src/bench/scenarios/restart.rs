@@ -7,6 +7,8 @@ use stampede_protocol::Transaction;
 use stampede_protocol::handshake::Durability;
 use tokio::net::TcpStream;
 
+use super::checkpoints::{report_cycles, wait_for_cycles};
+use crate::bench::options::Scenario;
 use crate::bench::probe::PROBE_TABLE;
 use crate::bench::report::convert_to_ms;
 use crate::bench::{Bench, Deployment, RunResult};
@@ -32,7 +34,14 @@ pub(super) async fn run_restart(
     let workloads = bench.prepare_workloads(&data_set, bench.create_mix(&data_set));
     let run = bench.start_sale(&data_set, rate, &[], workloads).await?;
     let stop_time = run.options.measurement_start + duration;
+    let peak_disk_ratio = match bench.scenario {
+        Scenario::Checkpoints => Some(wait_for_cycles(&bench.deployment).await?),
+        _ => None,
+    };
     let mut result = bench.finish_sale(run, stop_time).await?;
+    if let Some(peak_disk_ratio) = peak_disk_ratio {
+        report_cycles(&mut result, peak_disk_ratio);
+    }
     tokio::time::sleep(REPORT_DELAY).await;
     let servers = bench.deployment.client.get_cluster_status().await?.servers;
     let byte_count = servers.iter().map(|server| server.byte_count).max().unwrap_or_default();
