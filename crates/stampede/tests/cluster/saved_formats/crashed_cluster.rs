@@ -82,7 +82,10 @@ pub async fn start_empty_cluster() -> TestCluster {
 
 /// Returns a stopped cluster with the data directories of the fixture.
 pub async fn install_fixture(fixture: &str) -> TestCluster {
-    let mut cluster = start_empty_cluster().await;
+    replace_directories(fixture, start_empty_cluster().await)
+}
+
+fn replace_directories(fixture: &str, mut cluster: TestCluster) -> TestCluster {
     cluster.kill_all();
     for server in cluster.get_servers() {
         fs::remove_dir_all(&server.data_dir).unwrap();
@@ -237,6 +240,37 @@ async fn crashed_cluster_of_format_4_opens_whole() {
 #[tokio::test]
 async fn crashed_cluster_of_format_5_opens_whole() {
     check_upgrade(FORMAT_5_FIXTURE, install_fixture(FORMAT_5_FIXTURE).await).await;
+}
+
+/// Kills all servers during the first checkpoint cycle, and again once images have replaced the old segments.
+async fn check_interrupted_conversion(fixture: &str) {
+    let cluster = TestCluster::start_with(|options| {
+        options.partition_count = 8;
+        options.server_arguments.push("--disk-limit=160MiB".to_owned());
+    });
+    let mut cluster = replace_directories(fixture, cluster.await);
+    let mut filler = Transaction::new();
+    let content = Vec::from_iter((0..500_000).map(|_| rand::random::<u8>()));
+    filler.put(("filler", "key"), &Row::new().with("content", &content[..]));
+    for metric in ["disk_image_bytes", "checkpoints_total"] {
+        cluster.restart_all_and_wait().await;
+        let client = cluster.connect().await;
+        while cluster.read_metric(0, metric).await == 0.0 {
+            for _ in 0..4 {
+                client.execute(&filler).await.unwrap();
+            }
+        }
+        cluster.kill_all();
+    }
+    cluster.restart_all_and_wait().await;
+    check_upgraded_cluster(fixture, cluster).await;
+}
+
+#[tokio::test]
+async fn interrupted_conversion_of_each_format_to_images_loses_nothing() {
+    for fixture in [FORMAT_3_FIXTURE, FORMAT_4_FIXTURE, FORMAT_5_FIXTURE] {
+        check_interrupted_conversion(fixture).await;
+    }
 }
 
 #[tokio::test]
