@@ -107,6 +107,8 @@ impl LogPressure {
 pub struct Resources {
     /// The resident memory of the process.
     pub resident_bytes: u64,
+    /// The present memory limit, if it may differ from that of the start.
+    pub memory_limit_bytes: Option<u64>,
     /// The largest size of the data whose log fits on the disk.
     pub max_disk_data_bytes: u64,
     /// Whether a compaction runs. The memory that it will free serves no row until it ends.
@@ -123,6 +125,7 @@ impl Default for Resources {
     fn default() -> Self {
         Self {
             resident_bytes: 0,
+            memory_limit_bytes: None,
             max_disk_data_bytes: u64::MAX,
             is_compacting: false,
             is_compaction_behind: false,

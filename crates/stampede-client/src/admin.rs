@@ -8,7 +8,7 @@ use stampede_protocol::admin::snapshot::ClusterSnapshot;
 use stampede_protocol::admin::status::ClusterStatus;
 use stampede_protocol::admin::upgrade::UpgradeStatus;
 use stampede_protocol::admin::{
-    ClusterPlan, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
+    ClusterPlan, LoadProgress, PlannerRequest, PlannerResponse, ServerRequest, ServerResponse,
 };
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::connection_string::ClusterName;
@@ -305,6 +305,15 @@ impl Client {
     /// Pauses or resumes the moves for load and evenness. Repairs and drains are not affected.
     pub async fn set_balancing_paused(&self, is_paused: bool) -> Result<(), Error> {
         self.change_placement(PlannerRequest::SetBalancingPaused(is_paused)).await
+    }
+
+    /// Tells the planner how far `server` has loaded its data. A starting server calls this itself.
+    pub async fn report_load_progress(
+        &self,
+        server: ServerId,
+        progress: LoadProgress,
+    ) -> Result<(), Error> {
+        self.change_placement(PlannerRequest::ReportLoadProgress(server, progress)).await
     }
 
     /// Raises the client generation to at least `generation`, as a restore must.

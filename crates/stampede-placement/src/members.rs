@@ -51,15 +51,17 @@ impl<'a> Members<'a> {
     /// Returns a member that has been missing for too long to wait for its rejoin.
     pub fn find_lost_member(self) -> Option<ServerId> {
         let Cluster { now, repair_delay, .. } = *self.cluster;
-        let degraded_duration = now - self.partition.degraded_since?;
+        let degraded_since = self.partition.degraded_since?;
         let report = self.partition.get_report(now)?;
-        let is_stuck =
-            degraded_duration > repair_delay * LAG_TIMEOUT_FACTOR && report.joining.is_empty();
+        let is_stuck = |server: &Server| {
+            now - degraded_since.max(server.load_advanced_at) > repair_delay * LAG_TIMEOUT_FACTOR
+                && report.joining.is_empty()
+        };
         // The primary must agree, so a planner that is cut off from a server does not replace it.
         let mut missing = report.route.replicas.iter().filter(|id| !report.current.contains(id));
         let is_lost = |id: &&ServerId| {
             let server = self.cluster.servers.get(id);
-            is_stuck || server.is_none_or(|server| server.is_lost(now, repair_delay))
+            server.is_none_or(|server| is_stuck(server) || server.is_lost(now, repair_delay))
         };
         missing.find(is_lost).copied()
     }

@@ -84,6 +84,7 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.versions = Some(report.versions);
     server.release = Some(report.release.clone());
     server.successor = None;
+    server.load_progress = None;
     server.reported_at = now;
     server.down_at = now + REPORT_TIMEOUT;
     server.uptime = report.uptime;

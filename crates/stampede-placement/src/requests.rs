@@ -162,6 +162,13 @@ impl OperatorRequests {
                 Ok(upgrade::poll_finalization(cluster, waiter.arrival_time)?
                     .map(PlannerResponse::Upgrade))
             }
+            PlannerRequest::ReportLoadProgress(id, progress) => {
+                let Some(server) = cluster.servers.get_mut(&id) else {
+                    return reject(format!("server {id} is not in the cluster"));
+                };
+                server.record_load_progress(progress, cluster.now);
+                DONE
+            }
             PlannerRequest::GetSnapshot => Ok(Some(PlannerResponse::Snapshot(Box::new(
                 take_snapshot(cluster, moves, self.server),
             )))),

@@ -7,7 +7,7 @@ use stampede_protocol::admin::snapshot::{
 use stampede_protocol::control::PartitionReport;
 use stampede_protocol::id::ServerId;
 
-use crate::cluster::{Cluster, Partition};
+use crate::cluster::{Cluster, Partition, REPORT_TIMEOUT};
 use crate::members::Members;
 use crate::moves::MoveDriver;
 use crate::record::ServerMode;
@@ -37,6 +37,10 @@ pub(crate) fn take_snapshot(
             snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
             snapshot.hot_rows.extend_from_slice(&server.hot_rows);
             snapshot.in_doubt_rows.extend_from_slice(&server.in_doubt_rows);
+        } else if cluster.now - server.load_advanced_at < REPORT_TIMEOUT {
+            snapshot
+                .loading_servers
+                .extend(server.load_progress.map(|progress| (info.id, progress)));
         }
         snapshot.capacities.extend(server.capacity.map(|capacity| (info.id, capacity)));
         snapshot.servers.push(ServerSnapshot { info, state, workers });

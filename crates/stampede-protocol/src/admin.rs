@@ -101,6 +101,24 @@ pub enum PlannerRequest {
     GetUpgradeStatus,
     /// Activates [`UpgradeStatus::target_version`]. Answered when every running server writes it.
     FinalizeUpgrade,
+    /// Sent by a starting server. Its copies are not rebuilt elsewhere while it advances.
+    ReportLoadProgress(ServerId, LoadProgress),
+}
+
+/// How much of its images and its log a starting server has loaded.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadProgress {
+    /// The size on disk of what is in memory.
+    pub loaded_bytes: u64,
+    /// The size on disk of everything.
+    pub total_bytes: u64,
+}
+
+impl std::fmt::Display for LoadProgress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let percent = self.loaded_bytes.saturating_mul(100) / self.total_bytes.max(1);
+        write!(formatter, "{percent}% of {} MB", self.total_bytes.div_ceil(1_000_000))
+    }
 }
 
 /// The answer to a [`PlannerRequest`].

@@ -11,6 +11,7 @@ use std::time::Duration;
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use tokio::time::{sleep, timeout};
 
+use crate::growth::get_memory_limit;
 use crate::memory::read_resident_bytes;
 use crate::state::ServerState;
 use crate::system::read_process_cpu_time;
@@ -44,12 +45,18 @@ pub(crate) fn release_empty_pages() {
     unsafe { mi_collect(false) };
 }
 
-/// Returns free memory whenever the server has little load or little memory.
+/// Returns the free pages to the operating system.
 #[expect(unsafe_code, reason = "mimalloc has no safe wrapper for a collection")]
+pub(crate) fn return_free_pages() {
+    // SAFETY: any thread may collect at any time.
+    unsafe { mi_collect(true) };
+}
+
+/// Returns free memory whenever the server has little load or little memory.
 pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
-    let percent_bytes = state.options.memory_limit_bytes / 100;
     let read_memory = || read_resident_bytes().unwrap_or(0);
     loop {
+        let percent_bytes = get_memory_limit(&state) / 100;
         let (start_cpu_time, start_bytes) = (read_process_cpu_time(), read_memory());
         let scarce_bytes = percent_bytes * SCARCE_MEMORY_PERCENT;
         let urgent_bytes = scarce_bytes.max(start_bytes + percent_bytes * URGENT_GROWTH_PERCENT);
@@ -64,8 +71,7 @@ pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
         {
             // The next purge returns those pages.
             state.broadcast_message(|| Message::ReleasePages);
-            // SAFETY: any thread may collect at any time.
-            unsafe { mi_collect(true) };
+            return_free_pages();
         }
     }
 }

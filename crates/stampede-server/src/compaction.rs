@@ -7,6 +7,7 @@ use stampede_store::{Compaction, measure_heap_usage};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
+use crate::growth::get_memory_limit;
 use crate::memory::read_resident_bytes;
 use crate::state::ServerState;
 use crate::worker::Message;
@@ -47,8 +48,8 @@ pub(crate) fn is_compaction_due(resident_bytes: u64, limit_bytes: u64) -> bool {
 }
 
 pub(crate) async fn compact_stores(state: Arc<ServerState>) {
-    let limit_bytes = state.options.memory_limit_bytes;
     loop {
+        let limit_bytes = get_memory_limit(&state);
         let (resident_bytes, start) = (read_resident_bytes().unwrap_or(0), Instant::now());
         if !is_compaction_due(resident_bytes, limit_bytes) {
             sleep(CHECK_INTERVAL).await;

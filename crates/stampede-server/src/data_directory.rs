@@ -12,7 +12,9 @@ use stampede_protocol::routing::ServerInfo;
 use stampede_protocol::time::Timestamp;
 use stampede_wal::{LoadedChunk, LogOptions, OsFileSystem, Recovery, Segment, WalError};
 
+use crate::allocator::return_free_pages;
 use crate::error::ServerError;
+use crate::load_progress::LoadCounter;
 use crate::options::ServerOptions;
 
 const ID_FILE: &str = "server-id";
@@ -22,6 +24,10 @@ const REPLAY_QUEUE_LENGTH: usize = 1;
 const MIN_READER_COUNT: usize = 2;
 const MAX_READER_COUNT: usize = 8;
 
+/// The segments in memory take at most this part of the memory limit, unless there is only one.
+const BUFFER_BUDGET_DIVISOR: u64 = 5;
+/// The most that a segment takes in memory, with its decompressed records and their index.
+const LOADED_SEGMENT_BYTES: u64 = 96 << 20;
 /// The threads that read and decompress images for one worker, and the chunks by which they may be ahead.
 const IMAGE_READER_COUNT: usize = 3;
 const CHUNK_QUEUE_LENGTH: usize = 8;
@@ -32,8 +38,7 @@ pub(crate) fn open_data_directory(
 ) -> Result<(Recovery<OsFileSystem>, ServerId), ServerError> {
     let is_durable = options.settings.durability == Durability::Disk;
     let file_system = OsFileSystem::open(&options.data_directory)?;
-    let reader_thread_count =
-        usize::from(options.worker_count / 2).clamp(MIN_READER_COUNT, MAX_READER_COUNT);
+    let reader_thread_count = count_segment_readers(options);
     let log_options =
         LogOptions { reader_thread_count, ..LogOptions::new(is_durable, rand::random()) };
     let recovery = Recovery::open(file_system, log_options)?;
@@ -43,6 +48,15 @@ pub(crate) fn open_data_directory(
     let has_data = recovery.get_cluster_record().is_some();
     let id = resolve_server_id(&options.data_directory, options.id, has_data)?;
     Ok((recovery, id))
+}
+
+/// Returns the number of threads that read segments ahead of the workers. With 0, one segment is in memory
+/// at a time.
+fn count_segment_readers(options: &ServerOptions) -> usize {
+    let segment_count = options.memory_limit_bytes / BUFFER_BUDGET_DIVISOR / LOADED_SEGMENT_BYTES;
+    // Besides the queue, one segment is being replayed, and one waits to be queued.
+    let max_count = (segment_count as usize).saturating_sub(REPLAY_QUEUE_LENGTH + 2);
+    usize::from(options.worker_count).clamp(MIN_READER_COUNT, MAX_READER_COUNT).min(max_count)
 }
 
 fn resolve_server_id(
@@ -92,6 +106,7 @@ pub(crate) fn load_workers(
     recovery: &mut Recovery<OsFileSystem>,
     options: &ServerOptions,
     (info, incarnation): (&ServerInfo, Incarnation),
+    counter: &LoadCounter,
 ) -> Result<Vec<Worker>, ServerError> {
     let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
     let has_format_3_segments = recovery.has_format_3_segments();
@@ -114,8 +129,16 @@ pub(crate) fn load_workers(
     loop {
         let mut workers =
             (0..info.worker_count).map(create_worker).collect::<Result<Vec<_>, _>>()?;
-        load_images(recovery, &mut workers)?;
-        match replay_in_parallel(recovery, &mut workers) {
+        counter.start_load(recovery.count_stored_bytes());
+        load_images(recovery, &mut workers, counter)?;
+        let results = replay_in_parallel(
+            recovery,
+            &mut workers,
+            count_segment_readers(options) == 0,
+            counter,
+        );
+        return_free_pages();
+        match results {
             (_, Err(error)) => return Err(ServerError::LogRecord(error)),
             (Ok(()), _) => return Ok(workers),
             (Err(error @ WalError::Damaged { .. }), _) => {
@@ -130,10 +153,13 @@ pub(crate) fn load_workers(
 fn load_images(
     recovery: &Recovery<OsFileSystem>,
     workers: &mut [Worker],
+    counter: &LoadCounter,
 ) -> Result<(), ServerError> {
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(
-            workers.iter_mut().map(|worker| scope.spawn(|| load_worker_images(recovery, worker))),
+            workers
+                .iter_mut()
+                .map(|worker| scope.spawn(|| load_worker_images(recovery, worker, counter))),
         );
         threads
             .into_iter()
@@ -144,6 +170,7 @@ fn load_images(
 fn load_worker_images(
     recovery: &Recovery<OsFileSystem>,
     worker: &mut Worker,
+    counter: &LoadCounter,
 ) -> Result<(), ServerError> {
     let mut partitions = recovery.list_images();
     partitions.retain(|&partition| worker.get_replica(partition).is_some());
@@ -160,6 +187,7 @@ fn load_worker_images(
         let readers = Vec::from_iter(senders.map(|sender| scope.spawn(|| read_images(sender))));
         for chunk in chunks {
             worker.load_image_records(chunk.iterate_records()).map_err(ServerError::LogRecord)?;
+            counter.add_bytes(chunk.stored_bytes);
         }
         Ok(readers
             .into_iter()
@@ -171,20 +199,29 @@ fn load_worker_images(
 fn replay_in_parallel(
     recovery: &mut Recovery<OsFileSystem>,
     workers: &mut [Worker],
+    is_memory_scarce: bool,
+    counter: &LoadCounter,
 ) -> (Result<(), WalError>, Result<(), ReplayError>) {
     std::thread::scope(|scope| {
         let (senders, threads): (Vec<_>, Vec<_>) = workers
             .iter_mut()
             .map(|worker| {
-                let (sender, segments) = mpsc::sync_channel::<Arc<Segment>>(REPLAY_QUEUE_LENGTH);
+                let queue_length = if is_memory_scarce { 0 } else { REPLAY_QUEUE_LENGTH };
+                let (sender, segments) = mpsc::sync_channel::<Option<Arc<Segment>>>(queue_length);
                 let apply_segment =
                     move |segment: Arc<Segment>| worker.replay(segment.iterate_records());
-                (sender, scope.spawn(move || segments.iter().try_for_each(apply_segment)))
+                (sender, scope.spawn(move || segments.iter().flatten().try_for_each(apply_segment)))
             })
             .unzip();
         // A thread that has stopped reports its error below.
         let read_result = recovery.replay(move |segment| {
-            senders.iter().for_each(|sender| drop(sender.send(Arc::clone(&segment))));
+            senders.iter().for_each(|sender| drop(sender.send(Some(Arc::clone(&segment)))));
+            if is_memory_scarce {
+                // A worker receives this once it has dropped the segment, whose buffers the next one reuses.
+                senders.iter().for_each(|sender| drop(sender.send(None)));
+                return_free_pages();
+            }
+            counter.add_bytes(segment.get_length());
         });
         let mut results = threads.into_iter().map(|thread| thread.join());
         (read_result, results.try_for_each(|result| result.expect("a panic aborts the process")))

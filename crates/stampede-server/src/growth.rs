@@ -8,10 +8,11 @@ use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 use tokio::time::sleep;
 
 use crate::compaction::is_compaction_due;
-use crate::memory::{MemoryGuard, read_resident_bytes};
+use crate::memory::{MemoryGuard, detect_memory_limit, read_resident_bytes};
 use crate::state::ServerState;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+const LIMIT_DETECTION_INTERVAL: Duration = Duration::from_secs(2);
 /// How old the size of the stored data may be while the server is near a limit.
 const MAX_DATA_SIZE_AGE: Duration = Duration::from_millis(200);
 /// An upper estimate of the rate at which one worker stores data.
@@ -22,10 +23,33 @@ pub(crate) fn compute_min_fill_time(state: &ServerState, byte_count: u64) -> Dur
     Duration::from_micros(byte_count / MAX_WORKER_GROWTH_BYTES_PER_US / state.workers.len() as u64)
 }
 
-pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
-    let limit_bytes = state.options.memory_limit_bytes;
-    let mut guard = MemoryGuard::new(limit_bytes);
+/// Returns the present memory limit in bytes.
+pub(crate) fn get_memory_limit(state: &ServerState) -> u64 {
+    state.lock_resources().memory_limit_bytes.unwrap_or(state.options.memory_limit_bytes)
+}
+
+/// Makes the default memory limit follow the size of the container.
+pub(crate) async fn follow_memory_limit(state: Arc<ServerState>) {
+    let mut previous_bytes = 0;
     loop {
+        sleep(LIMIT_DETECTION_INTERVAL).await;
+        let limit_bytes = detect_memory_limit();
+        // The detection fails while the process has no free descriptor, so a value must repeat.
+        if std::mem::replace(&mut previous_bytes, limit_bytes) == limit_bytes
+            && limit_bytes != u64::MAX
+            && limit_bytes != get_memory_limit(&state)
+        {
+            tracing::info!(limit_bytes, "the memory limit has changed");
+            state.lock_resources().memory_limit_bytes = Some(limit_bytes);
+        }
+    }
+}
+
+pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
+    let mut guard = MemoryGuard::new(get_memory_limit(&state));
+    loop {
+        let limit_bytes = get_memory_limit(&state);
+        guard.set_limit(limit_bytes);
         let Some(resident_bytes) = read_resident_bytes() else {
             sleep(SAMPLE_INTERVAL).await;
             continue;

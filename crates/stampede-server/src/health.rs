@@ -8,6 +8,7 @@ use stampede_core::NotReady;
 use stampede_http::{Monitor, MonitorFuture};
 use tokio::time::sleep;
 
+use crate::load_progress::LoadCounter;
 use crate::metrics::render_metrics;
 use crate::state::{ServerState, WorkerHandle, WorkerStatus};
 
@@ -26,6 +27,7 @@ pub(crate) struct ServerMonitor {
     /// Set once the workers run.
     pub state: OnceLock<Arc<ServerState>>,
     pub is_log_loaded: AtomicBool,
+    pub load_counter: LoadCounter,
     /// Whether `/servingz` has ever answered 200.
     pub has_reported_serving: AtomicBool,
 }
@@ -53,7 +55,10 @@ impl ServerMonitor {
         &self,
         check: fn(&ServerState) -> Result<(), NotReady>,
     ) -> Result<(), String> {
-        let state = self.refresh_state().await.map_err(|reason| reason.to_string())?;
+        let state = self.refresh_state().await.map_err(|reason| match reason {
+            NotReady::Loading => format!("{reason}: {}", self.load_counter.get_progress()),
+            _ => reason.to_string(),
+        })?;
         if let Some(credentials) = &state.credentials {
             credentials.check_expiry().map_err(|error| error.to_string())?;
         }
@@ -66,7 +71,7 @@ impl Monitor for ServerMonitor {
         Box::pin(async {
             // The last status of a stalled worker is still worth reporting.
             let is_ready = self.run_check(check_readiness).await.is_ok();
-            render_metrics(self.state.get().cloned(), is_ready)
+            render_metrics(self.state.get().cloned(), is_ready, self.load_counter.get_progress())
         })
     }
 
@@ -163,7 +168,9 @@ mod tests {
     #[tokio::test]
     async fn probes_and_metrics_answer_while_the_log_loads() {
         let monitor = ServerMonitor::default();
-        let expected = Err(NotReady::Loading.to_string());
+        monitor.load_counter.start_load(8_000_000);
+        monitor.load_counter.add_bytes(2_000_000);
+        let expected = Err("the server is loading its log: 25% of 8 MB".to_owned());
         assert_eq!(monitor.check_serving().await, expected);
         assert_eq!(monitor.check_readiness().await, expected);
         assert!(monitor.render_metrics().await.contains("stampede_ready 0\n"));

@@ -17,6 +17,7 @@ mod error;
 mod growth;
 mod health;
 mod http;
+mod load_progress;
 mod mailbox;
 mod memory;
 mod metrics;

@@ -69,6 +69,12 @@ impl MemoryGuard {
         Self { limit_bytes, full_data_bytes: None }
     }
 
+    pub fn set_limit(&mut self, limit_bytes: u64) {
+        if limit_bytes != self.limit_bytes {
+            *self = Self::new(limit_bytes);
+        }
+    }
+
     /// Records a sample. Returns whether growth must be refused. `read_data_bytes` is called only
     /// above the limit.
     pub fn check_usage(
@@ -91,6 +97,15 @@ impl MemoryGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn guard_follows_a_new_limit() {
+        let mut guard = MemoryGuard::new(1000);
+        for (limit_bytes, expected) in [(1000, true), (2000, false), (1005, true)] {
+            guard.set_limit(limit_bytes);
+            assert_eq!(guard.check_usage(1010, || Some(700)), expected);
+        }
+    }
 
     #[test]
     fn deletions_allow_growth_although_resident_memory_stays() {

@@ -13,11 +13,13 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, text};
 use prometheus_client::registry::Registry;
 use stampede_core::KindLatencies;
+use stampede_protocol::admin::LoadProgress;
 use stampede_protocol::admin::latency::{LatencyHistogram, Stage, TransactionKind};
 use stampede_protocol::admin::status::PartitionState;
 use stampede_protocol::error::ErrorCode;
 
 use self::writer::MetricWriter;
+use crate::growth::get_memory_limit;
 use crate::memory::read_resident_bytes;
 use crate::state::{ServerState, WorkerStatus};
 use crate::system::read_process_cpu_time;
@@ -88,6 +90,7 @@ const COMMON_FAILURE_CODES: [ErrorCode; 6] = [
 struct ServerCollector {
     state: Option<Arc<ServerState>>,
     is_ready: bool,
+    load_progress: LoadProgress,
 }
 
 impl fmt::Debug for ServerCollector {
@@ -100,6 +103,17 @@ impl Collector for ServerCollector {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let writer = &mut MetricWriter(encoder);
         writer.write_value("ready", "1 if /readyz succeeds", u32::from(self.is_ready))?;
+        let LoadProgress { loaded_bytes, total_bytes } = self.load_progress;
+        writer.write_value(
+            "start_loaded_bytes",
+            "Images and log that the start has loaded",
+            loaded_bytes,
+        )?;
+        writer.write_value(
+            "start_stored_bytes",
+            "Images and log that the start has found",
+            total_bytes,
+        )?;
         let Some(state) = &self.state else { return Ok(()) };
         let statuses: Vec<_> =
             state.workers.iter().map(|worker| worker.lock_status().clone()).collect();
@@ -137,7 +151,7 @@ fn write_server(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
     writer.write_value("shared_thread", "1 while the workers share a thread", is_shared)?;
     writer.write_value("cpu_seconds_total", "CPU time of all threads", cpu_seconds)?;
     writer.write_value("resident_bytes", "Resident memory of the process", resident_bytes)?;
-    writer.write_value("memory_limit_bytes", "Memory limit", state.options.memory_limit_bytes)?;
+    writer.write_value("memory_limit_bytes", "Memory limit", get_memory_limit(state))?;
     writer.write_value("out_of_memory", "1 while at the memory limit", is_out_of_memory)
 }
 
@@ -149,7 +163,17 @@ fn write_disk(writer: &mut MetricWriter, state: &ServerState) -> fmt::Result {
     let is_full = u32::from(state.disk.is_out_of_space.load(Relaxed));
     writer.write_value("out_of_disk_space", "1 while at the disk limit", is_full)?;
     writer.write_value("disk_backlog_bytes", "Records that are not synced", backlog_bytes)?;
-    writer.write_value("disk_used_bytes", "Size of the log", log.disk_bytes)?;
+    writer.write_value(
+        "disk_used_bytes",
+        "Size of the images, the log and the reserve",
+        log.disk_bytes,
+    )?;
+    writer.write_value("disk_image_bytes", "Size of the current images", log.image_bytes)?;
+    writer.write_value(
+        "disk_image_synced_bytes_total",
+        "Images made durable",
+        log.synced_image_bytes,
+    )?;
     writer.write_value("disk_synced_bytes_total", "Records made durable", log.synced_bytes)?;
     if let Some(bytes) = read_device_written_bytes() {
         writer.write_value(
@@ -249,9 +273,13 @@ fn merge_histograms(
 }
 
 /// Renders the metrics of a server. `state` is `None` while it loads its log.
-pub(crate) fn render_metrics(state: Option<Arc<ServerState>>, is_ready: bool) -> String {
+pub(crate) fn render_metrics(
+    state: Option<Arc<ServerState>>,
+    is_ready: bool,
+    load_progress: LoadProgress,
+) -> String {
     let (mut registry, mut output) = (Registry::with_prefix("stampede"), String::new());
-    registry.register_collector(Box::new(ServerCollector { state, is_ready }));
+    registry.register_collector(Box::new(ServerCollector { state, is_ready, load_progress }));
     text::encode(&mut output, &registry).expect("a string accepts every write");
     output
 }

@@ -38,6 +38,8 @@ pub struct ServerOptions {
     pub cpus: Vec<usize>,
     /// The resident memory above which growth is refused, in bytes.
     pub memory_limit_bytes: u64,
+    /// Whether that limit is [`detect_memory_limit`](crate::detect_memory_limit), and follows its changes.
+    pub is_memory_limit_detected: bool,
     /// The space that the log may take, in bytes, if its file system has that much. Growth is refused
     /// when the log of more data would exceed it.
     pub disk_limit_bytes: u64,

@@ -21,6 +21,7 @@ use crate::data_directory::{load_workers, open_data_directory};
 use crate::disk::{DiskQueue, read_free_bytes};
 use crate::error::ServerError;
 use crate::http::HttpService;
+use crate::load_progress::{create_cluster_client, report_load_progress};
 use crate::mailbox::{Mailbox, create_mailbox};
 use crate::net::join::verify_cluster;
 use crate::net::listener::{BoundPort, accept_connections};
@@ -115,7 +116,7 @@ async fn start_threads(
     let http_address = options.resolve_listen_address(&options.http_listen_address)?;
     let credentials = options.credentials_directory.as_deref().map(Credentials::load);
     let credentials = credentials.transpose()?.map(Arc::new);
-    let (mut recovery, id) = open_data_directory(&options)?;
+    let (recovery, id) = open_data_directory(&options)?;
     let (port, http_port) = (BoundPort::bind(address)?, BoundPort::bind(http_address)?);
     let info = ServerInfo {
         id,
@@ -133,14 +134,8 @@ async fn start_threads(
     )?;
     stampede_store::start_prefaulting(usize::from(options.worker_count).div_ceil(2))?;
     let incarnation = Incarnation(rand::random());
-    let replay = spawn_thread("replay".to_owned(), {
-        let (options, info) = (options.clone(), info.clone());
-        move || {
-            load_workers(&mut recovery, &options, (&info, incarnation))
-                .map(|cores| (recovery, cores))
-        }
-    })?;
-    let (recovery, mut cores) = replay.await.expect("a panic aborts the process")?;
+    let (recovery, mut cores) =
+        load_data(recovery, &options, (&info, incarnation), &http, credentials.as_deref()).await?;
     stampede_store::avoid_page_fault_stalls();
     let cluster = cores[0].get_identity().cluster;
     let expected_name = options.seeds.cluster_name;
@@ -211,6 +206,29 @@ async fn start_threads(
     log_start(&state, cluster, start.elapsed());
     http.monitor.state.get_or_init(|| Arc::clone(&state));
     Ok(Supervisor { state, failures, http, acceptor, worker_exits, disk_exit })
+}
+
+/// Runs [`load_workers`] on another thread, and reports its progress meanwhile.
+async fn load_data(
+    mut recovery: Recovery<OsFileSystem>,
+    options: &ServerOptions,
+    (info, incarnation): (&ServerInfo, Incarnation),
+    http: &HttpService,
+    credentials: Option<&Credentials>,
+) -> Result<(Recovery<OsFileSystem>, Vec<Worker>), ServerError> {
+    let cluster_record = recovery.get_cluster_record().map(<[u8]>::to_vec);
+    let replay = spawn_thread("replay".to_owned(), {
+        let (options, info, monitor) = (options.clone(), info.clone(), Arc::clone(&http.monitor));
+        move || {
+            load_workers(&mut recovery, &options, (&info, incarnation), &monitor.load_counter)
+                .map(|cores| (recovery, cores))
+        }
+    })?;
+    let create_client = || create_cluster_client(&cluster_record?, options, credentials);
+    tokio::select! {
+        result = replay => result.expect("a panic aborts the process"),
+        never = report_load_progress(&http.monitor.load_counter, info.id, create_client) => match never {},
+    }
 }
 
 fn log_start(state: &ServerState, cluster: Option<ClusterInfo>, load_time: Duration) {

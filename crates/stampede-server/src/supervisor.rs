@@ -16,7 +16,7 @@ use crate::allocator::purge_free_memory;
 use crate::compaction::compact_stores;
 use crate::disk::{HEALTH_CHECK_INTERVAL, monitor_disk_space};
 use crate::error::ServerError;
-use crate::growth::monitor_memory;
+use crate::growth::{follow_memory_limit, monitor_memory};
 use crate::health::{forward_status_requests, report_lost_quorums};
 use crate::http::HttpService;
 use crate::net::join::join_cluster;
@@ -49,6 +49,9 @@ impl Supervisor {
         tokio::spawn(reload_credentials(state.credentials.clone(), reload));
         spawn_permanent_task(&state, purge_free_memory);
         spawn_permanent_task(&state, monitor_memory);
+        if state.options.is_memory_limit_detected {
+            spawn_permanent_task(&state, follow_memory_limit);
+        }
         spawn_permanent_task(&state, compact_stores);
         spawn_permanent_task(&state, monitor_reachability);
         spawn_permanent_task(&state, forward_status_requests);

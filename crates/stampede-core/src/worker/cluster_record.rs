@@ -52,6 +52,11 @@ impl Worker {
         Ok(decode::<ClusterRecord>(cluster_record)?.servers)
     }
 
+    /// Returns the cluster that `cluster_record` names.
+    pub fn decode_saved_cluster(cluster_record: &[u8]) -> Result<ClusterInfo, ReplayError> {
+        Ok(decode::<ClusterRecord>(cluster_record)?.cluster)
+    }
+
     /// Returns whether a release before 0.2.0 has written `cluster_record`.
     pub fn is_record_unversioned(cluster_record: &[u8]) -> bool {
         decode(cluster_record)

@@ -168,6 +168,9 @@ impl Worker {
     /// Reports the memory and the disk space of the server, by which the planner places copies.
     pub fn set_resources(&mut self, resources: Resources) {
         self.environment.turn.resources = resources;
+        if let Some(limit_bytes) = resources.memory_limit_bytes {
+            self.environment.turn.settings.memory_limit_bytes = limit_bytes;
+        }
     }
 
     /// Takes the turn's disk writes.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stampede_protocol::admin::LoadProgress;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::{HotRow, InDoubtRow, MigrationStatus, ServerState};
 use stampede_protocol::cluster_version::ServerVersions;
@@ -36,6 +37,10 @@ pub(crate) struct Server {
     pub release: Option<String>,
     /// The time of the last report, or of this planner's start.
     pub reported_at: Timestamp,
+    /// The furthest that any start since that report has loaded its data.
+    pub load_progress: Option<LoadProgress>,
+    /// When a start last advanced.
+    pub load_advanced_at: Timestamp,
     /// When it counts as down unless it reports again. A peer's suspicion brings this forward.
     pub down_at: Timestamp,
     /// The start of the current run of reports from one process.
@@ -88,7 +93,14 @@ impl Server {
 
     /// Returns whether its copies are to be rebuilt elsewhere, if their primaries miss it too.
     pub fn is_lost(&self, now: Timestamp, repair_delay: Duration) -> bool {
-        self.successor.is_some() || now - self.reported_at > repair_delay
+        self.successor.is_some() || now - self.reported_at.max(self.load_advanced_at) > repair_delay
+    }
+
+    /// Only a new maximum counts, so that a server that always fails during its start is replaced.
+    pub fn record_load_progress(&mut self, progress: LoadProgress, now: Timestamp) {
+        if self.load_progress.is_none_or(|known| known.loaded_bytes < progress.loaded_bytes) {
+            (self.load_progress, self.load_advanced_at) = (Some(progress), now);
+        }
     }
 
     pub fn is_stopping(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::LoadProgress;
 use super::latency::Stage;
 use super::snapshot::{AWAITED_RESTORE_REASON, BLOCKED_REPAIR_PREFIX, SPLIT_REASON};
 use super::status::{ClusterStatus, PartitionState, Problem, ServerState, ServerStatus, Severity};
@@ -19,12 +20,14 @@ const MAX_LISTED_SERVER_COUNT: usize = 8;
 pub(super) fn find_problems(
     status: &ClusterStatus,
     diagnostics: &BTreeMap<ServerId, ServerDiagnostics>,
+    loading_servers: &BTreeMap<ServerId, LoadProgress>,
 ) -> Vec<Problem> {
     let checks =
         [check_availability, check_capacity, check_latency, check_copies, check_in_doubt_rows];
     let mut problems: Vec<_> = checks.iter().filter_map(|check| check(status)).collect();
     problems.extend(check_failures(status));
     problems.extend(check_reachability(status, diagnostics));
+    problems.splice(..0, check_loading(loading_servers));
     problems.sort_by_key(|problem| Reverse(problem.severity));
     problems
 }
@@ -97,6 +100,17 @@ fn check_copies(status: &ClusterStatus) -> Option<Problem> {
         advice += &format!(" The repair is blocked: {cause}. Add servers or raise their limits.");
     }
     Some(Problem { severity: Severity::Warning, summary, advice })
+}
+
+fn check_loading(servers: &BTreeMap<ServerId, LoadProgress>) -> Option<Problem> {
+    let listed = servers.iter().take(MAX_LISTED_SERVER_COUNT);
+    let sentences = listed.map(|(id, progress)| format!("Server {id} has loaded {progress}. "));
+    (!servers.is_empty()).then(|| Problem {
+        severity: Severity::Warning,
+        summary: "a server is loading its data".to_owned(),
+        advice: String::from_iter(sentences)
+            + "Wait for it. Its copies are not rebuilt while it advances.",
+    })
 }
 
 fn check_splits(status: &ClusterStatus) -> Option<Problem> {

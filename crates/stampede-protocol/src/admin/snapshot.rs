@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::LoadProgress;
 use super::activity::Activity;
 use super::problems::find_problems;
 use super::status::{
@@ -67,6 +68,9 @@ pub struct ClusterSnapshot {
     /// The last [`ServerReport::capacity`] that the planner has of each server, even of one that is down.
     #[serde(deserialize_with = "read_trailing_field")]
     pub capacities: BTreeMap<ServerId, (u64, GrowthLimit)>,
+    /// The servers that count as down because they are still loading their data.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub loading_servers: BTreeMap<ServerId, LoadProgress>,
 }
 
 /// What is known of one server.
@@ -168,7 +172,10 @@ impl ClusterSnapshot {
             transactions: self.activity.into_summary(),
             problems: Vec::new(),
         };
-        ClusterStatus { problems: find_problems(&status, &self.diagnostics), ..status }
+        ClusterStatus {
+            problems: find_problems(&status, &self.diagnostics, &self.loading_servers),
+            ..status
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Restarts with damaged disks, and power cuts (P5, P6, R5, R6).
 
 mod former_members;
+mod load_progress;
 mod log_damage;
 mod old_and_empty_disks;
 

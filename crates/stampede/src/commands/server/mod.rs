@@ -176,6 +176,7 @@ impl Arguments {
             worker_count: self.workers.unwrap_or(cpu_count as u16),
             cpus,
             memory_limit_bytes,
+            is_memory_limit_detected: self.memory_limit.is_none(),
             disk_limit_bytes: self.disk_limit.map_or(u64::MAX, |size| size.0),
             max_client_count: self.max_clients,
             credentials_directory: self.credentials,
