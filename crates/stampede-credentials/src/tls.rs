@@ -25,13 +25,19 @@ impl Configs {
             .with_cert_resolver(store.clone());
         // All servers share one name but no session cache, so resumption would rarely succeed.
         listener.send_tls13_tickets = 0;
-        let client =
+        let builder =
             create_client_builder()?.dangerous().with_custom_certificate_verifier(store.clone());
+        let mut peer = builder.clone().with_client_cert_resolver(store.clone());
+        let mut client = builder.with_no_client_auth();
+        // A server encrypts the records of the binary protocol in its own buffers.
+        listener.enable_secret_extraction = true;
+        peer.enable_secret_extraction = true;
+        client.enable_secret_extraction = true;
         Ok(Self {
             http: Arc::new(http),
             listener: Arc::new(listener),
-            peer: Arc::new(client.clone().with_client_cert_resolver(store.clone())),
-            client: Arc::new(client.with_no_client_auth()),
+            peer: Arc::new(peer),
+            client: Arc::new(client),
         })
     }
 }

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stampede_client::socket::connect_socket;
-use stampede_credentials::{Credentials, get_tls_server_name};
+use stampede_credentials::Credentials;
 use stampede_protocol::handshake::{Caller, Hello, Probe, ServerIdentity, decode_hello_reply};
 use stampede_protocol::id::ServerId;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 
 use super::Remote;
@@ -20,6 +19,7 @@ use super::handshake::{
     HANDSHAKE_TIMEOUT, HandshakeError, Transport, check_peer, convert_to_stream,
     create_invalid_request, read_body, write_message,
 };
+use super::tls::connect_tls;
 use crate::error::ServerError;
 use crate::state::ServerState;
 use crate::worker::Message;
@@ -219,8 +219,8 @@ pub(super) async fn connect_as(
     tls: Option<Arc<rustls::ClientConfig>>,
 ) -> Result<(Transport, ServerIdentity), HandshakeError> {
     let socket = connect_socket(address, CONNECT_TIMEOUT).await?;
-    let transport = match tls.map(TlsConnector::from) {
-        Some(tls) => Either::Right(tls.connect(get_tls_server_name(), socket).await?.into()),
+    let transport = match tls {
+        Some(tls) => Either::Right(connect_tls(tls, socket).await?),
         None => Either::Left(socket),
     };
     introduce_caller(caller, transport).await

@@ -11,10 +11,10 @@ use stampede_protocol::handshake::{MAX_HANDSHAKE_BYTES, ServerIdentity};
 use stampede_protocol::id::PartitionId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
 
 use super::Stream;
+use super::tls::TlsStream;
 
 /// Bounds the TLS handshake and the exchange of the first frames together.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,7 +25,7 @@ const KEEPALIVE_TIME: Duration = Duration::from_secs(30);
 const PEER_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A connection before it reaches a worker.
-pub(super) type Transport = Either<TcpStream, TlsStream<TcpStream>>;
+pub(super) type Transport = Either<TcpStream, TlsStream>;
 
 /// Why a handshake failed.
 #[derive(Debug, thiserror::Error)]
@@ -114,7 +114,7 @@ pub(super) fn check_peer(local: &ServerIdentity, remote: &ServerIdentity) -> Res
 pub(super) fn configure_transport(transport: &Transport, is_peer: bool) -> io::Result<()> {
     let options = SockRef::from(match transport {
         Either::Left(socket) => socket,
-        Either::Right(stream) => stream.get_ref().0,
+        Either::Right(stream) => &stream.socket,
     });
     options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     if is_peer {
@@ -126,16 +126,10 @@ pub(super) fn configure_transport(transport: &Transport, is_peer: bool) -> io::R
 /// Sets the socket options and detaches the connection from the control thread.
 pub(super) fn convert_to_stream(transport: Transport, is_peer: bool) -> io::Result<Stream> {
     configure_transport(&transport, is_peer)?;
-    let (socket, tls) = match transport {
-        Either::Left(socket) => (socket, None),
-        Either::Right(TlsStream::Client(stream)) => {
-            let (socket, tls) = stream.into_inner();
-            (socket, Some(tls.into()))
+    Ok(match transport {
+        Either::Left(socket) => Stream::new(socket.into_std()?),
+        Either::Right(TlsStream { socket, records, input, .. }) => {
+            Stream::with_tls(socket.into_std()?, records, input)
         }
-        Either::Right(TlsStream::Server(stream)) => {
-            let (socket, tls) = stream.into_inner();
-            (socket, Some(tls.into()))
-        }
-    };
-    Ok(Stream::new(socket.into_std()?, tls))
+    })
 }

@@ -19,7 +19,6 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsStream};
 use tokio_util::either::Either;
 
 use super::connection_timing::read_timing;
@@ -31,6 +30,7 @@ use super::handshake::{
 use super::handshake_pool::HandshakePool;
 use super::join::{create_starting_error, wait_for_acceptance};
 use super::reachability::check_address;
+use super::tls::accept_tls;
 use super::{Remote, proxy, select_receiver};
 use crate::error::ServerError;
 use crate::http::GATEWAY_TOKEN;
@@ -136,8 +136,7 @@ async fn admit_connection(
     socket.set_nodelay(true)?;
     let transport = match &state.credentials {
         Some(credentials) if is_tls_client(&socket).await? => {
-            let acceptor = TlsAcceptor::from(credentials.get_listener_tls_config());
-            Either::Right(acceptor.accept(socket).await?.into())
+            Either::Right(accept_tls(credentials.get_listener_tls_config(), socket).await?)
         }
         _ => Either::Left(socket),
     };
@@ -248,13 +247,13 @@ fn authenticate_caller(
 ) -> Result<Admission, Error> {
     let create_error = |message: &str| Error::new(ErrorCode::Unauthenticated, message);
     let tls = match transport {
-        Either::Right(stream) => Some(stream.get_ref().1),
+        Either::Right(stream) => Some(stream),
         Either::Left(_) if state.credentials.is_none() => None,
         Either::Left(_) => return Err(create_error("this server requires TLS; set the CA file")),
     };
-    let certificate = tls.and_then(|tls| tls.peer_certificates()?.first());
+    let certificate = tls.and_then(|tls| tls.peer_certificate.as_ref());
     // On a callback the certificate is that of the proxy, and the caller is its client.
-    let is_callback = matches!(transport, Either::Right(TlsStream::Client(_)));
+    let is_callback = tls.is_some_and(|tls| tls.records.is_client());
     let has_server_certificate = !is_callback && certificate.is_some_and(is_server_certificate);
     let admit_client = |token: &str| {
         let grant = state.credentials.as_ref().map(|credentials| {

@@ -12,10 +12,11 @@ pub(crate) mod listener;
 pub(crate) mod proxy;
 pub(crate) mod reachability;
 mod stream;
+mod tls;
 
 use stampede_protocol::handshake::{AccessLevel, ServerIdentity};
 
-pub(crate) use stream::{ReceiveError, Stream};
+pub(crate) use stream::{ReceiveError, Stream, StreamBuffers};
 
 /// The authenticated other end of a connection.
 pub(crate) enum Remote {

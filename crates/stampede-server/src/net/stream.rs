@@ -1,7 +1,7 @@
 //! A non-blocking connection with optional TLS. Its buffers hold only what the socket or the
 //! consumer did not take, so an idle connection has none.
 
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 
 use bytes::{Buf, BytesMut};
@@ -9,8 +9,19 @@ use mio::net::TcpStream;
 use stampede_credentials::TokenGrant;
 use stampede_protocol::frame::FrameError;
 
+use super::tls::{HEADROOM_BYTES, RecordLayer};
+
 /// An empty buffer above this capacity is freed.
 const MAX_IDLE_CAPACITY: usize = 16 << 10;
+/// The capacity that [`StreamBuffers`] keeps after a large write.
+const MAX_SHARED_CAPACITY: usize = 1 << 20;
+
+/// The buffers that all streams of a thread use in turn, so that they stay in the cache.
+#[derive(Default)]
+pub(crate) struct StreamBuffers {
+    input: Vec<u8>,
+    ciphertext: Vec<u8>,
+}
 
 /// Why a connection yields no more frames.
 #[derive(Debug, thiserror::Error)]
@@ -23,13 +34,11 @@ pub(crate) enum ReceiveError {
 
 pub(crate) struct Stream {
     socket: TcpStream,
-    tls: Option<Box<rustls::Connection>>,
+    tls: Option<Box<RecordLayer>>,
     /// The plaintext of an incomplete frame.
     input: Vec<u8>,
     /// Bytes, encrypted if `tls` is set, that the socket has not accepted.
     output: BytesMut,
-    /// Whether the last write was incomplete and the socket has not become writable since.
-    is_write_blocked: bool,
     /// The total number of bytes that the socket has accepted.
     sent_bytes: u64,
     /// The token of a client. The connection is closed once that is revoked.
@@ -37,21 +46,25 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    /// Wraps a non-blocking `socket` whose TLS handshake, if any, is complete.
-    pub fn new(socket: std::net::TcpStream, tls: Option<rustls::Connection>) -> Self {
-        let tls = tls.map(|mut tls| {
-            tls.set_buffer_limit(None);
-            Box::new(tls)
-        });
+    /// Wraps a non-blocking `socket`.
+    pub fn new(socket: std::net::TcpStream) -> Self {
         Self {
             socket: TcpStream::from_std(socket),
-            tls,
+            tls: None,
             input: Vec::new(),
             output: BytesMut::new(),
-            is_write_blocked: false,
             sent_bytes: 0,
             grant: None,
         }
+    }
+
+    /// Wraps a non-blocking `socket` whose `records` have already yielded the unconsumed `input`.
+    pub(super) fn with_tls(
+        socket: std::net::TcpStream,
+        records: Box<RecordLayer>,
+        input: Vec<u8>,
+    ) -> Self {
+        Self { tls: Some(records), input, ..Self::new(socket) }
     }
 
     pub fn get_socket(&mut self) -> &mut TcpStream {
@@ -75,58 +88,61 @@ impl Stream {
         self.sent_bytes
     }
 
-    /// Reads once into `scratch` and passes all unconsumed plaintext to `consume`, which returns
-    /// how much it used. Returns the number of bytes read, 0 if the socket has none.
+    /// Reads at most `max_bytes` with one system call, and passes all unconsumed plaintext to `consume`,
+    /// which returns how much it used. Returns the number of bytes read, 0 if the socket has none.
     pub fn receive(
         &mut self,
-        scratch: &mut [u8],
+        buffers: &mut StreamBuffers,
+        max_bytes: usize,
         consume: impl FnOnce(&[u8]) -> Result<usize, FrameError>,
     ) -> Result<usize, ReceiveError> {
-        let read_bytes = match self.socket.read(scratch) {
+        // The cache misses overlap the system call.
+        self.tls.iter().for_each(|tls| tls.prefetch_receiver());
+        let buffer = &mut buffers.input;
+        buffer.resize(buffer.len().max(HEADROOM_BYTES + max_bytes), 0);
+        let read_bytes = match self.socket.read(&mut buffer[HEADROOM_BYTES..][..max_bytes]) {
             Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             result => result?,
         };
-        let received = &scratch[..read_bytes];
-        match &mut self.tls {
-            Some(tls) => decrypt_input(tls, received, &mut self.input)?,
-            None if self.input.is_empty() => {
-                let consumed = consume(received)?;
-                self.input.extend_from_slice(&received[consumed..]);
-                return Ok(read_bytes);
-            }
-            None => self.input.extend_from_slice(received),
+        let buffer = &mut buffer[..HEADROOM_BYTES + read_bytes];
+        let plaintext = match &mut self.tls {
+            Some(tls) => tls.open_records(buffer)?,
+            None => &buffer[HEADROOM_BYTES..],
+        };
+        if self.input.is_empty() {
+            let consumed = consume(plaintext)?;
+            self.input.extend_from_slice(&plaintext[consumed..]);
+        } else {
+            self.input.extend_from_slice(plaintext);
+            let consumed = consume(&self.input).inspect_err(|_| self.input = Vec::new())?;
+            self.input.drain(..consumed);
         }
-        let consumed = consume(&self.input).inspect_err(|_| self.input = Vec::new())?;
-        self.input.drain(..consumed);
         Ok(read_bytes)
     }
 
-    /// Writes the buffered output and `plaintext` with at most one system call, and buffers the
-    /// remainder.
-    pub fn send(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        if self.tls.is_none() && self.output.is_empty() {
-            let written = write_once(&mut self.socket, plaintext)?;
-            self.sent_bytes += written as u64;
-            self.is_write_blocked = written < plaintext.len();
-            return self.buffer_output(&plaintext[written..]);
-        }
-        self.buffer_output(plaintext)?;
-        if self.is_write_blocked { Ok(()) } else { self.flush() }
+    /// Writes `plaintext` with at most one system call, and buffers the remainder.
+    pub fn send(&mut self, buffers: &mut StreamBuffers, plaintext: &[u8]) -> io::Result<()> {
+        let Some(tls) = &mut self.tls else { return self.write_bytes(plaintext) };
+        let ciphertext = &mut buffers.ciphertext;
+        let result =
+            tls.seal_records(plaintext, ciphertext).and_then(|()| self.write_bytes(ciphertext));
+        ciphertext.clear();
+        ciphertext.shrink_to(MAX_SHARED_CAPACITY);
+        result
     }
 
-    /// Keeps `plaintext` for the next [`Self::send`] or [`Self::flush`].
-    fn buffer_output(&mut self, plaintext: &[u8]) -> io::Result<()> {
-        match &mut self.tls {
-            Some(tls) => encrypt_output(tls, plaintext, &mut self.output)?,
-            None => self.output.extend_from_slice(plaintext),
-        }
+    fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let written =
+            if self.is_write_blocked() { 0 } else { write_once(&mut self.socket, bytes)? };
+        self.sent_bytes += written as u64;
+        self.output.extend_from_slice(&bytes[written..]);
         Ok(())
     }
 
     /// Returns whether the socket has refused output, which then waits for it to become writable.
     pub fn is_write_blocked(&self) -> bool {
-        self.is_write_blocked
+        !self.output.is_empty()
     }
 
     /// Writes buffered output.
@@ -136,7 +152,6 @@ impl Stream {
             self.sent_bytes += written as u64;
             self.output.advance(written);
         }
-        self.is_write_blocked = !self.output.is_empty();
         Ok(())
     }
 
@@ -165,40 +180,6 @@ fn write_once(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
     }
 }
 
-/// Appends all available plaintext, including any that was buffered during the handshake.
-fn decrypt_input(
-    tls: &mut rustls::Connection,
-    mut ciphertext: &[u8],
-    plaintext: &mut Vec<u8>,
-) -> io::Result<()> {
-    loop {
-        tls.process_new_packets().map_err(io::Error::other)?;
-        let mut reader = tls.reader();
-        while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
-            plaintext.extend_from_slice(chunk);
-            let chunk_bytes = chunk.len();
-            reader.consume(chunk_bytes);
-        }
-        // After a `close_notify`, `read_tls` takes nothing.
-        if ciphertext.is_empty() || tls.read_tls(&mut ciphertext)? == 0 {
-            return Ok(());
-        }
-    }
-}
-
-fn encrypt_output(
-    tls: &mut rustls::Connection,
-    plaintext: &[u8],
-    ciphertext: &mut BytesMut,
-) -> io::Result<()> {
-    tls.writer().write_all(plaintext)?;
-    let mut writer = bytes::BufMut::writer(ciphertext);
-    while tls.wants_write() {
-        tls.write_tls(&mut writer)?;
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use std::net::TcpListener;
@@ -210,7 +191,7 @@ mod tests {
         let outbound = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let wrap = |socket: std::net::TcpStream| {
             socket.set_nonblocking(true).unwrap();
-            Stream::new(socket, None)
+            Stream::new(socket)
         };
         (wrap(outbound), wrap(listener.accept().unwrap().0))
     }
@@ -221,17 +202,18 @@ mod tests {
         let (mut sender, mut receiver) = create_pair();
         let expected: Vec<u8> =
             (0..16_000 * RECORD_BYTES).map(|index| (index % 251) as u8).collect();
-        expected.chunks(1 << 20).for_each(|chunk| sender.send(chunk).unwrap());
+        let mut buffers = StreamBuffers::default();
+        expected.chunks(1 << 20).for_each(|chunk| sender.send(&mut buffers, chunk).unwrap());
         assert!(sender.get_output_bytes() > 0, "the socket buffer is smaller than 16 MB");
 
-        let (mut actual, mut scratch) = (Vec::new(), vec![0; 4096]);
+        let mut actual = Vec::new();
         while actual.len() < expected.len() {
             let consume = |bytes: &[u8]| {
                 let consumed = bytes.len() - bytes.len() % RECORD_BYTES;
                 actual.extend_from_slice(&bytes[..consumed]);
                 Ok(consumed)
             };
-            receiver.receive(&mut scratch, consume).unwrap();
+            receiver.receive(&mut buffers, 4096, consume).unwrap();
             sender.flush().unwrap();
         }
         assert!(actual == expected);

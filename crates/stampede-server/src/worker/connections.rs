@@ -15,7 +15,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::backlog::Backlog;
 use crate::metrics::IoCounters;
-use crate::net::{ReceiveError, Stream};
+use crate::net::{ReceiveError, Stream, StreamBuffers};
 
 /// Unique among the connections of a worker, and reused only after 2^32 others.
 pub(super) type ConnectionId = u32;
@@ -111,6 +111,7 @@ pub(super) struct Connections {
     registry: Registry,
     connections: FxHashMap<ConnectionId, Connection>,
     last_id: ConnectionId,
+    buffers: StreamBuffers,
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
     queues: [VecDeque<ConnectionId>; 2],
     /// Connections that were closed since the last call of `pop_closed`.
@@ -130,6 +131,7 @@ impl Connections {
             registry,
             connections: FxHashMap::default(),
             last_id: 0,
+            buffers: StreamBuffers::default(),
             queues: Default::default(),
             closed: Vec::new(),
             buffer_budget,
@@ -218,7 +220,7 @@ impl Connections {
     pub fn read_next(
         &mut self,
         queue: ReadQueue,
-        scratch: &mut [u8],
+        max_bytes: usize,
         now: Timestamp,
         consume: impl FnOnce(Origin, Duration, &[u8]) -> Result<usize, FrameError>,
     ) -> usize {
@@ -230,13 +232,11 @@ impl Connections {
         }
         let (origin, is_rejected) = (connection.origin, connection.rejected_at.is_some());
         let queue_delay = connection.backlog.get_delay(now);
-        let received = connection.stream.receive(scratch, |input| {
+        let received = connection.stream.receive(&mut self.buffers, max_bytes, |input| {
             if is_rejected { Ok(input.len()) } else { consume(origin, queue_delay, input) }
         });
         let (read_bytes, result) = match received {
-            Ok(read_bytes) => {
-                (read_bytes, connection.update_backlog(read_bytes, scratch.len(), now))
-            }
+            Ok(read_bytes) => (read_bytes, connection.update_backlog(read_bytes, max_bytes, now)),
             Err(ReceiveError::Frame(error)) if connection.is_client() => {
                 tracing::debug!(connection_id = id, %error, "invalid frame from client");
                 connection.rejected_at = Some(now);
@@ -264,7 +264,7 @@ impl Connections {
         }
         self.counters.sent_bytes += frames.len() as u64;
         self.counters.write_count += 1;
-        match connection.stream.send(frames) {
+        match connection.stream.send(&mut self.buffers, frames) {
             Ok(()) => self.congestion_changes.extend(connection.update_congestion()),
             Err(error) => self.apply_result(id, Err(error)),
         }
@@ -371,7 +371,7 @@ mod tests {
         let origin = Origin::Peer(Member { server: ServerId(2), incarnation: Incarnation(1) });
         let [idle_id, written_id, failed_id] = [1, 2, 3].map(|id| {
             let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let stream = Stream::new(socket, None);
+            let stream = Stream::new(socket);
             connections.insert(id, stream, origin, Timestamp(0));
             id
         });

@@ -36,7 +36,6 @@ pub(super) struct WorkerIo {
     pub disk: WorkerDisk,
     pub load: LoadMeter,
     stored_bytes: StoredBytesCounter,
-    read_buffer: Vec<u8>,
     /// Whether this worker is counted in [`ServerState::full_queue_count`].
     is_queue_full: bool,
     pub must_publish_status: bool,
@@ -59,7 +58,6 @@ impl WorkerIo {
             state,
             load: LoadMeter::new(now),
             stored_bytes: StoredBytesCounter::default(),
-            read_buffer: vec![0; PEER_READ_BYTES],
             is_queue_full: false,
             must_publish_status: false,
             must_exit: false,
@@ -123,12 +121,7 @@ impl WorkerIo {
             core.advance_time(self.state.read_clock());
             core.handle_frames(origin, delay, input)
         };
-        self.network.connections.read_next(
-            queue,
-            &mut self.read_buffer[..max_bytes],
-            self.now,
-            consume,
-        )
+        self.network.connections.read_next(queue, max_bytes, self.now, consume)
     }
 }
 
