@@ -4,14 +4,16 @@ use stampede_credentials::get_tls_server_name;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::error::Error;
 use stampede_protocol::frame::{Frame, write_frame};
-use stampede_protocol::handshake::ServerIdentity;
+use stampede_protocol::handshake::{Caller, ServerIdentity};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
-use crate::handshake::{convert_io_error, create_transport_error, encode_hello, read_hello_reply};
+use crate::handshake::{
+    convert_io_error, create_caller, create_transport_error, encode_hello, read_hello_reply,
+};
 use crate::options::ClientOptions;
 use crate::outcome::CallResponse;
 use crate::socket::connect_socket;
@@ -85,13 +87,32 @@ impl Connection {
         target: Option<ServerId>,
         options: &ClientOptions,
     ) -> Result<Self, Error> {
+        Self::connect_as(create_caller(&options.token, target), address, options).await
+    }
+
+    /// Like [`Self::connect`], but returns the byte stream of a connection that carries
+    /// [channels](stampede_protocol::channel).
+    pub async fn connect_multiplexer(
+        address: &str,
+        options: &ClientOptions,
+    ) -> Result<impl AsyncRead + AsyncWrite + Send + Unpin + use<>, Error> {
+        let caller = Caller::Multiplexer { token: options.token.clone() };
+        // The server sends nothing after its reply until a channel is opened.
+        Ok(Self::connect_as(caller, address, options).await?.stream.transport)
+    }
+
+    async fn connect_as(
+        caller: Caller,
+        address: &str,
+        options: &ClientOptions,
+    ) -> Result<Self, Error> {
         let call_timeout = options.settings.timeout;
         // Each address of a host name has its own timeout.
         let socket = connect_socket(address, options.settings.connection_timeout.min(call_timeout));
         let socket =
             socket.await.map_err(|error| name_address(address, convert_io_error(error)))?;
         let (stream, identity) =
-            run_with_timeout(address, call_timeout, open_stream(socket, target, options)).await?;
+            run_with_timeout(address, call_timeout, open_stream(socket, caller, options)).await?;
         Ok(Self { stream, identity, address: address.to_owned(), call_timeout, last_request_id: 0 })
     }
 
@@ -149,7 +170,7 @@ impl Connection {
 
 async fn open_stream(
     socket: tokio::net::TcpStream,
-    target: Option<ServerId>,
+    caller: Caller,
     options: &ClientOptions,
 ) -> Result<(BufferedStream, ServerIdentity), Error> {
     let transport: Box<dyn Transport> = match &options.tls {
@@ -162,7 +183,7 @@ async fn open_stream(
         }
     };
     let mut stream = BufferedStream { transport, input: Vec::new(), consumed: 0 };
-    stream.write(&encode_hello(&options.token, target)).await?;
+    stream.write(&encode_hello(caller)).await?;
     loop {
         let mut remainder = stream.input.as_slice();
         if let Some(identity) = read_hello_reply(&mut remainder)? {

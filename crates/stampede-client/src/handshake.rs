@@ -2,23 +2,46 @@
 
 use std::fmt::Display;
 
+use stampede_protocol::channel::ChannelRequest;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, write_frame};
-use stampede_protocol::handshake::{Caller, Hello, ServerIdentity, decode_hello_reply};
+use stampede_protocol::handshake::{
+    Caller, Hello, PROTOCOL_VERSION, ServerIdentity, decode_hello_reply,
+};
 use stampede_protocol::id::{PartitionId, ServerId};
+
+use crate::options::ClientOptions;
 
 /// The largest body of a `HelloReply`. More means that the other side speaks another protocol.
 const MAX_REPLY_BYTES: usize = 16 << 10;
 
-/// Returns the first frame of a connection, which asks for a proxy if `target` is set.
-pub(crate) fn encode_hello(token: &str, target: Option<ServerId>) -> Vec<u8> {
+/// Returns how a client introduces itself. It asks the server to be a proxy if `target` is set.
+pub(crate) fn create_caller(token: &str, target: Option<ServerId>) -> Caller {
     let token = token.to_owned();
-    let caller = match target {
+    match target {
         Some(target) => Caller::ProxyClient { token, target },
         None => Caller::Client { token },
-    };
+    }
+}
+
+/// Returns the first frame of a connection to a server.
+pub(crate) fn encode_hello(caller: Caller) -> Vec<u8> {
+    encode_frame(&Hello::new(caller))
+}
+
+/// Returns the first frame of a connection to `stampede proxy`, for the server at `address`.
+pub(crate) fn encode_channel_request(address: &str, options: &ClientOptions) -> Vec<u8> {
+    encode_frame(&ChannelRequest {
+        protocol_version: PROTOCOL_VERSION,
+        address: address.to_owned(),
+        token: options.token.clone(),
+        uses_tls: options.tls.is_some(),
+    })
+}
+
+fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
     let mut frame = Vec::new();
-    write_frame(&mut frame, PartitionId::NONE, &Hello::new(caller));
+    write_frame(&mut frame, PartitionId::NONE, message);
     frame
 }
 

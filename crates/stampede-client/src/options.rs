@@ -18,6 +18,8 @@ pub struct ClientOptions {
     pub cluster_name: Option<ClusterName>,
     /// The `host:port` of one or more servers, from which the client learns of the others.
     pub addresses: Vec<String>,
+    /// The Unix socket of a `stampede proxy` through which transactions are sent.
+    pub proxy_socket: Option<PathBuf>,
     /// The access token, or empty.
     pub token: String,
     /// Enables TLS. The configuration must trust the cluster's certificate authority.
@@ -42,10 +44,10 @@ impl ClientOptions {
     /// into several `entries`. An invalid one fails the creation of the client.
     pub fn new(entries: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let addresses = Vec::from_iter(entries.into_iter().map(Into::into));
-        let ConnectionString { cluster_name, addresses } =
+        let ConnectionString { cluster_name, addresses, proxy_socket } =
             ConnectionString::from_entries(&addresses)
-                .unwrap_or(ConnectionString { cluster_name: None, addresses });
-        Self { cluster_name, addresses, ..Self::default() }
+                .unwrap_or(ConnectionString { addresses, ..ConnectionString::default() });
+        Self { cluster_name, addresses, proxy_socket, ..Self::default() }
     }
 
     pub(crate) fn validate_addresses(&self) -> Result<(), Error> {
@@ -63,7 +65,7 @@ impl ClientOptions {
 impl fmt::Debug for ClientOptions {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut output = formatter.debug_struct("ClientOptions");
-        output.field("cluster_name", &self.cluster_name);
+        output.field("cluster_name", &self.cluster_name).field("proxy_socket", &self.proxy_socket);
         output.field("addresses", &self.addresses).field("tls", &self.tls.is_some());
         output.field("settings", &self.settings).finish_non_exhaustive()
     }

@@ -145,7 +145,7 @@ impl LocalCluster {
                 break;
             }
         }
-        ConnectionString { cluster_name, addresses: options.addresses }
+        ConnectionString { cluster_name, addresses: options.addresses, proxy_socket: None }
     }
 
     /// Returns the options, with an absolute `directory`.

@@ -6,10 +6,12 @@ mod layout;
 mod ports;
 mod probe;
 mod process;
+mod proxy;
 mod relay;
 
 pub use cluster::LocalCluster;
 pub use error::LocalError;
 pub use layout::{LocalOptions, LocalServer};
 pub use probe::fetch_path;
+pub use proxy::LocalProxy;
 pub use relay::{Forwarder, Relay};

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
 
@@ -22,13 +23,19 @@ pub(crate) struct ServerProcess {
 impl ServerProcess {
     /// Runs `server.command` with its standard error appended to the server's log.
     pub fn spawn(server: &LocalServer) -> Result<Self, LocalError> {
-        let log_path = server.get_log_path();
-        let log = File::options().create(true).append(true).open(&log_path);
         let mut command = Command::new(&server.command[0]);
-        command.args(&server.command[1..]).stdin(Stdio::null()).stdout(Stdio::null());
+        command.args(&server.command[1..]);
+        Self::spawn_command(command, &server.get_log_path())
+    }
+
+    /// Runs `command` with its standard error appended to `log_path`.
+    pub fn spawn_command(mut command: Command, log_path: &Path) -> Result<Self, LocalError> {
+        let log = File::options().create(true).append(true).open(log_path);
+        let program = PathBuf::from(command.get_program());
+        command.stdin(Stdio::null()).stdout(Stdio::null());
         // In its own process group the server does not receive the terminal's interrupt as well as
         // the parent's termination signal, which would end its graceful stop early.
-        command.stderr(log.map_err(attribute_to(&log_path))?).process_group(0);
+        command.stderr(log.map_err(attribute_to(log_path))?).process_group(0);
         request_parent_death_signal(&mut command);
 
         let (child_sender, child_receiver) = mpsc::channel();
@@ -38,7 +45,7 @@ impl ServerProcess {
             exit_receiver.recv().ok();
         });
         let child = child_receiver.recv().map_err(io::Error::other).flatten();
-        let child = child.map_err(attribute_to(server.command[0].as_ref()))?;
+        let child = child.map_err(attribute_to(&program))?;
         Ok(Self { child, _parent_thread: parent_thread })
     }
 

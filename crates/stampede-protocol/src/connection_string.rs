@@ -1,6 +1,7 @@
 //! The text with which a client or a server finds its cluster: `[NAME@]HOST:PORT,HOST:PORT`.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use crate::error::{Error, ErrorCode};
 use crate::handshake::ServerIdentity;
 use crate::id::ClusterId;
 
+const PROXY_PREFIX: &str = "unix:";
 const NAME_DIGIT_COUNT: usize = 8;
 
 /// The high half of a [`ClusterId`], written as eight hexadecimal digits.
@@ -87,6 +89,8 @@ pub struct ConnectionString {
     pub cluster_name: Option<ClusterName>,
     /// The `host:port` of each server.
     pub addresses: Vec<String>,
+    /// The socket of a `stampede proxy` on this host, from an entry `unix:/PATH`.
+    pub proxy_socket: Option<PathBuf>,
 }
 
 impl ConnectionString {
@@ -94,6 +98,15 @@ impl ConnectionString {
     pub fn from_entries(entries: &[impl AsRef<str>]) -> Result<Self, Error> {
         let mut result = Self::default();
         for entry in entries.iter().flat_map(|entry| entry.as_ref().split(',')).map(str::trim) {
+            if let Some(path) =
+                entry.strip_prefix(PROXY_PREFIX).filter(|path| path.starts_with('/'))
+            {
+                if result.proxy_socket.replace(path.into()).is_some() {
+                    let message = "the connection string names two proxy sockets";
+                    return Err(Error::new(ErrorCode::InvalidRequest, message));
+                }
+                continue;
+            }
             let (name, address) = match entry.split_once('@') {
                 Some((name, address)) => (Some(name.parse()?), address),
                 None => (None, entry),
@@ -118,7 +131,9 @@ impl fmt::Display for ConnectionString {
         if let Some(name) = self.cluster_name {
             write!(formatter, "{name}@")?;
         }
-        formatter.write_str(&self.addresses.join(","))
+        let proxy =
+            self.proxy_socket.iter().map(|path| format!("{PROXY_PREFIX}{}", path.display()));
+        formatter.write_str(&Vec::from_iter(self.addresses.iter().cloned().chain(proxy)).join(","))
     }
 }
 

@@ -65,6 +65,11 @@ pub enum Caller {
     Probe(Probe),
     /// A proxy whose client is the HTTP gateway of a server. The proxy's certificate stands in for a token.
     Gateway,
+    /// `stampede proxy`. After the reply, the connection carries [channels](crate::channel).
+    Multiplexer {
+        /// The access token of the clients of all those channels, or empty.
+        token: String,
+    },
 }
 
 /// Why a server asks who runs at an address.
@@ -92,7 +97,9 @@ impl Caller {
     /// Returns the version that this build speaks with such a caller.
     pub fn get_protocol_version(&self) -> u32 {
         match self {
-            Self::Client { .. } | Self::ProxyClient { .. } => PROTOCOL_VERSION,
+            Self::Client { .. } | Self::ProxyClient { .. } | Self::Multiplexer { .. } => {
+                PROTOCOL_VERSION
+            }
             Self::Peer { .. } | Self::Probe(_) | Self::Gateway => PEER_PROTOCOL_VERSION,
         }
     }

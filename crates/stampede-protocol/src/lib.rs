@@ -5,6 +5,7 @@
 //! [`PeerMessage`](peer::PeerMessage)s.
 
 pub mod admin;
+pub mod channel;
 pub mod client;
 pub mod cluster_version;
 pub mod commit;

@@ -173,7 +173,7 @@ impl ServerState {
             self.lock_peer_addresses().insert(info.id, info.address.clone());
             if info.address.parse::<SocketAddr>().is_err()
                 && let Some(Ok(port)) = info.address.rsplit(':').next().map(str::parse)
-                && let Ok(remote) = stream.get_socket().peer_addr()
+                && let Some(Ok(remote)) = stream.get_socket().map(|socket| socket.peer_addr())
             {
                 let address = SocketAddr::new(remote.ip().to_canonical(), port);
                 self.broadcast_message(|| Message::PeerSocketAddress(info.id, address));

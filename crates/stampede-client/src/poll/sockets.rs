@@ -4,18 +4,23 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use mio::event::Event;
+use mio::net::UnixStream;
 use mio::{Interest, Registry, Token, Waker};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 
 use super::resolver::Resolver;
 use super::stream::{Input, Stream};
-use crate::handshake::{convert_io_error, create_transport_error, encode_hello, read_hello_reply};
+use crate::handshake::{
+    convert_io_error, create_caller, create_transport_error, encode_channel_request, encode_hello,
+    read_hello_reply,
+};
 use crate::machine::{ClientMachine, ConnectionId, Output};
 use crate::options::ClientOptions;
 use crate::socket::start_connecting;
 
 const RESOLVER_TOKEN: Token = Token(usize::MAX);
+const STREAM_INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
 struct Socket {
@@ -158,7 +163,7 @@ impl Sockets {
         if self.sockets.len() <= id.to_index() {
             self.sockets.resize_with(id.to_index() + 1, || None);
         }
-        self.sockets[id.to_index()] = Some(Socket {
+        let socket = self.sockets[id.to_index()].insert(Socket {
             id,
             host: address.to_owned(),
             address: None,
@@ -171,6 +176,19 @@ impl Sockets {
             is_writable: false,
             partial_input: Vec::new(),
         });
+        // A server forwards no channel to its peer, so such a connection is the client's own.
+        if let (Some(path), None) = (&self.options.proxy_socket, proxy_target) {
+            let mut stream = UnixStream::connect(path).map_err(|error| {
+                io::Error::other(format!(
+                    "cannot reach `stampede proxy` at {}: {error}",
+                    path.display()
+                ))
+            })?;
+            self.registry.register(&mut stream, Token(id.to_index()), STREAM_INTEREST)?;
+            socket.stream = Some(Stream::Unix(stream));
+            socket.hello = encode_channel_request(address, &self.options);
+            return Ok(());
+        }
         self.resolver
             .resolve_host(address)?
             .map_or(Ok(()), |addresses| self.open_stream(id, addresses))
@@ -184,12 +202,11 @@ impl Sockets {
             result = start_connecting(address).map(|tcp| (tcp, address));
         }
         let (mut tcp, address) = result?;
-        let stream_interest = Interest::READABLE | Interest::WRITABLE;
         let Some(Some(socket)) = self.sockets.get_mut(id.to_index()) else { return Ok(()) };
         if socket.id == id {
-            self.registry.register(&mut tcp, Token(id.to_index()), stream_interest)?;
+            self.registry.register(&mut tcp, Token(id.to_index()), STREAM_INTEREST)?;
             socket.stream = Some(Stream::new(tcp, self.options.tls.as_ref())?);
-            socket.hello = encode_hello(&self.options.token, socket.proxy_target);
+            socket.hello = encode_hello(create_caller(&self.options.token, socket.proxy_target));
             socket.address = Some(address);
             socket.is_writable = false;
             socket.fallback_addresses = addresses;

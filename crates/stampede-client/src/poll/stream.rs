@@ -1,10 +1,10 @@
-//! A non-blocking TCP stream, with or without TLS.
+//! A non-blocking stream: TCP with or without TLS, or a Unix socket.
 
 use std::io::{self, BufRead, BufReader, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
-use mio::net::TcpStream;
+use mio::net::{TcpStream, UnixStream};
 use rustls::{ClientConfig, ClientConnection};
 use stampede_credentials::get_tls_server_name;
 
@@ -17,6 +17,8 @@ pub enum Stream {
     Plain(TcpStream),
     /// A TLS session and its socket.
     Tls(Box<ClientConnection>, BufReader<TcpStream>),
+    /// Through `stampede proxy`.
+    Unix(UnixStream),
 }
 
 impl Stream {
@@ -31,8 +33,9 @@ impl Stream {
     /// Returns the number of bytes in the socket's send queue, or 0 if the system does not tell.
     #[allow(unsafe_code, reason = "SIOCOUTQ has no safe wrapper")]
     pub(crate) fn count_unacknowledged_bytes(&self) -> usize {
-        let socket = match self {
+        let socket: &dyn AsRawFd = match self {
             Self::Plain(socket) => socket,
+            Self::Unix(socket) => socket,
             Self::Tls(_, socket) => socket.get_ref(),
         };
         let mut byte_count: libc::c_int = 0;
@@ -70,17 +73,21 @@ impl Stream {
         match self {
             _ if bytes.is_empty() => Ok(0),
             Self::Plain(socket) => socket.write(bytes),
+            Self::Unix(socket) => {
+                socket2::SockRef::from(&*socket).send_with_flags(bytes, libc::MSG_NOSIGNAL)
+            }
             Self::Tls(session, _) => session.writer().write(bytes),
         }
     }
 
     /// Reads into `buffer`. Returns 0 at the end of the stream.
     pub fn read(&mut self, buffer: &mut [u8]) -> io::Result<Input> {
+        let mut read_plaintext = |socket: &mut dyn Read| {
+            socket.read(buffer).map(|length| Input { length, is_drained: length < buffer.len() })
+        };
         let (session, socket) = match self {
-            Self::Plain(socket) => {
-                let length = socket.read(buffer)?;
-                return Ok(Input { length, is_drained: length < buffer.len() });
-            }
+            Self::Plain(socket) => return read_plaintext(socket),
+            Self::Unix(socket) => return read_plaintext(socket),
             Self::Tls(session, socket) => (session, socket),
         };
         let mut is_socket_drained = false;

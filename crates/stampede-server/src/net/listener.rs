@@ -271,6 +271,11 @@ fn authenticate_caller(
             let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
             Ok(Admission::Worker { worker_index: None, remote: Remote::Client(access), grant })
         }
+        Caller::Multiplexer { token } => {
+            let grant = admit_client(&token)?;
+            let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
+            Ok(Admission::Worker { worker_index: None, remote: Remote::Multiplexer(access), grant })
+        }
         Caller::ProxyClient { target, .. } if has_server_certificate => {
             Ok(Admission::Proxy { target, caller: Caller::Gateway })
         }

@@ -11,16 +11,20 @@ pub(crate) mod join;
 pub(crate) mod listener;
 pub(crate) mod proxy;
 pub(crate) mod reachability;
+mod socket;
 mod stream;
 mod tls;
 
 use stampede_protocol::handshake::{AccessLevel, ServerIdentity};
 
+pub(crate) use socket::SharedMultiplexer;
 pub(crate) use stream::{ReceiveError, Stream, StreamBuffers};
 
 /// The authenticated other end of a connection.
 pub(crate) enum Remote {
     Client(AccessLevel),
+    /// `stampede proxy`, for clients with this access.
+    Multiplexer(AccessLevel),
     Peer {
         identity: ServerIdentity,
         /// Whether this server opened the connection.

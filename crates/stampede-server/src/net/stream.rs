@@ -1,14 +1,16 @@
 //! A non-blocking connection with optional TLS. Its buffers hold only what the socket or the
 //! consumer did not take, so an idle connection has none.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io;
 use std::net::Shutdown;
 
 use bytes::{Buf, BytesMut};
 use mio::net::TcpStream;
 use stampede_credentials::TokenGrant;
+use stampede_protocol::channel::ChannelId;
 use stampede_protocol::frame::FrameError;
 
+use super::socket::{SharedMultiplexer, Socket};
 use super::tls::{HEADROOM_BYTES, RecordLayer};
 
 /// An empty buffer above this capacity is freed.
@@ -33,7 +35,7 @@ pub(crate) enum ReceiveError {
 }
 
 pub(crate) struct Stream {
-    socket: TcpStream,
+    socket: Socket,
     tls: Option<Box<RecordLayer>>,
     /// The plaintext of an incomplete frame.
     input: Vec<u8>,
@@ -48,8 +50,17 @@ pub(crate) struct Stream {
 impl Stream {
     /// Wraps a non-blocking `socket`.
     pub fn new(socket: std::net::TcpStream) -> Self {
+        Self::from_socket(Socket::Tcp(TcpStream::from_std(socket)))
+    }
+
+    /// Wraps the channel `id` of `multiplexer`.
+    pub fn from_channel(multiplexer: SharedMultiplexer, id: ChannelId) -> Self {
+        Self::from_socket(Socket::Channel(multiplexer, id))
+    }
+
+    fn from_socket(socket: Socket) -> Self {
         Self {
-            socket: TcpStream::from_std(socket),
+            socket,
             tls: None,
             input: Vec::new(),
             output: BytesMut::new(),
@@ -67,17 +78,18 @@ impl Stream {
         Self { tls: Some(records), input, ..Self::new(socket) }
     }
 
-    pub fn get_socket(&mut self) -> &mut TcpStream {
-        &mut self.socket
+    /// Returns `None` for a channel.
+    pub fn get_socket(&mut self) -> Option<&mut TcpStream> {
+        if let Socket::Tcp(socket) = &mut self.socket { Some(socket) } else { None }
     }
 
     /// Returns the number of bytes that wait in the socket.
     pub fn count_unread_bytes(&self) -> io::Result<u64> {
-        Ok(rustix::io::ioctl_fionread(&self.socket)?)
+        self.socket.count_unread_bytes()
     }
 
     pub fn get_input_bytes(&self) -> usize {
-        self.input.len()
+        self.input.len() + self.socket.count_buffered_bytes()
     }
 
     pub fn get_output_bytes(&self) -> usize {
@@ -100,11 +112,7 @@ impl Stream {
         self.tls.iter().for_each(|tls| tls.prefetch_receiver());
         let buffer = &mut buffers.input;
         buffer.resize(buffer.len().max(HEADROOM_BYTES + max_bytes), 0);
-        let read_bytes = match self.socket.read(&mut buffer[HEADROOM_BYTES..][..max_bytes]) {
-            Ok(0) => return Err(io::Error::from(ErrorKind::UnexpectedEof).into()),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            result => result?,
-        };
+        let read_bytes = self.socket.read_once(&mut buffer[HEADROOM_BYTES..][..max_bytes])?;
         let buffer = &mut buffer[..HEADROOM_BYTES + read_bytes];
         let plaintext = match &mut self.tls {
             Some(tls) => tls.open_records(buffer)?,
@@ -133,22 +141,21 @@ impl Stream {
     }
 
     fn write_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
-        let written =
-            if self.is_write_blocked() { 0 } else { write_once(&mut self.socket, bytes)? };
+        let written = if self.is_write_blocked() { 0 } else { self.socket.write_once(bytes)? };
         self.sent_bytes += written as u64;
         self.output.extend_from_slice(&bytes[written..]);
         Ok(())
     }
 
     /// Returns whether the socket has refused output, which then waits for it to become writable.
-    pub fn is_write_blocked(&self) -> bool {
+    fn is_write_blocked(&self) -> bool {
         !self.output.is_empty()
     }
 
     /// Writes buffered output.
     pub fn flush(&mut self) -> io::Result<()> {
         if !self.output.is_empty() {
-            let written = write_once(&mut self.socket, &self.output)?;
+            let written = self.socket.write_once(&self.output)?;
             self.sent_bytes += written as u64;
             self.output.advance(written);
         }
@@ -157,8 +164,10 @@ impl Stream {
 
     /// Signals the end of the output, if all of it is written.
     pub fn shut_down_output(&mut self) {
-        if self.output.is_empty() {
-            self.socket.shutdown(Shutdown::Write).ok();
+        if self.output.is_empty()
+            && let Some(socket) = self.get_socket()
+        {
+            socket.shutdown(Shutdown::Write).ok();
         }
     }
 
@@ -170,13 +179,6 @@ impl Stream {
         if self.output.is_empty() {
             self.output = BytesMut::new();
         }
-    }
-}
-
-fn write_once(socket: &mut TcpStream, bytes: &[u8]) -> io::Result<usize> {
-    match socket.write(bytes) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-        result => result,
     }
 }
 

@@ -43,11 +43,33 @@ pub(super) struct ClosedConnection {
     pub origin: Origin,
     /// Whether either end may have closed it for its idleness, which is no failure.
     pub was_idle: bool,
+    /// Whether it had a socket of its own, unlike a channel.
+    pub had_socket: bool,
+}
+
+/// What has changed on a socket or a channel.
+pub(super) struct Readiness {
+    pub is_readable: bool,
+    pub is_writable: bool,
+    /// Whether the other end has closed, or the socket has failed.
+    pub is_read_closed: bool,
+}
+
+impl From<&Event> for Readiness {
+    fn from(event: &Event) -> Self {
+        Self {
+            is_readable: event.is_readable(),
+            // A write reports the error of a connection that is not being read.
+            is_writable: event.is_writable() || event.is_error(),
+            is_read_closed: event.is_read_closed() || event.is_error(),
+        }
+    }
 }
 
 struct Connection {
     stream: Stream,
     origin: Origin,
+    queue: ReadQueue,
     backlog: Backlog,
     is_queued: bool,
     is_congested: bool,
@@ -100,11 +122,12 @@ impl Connection {
     }
 }
 
-/// Selects one of the two round-robin read queues.
+/// Selects one of the round-robin read queues.
 #[derive(Clone, Copy)]
 pub(super) enum ReadQueue {
     Peers,
     Clients,
+    Multiplexers,
 }
 
 pub(super) struct Connections {
@@ -113,7 +136,7 @@ pub(super) struct Connections {
     last_id: ConnectionId,
     buffers: StreamBuffers,
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
-    queues: [VecDeque<ConnectionId>; 2],
+    queues: [VecDeque<ConnectionId>; 3],
     /// Connections that were closed since the last call of `pop_closed`.
     closed: Vec<ClosedConnection>,
     /// The memory that the buffers of all clients may hold before stalled ones are closed.
@@ -150,15 +173,24 @@ impl Connections {
         }
     }
 
-    pub fn insert(&mut self, id: ConnectionId, mut stream: Stream, origin: Origin, now: Timestamp) {
+    pub fn insert(
+        &mut self,
+        id: ConnectionId,
+        mut stream: Stream,
+        origin: Origin,
+        queue: ReadQueue,
+        now: Timestamp,
+    ) {
         let interest = Interest::READABLE | Interest::WRITABLE;
-        let result = self.registry.register(stream.get_socket(), Token(id as usize), interest);
+        let result = (stream.get_socket())
+            .map_or(Ok(()), |socket| self.registry.register(socket, Token(id as usize), interest));
         // The TLS session may already hold plaintext, for which no event will come.
         let mut backlog = Backlog::default();
         backlog.record_arrival(now);
         let connection = Connection {
             stream,
             origin,
+            queue,
             backlog,
             is_queued: false,
             is_congested: false,
@@ -172,17 +204,14 @@ impl Connections {
         self.apply_result(id, result);
     }
 
-    pub fn handle_event(&mut self, event: &Event, now: Timestamp) {
-        let id = event.token().0 as ConnectionId;
+    pub fn handle_readiness(&mut self, id: ConnectionId, readiness: Readiness, now: Timestamp) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.is_read_closed |= event.is_read_closed() || event.is_error();
-        if event.is_readable() || connection.is_read_closed {
+        connection.is_read_closed |= readiness.is_read_closed;
+        if readiness.is_readable || connection.is_read_closed {
             connection.backlog.record_arrival(now);
         }
         let was_paused = connection.is_paused();
-        let must_flush =
-            event.is_writable() && connection.stream.is_write_blocked() || event.is_error();
-        let result = if must_flush { connection.stream.flush() } else { Ok(()) };
+        let result = if readiness.is_writable { connection.stream.flush() } else { Ok(()) };
         // The time for which a client did not read its responses is not queue delay.
         if was_paused {
             connection.backlog.restart_delay(now);
@@ -202,9 +231,12 @@ impl Connections {
             && !connection.is_paused()
         {
             connection.is_queued = true;
-            let queue = if connection.is_client() { ReadQueue::Clients } else { ReadQueue::Peers };
-            self.queues[queue as usize].push_back(id);
+            self.queues[connection.queue as usize].push_back(id);
         }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
     }
 
     pub fn get_queue_length(&self, queue: ReadQueue) -> usize {
@@ -250,8 +282,10 @@ impl Connections {
             }
             Err(ReceiveError::Io(error)) => (0, Err(error)),
         };
-        self.counters.read_count += 1;
-        self.counters.received_bytes += read_bytes as u64;
+        if connection.stream.get_socket().is_some() {
+            self.counters.read_count += 1;
+            self.counters.received_bytes += read_bytes as u64;
+        }
         self.apply_result(id, result);
         read_bytes
     }
@@ -262,8 +296,10 @@ impl Connections {
         if connection.stream.get_output_bytes() > MAX_OUTPUT_BYTES {
             return self.evict_connection(id);
         }
-        self.counters.sent_bytes += frames.len() as u64;
-        self.counters.write_count += 1;
+        if connection.stream.get_socket().is_some() {
+            self.counters.sent_bytes += frames.len() as u64;
+            self.counters.write_count += 1;
+        }
         match connection.stream.send(&mut self.buffers, frames) {
             Ok(()) => self.congestion_changes.extend(connection.update_congestion()),
             Err(error) => self.apply_result(id, Err(error)),
@@ -271,9 +307,10 @@ impl Connections {
     }
 
     pub fn close(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.remove(&id) {
+        if let Some(mut connection) = self.connections.remove(&id) {
             let Connection { origin, is_idle: was_idle, .. } = connection;
-            self.closed.push(ClosedConnection { id, origin, was_idle });
+            let had_socket = connection.stream.get_socket().is_some();
+            self.closed.push(ClosedConnection { id, origin, was_idle, had_socket });
             if let (Origin::Client(client), true) = (connection.origin, connection.is_congested) {
                 self.congestion_changes.push((client, false));
             }
@@ -372,7 +409,7 @@ mod tests {
         let [idle_id, written_id, failed_id] = [1, 2, 3].map(|id| {
             let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             let stream = Stream::new(socket);
-            connections.insert(id, stream, origin, Timestamp(0));
+            connections.insert(id, stream, origin, ReadQueue::Peers, Timestamp(0));
             id
         });
         connections.sweep_connections(Timestamp(0) + PEER_IDLE_TIMEOUT / 4);

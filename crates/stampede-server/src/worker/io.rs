@@ -73,6 +73,7 @@ impl WorkerIo {
             self.state.full_queue_count.fetch_sub(1, Ordering::Relaxed);
         }
         self.is_queue_full = is_queue_full;
+        self.network.multiplexers.send_frames(&mut self.network.connections);
         self.network.start_dials(core);
         self.network.connections.counters.turn_count += 1;
         self.network.connections.counters.network_delay = core.get_network_delay();
@@ -136,6 +137,8 @@ impl TurnIo for WorkerIo {
         for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
             self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
         }
+        let Network { multiplexers, connections, .. } = &mut self.network;
+        multiplexers.receive_frames(connections, &self.state, self.now);
     }
 
     fn count_readable_clients(&self) -> usize {

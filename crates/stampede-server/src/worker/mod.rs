@@ -2,6 +2,7 @@
 
 mod backlog;
 mod batching;
+mod channels;
 mod connections;
 mod disk;
 mod io;
@@ -152,7 +153,11 @@ impl WorkerLoop {
             let now = self.state.read_clock();
             self.io.load.record_idle_time((now - start).min(timeout + MAX_TIMER_OVERSHOOT));
             for event in self.events.iter().filter(|event| event.token() != WAKER_TOKEN) {
-                self.io.network.connections.handle_event(event, now);
+                self.io.network.connections.handle_readiness(
+                    event.token().0 as _,
+                    event.into(),
+                    now,
+                );
             }
             // After a suspension the core must see what has arrived before it sees the time.
             match result {

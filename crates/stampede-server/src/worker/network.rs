@@ -12,7 +12,8 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::time::Timestamp;
 
-use super::connections::{ClosedConnection, Connections};
+use super::channels::Multiplexers;
+use super::connections::{ClosedConnection, Connections, ReadQueue};
 use super::links::{Candidate, Link};
 use crate::net::dialer::{DialRequest, dial_peer};
 use crate::net::{Remote, Stream};
@@ -28,6 +29,7 @@ pub(super) struct Network {
     worker_index: u16,
     state: Arc<ServerState>,
     pub connections: Connections,
+    pub multiplexers: Multiplexers,
     links: FxHashMap<ServerId, Link>,
     /// The servers to dial at the end of the turn, each with its number of failed dials.
     pending_dials: Vec<(ServerId, u32)>,
@@ -42,6 +44,7 @@ impl Network {
             worker_index,
             state,
             connections: Connections::new(registry, buffer_budget as usize),
+            multiplexers: Multiplexers::default(),
             links: FxHashMap::default(),
             pending_dials: Vec::new(),
         }
@@ -63,10 +66,15 @@ impl Network {
     ) {
         let connection_id = self.connections.allocate_id();
         match remote {
-            Remote::Client(access) => {
+            Remote::Client(access) | Remote::Multiplexer(access) => {
+                let mut queue = ReadQueue::Clients;
+                if let Remote::Multiplexer(_) = remote {
+                    self.multiplexers.add_connection(connection_id);
+                    queue = ReadQueue::Multiplexers;
+                }
                 let client =
                     ClientHandle { worker_index: self.worker_index, access, connection_id };
-                self.connections.insert(connection_id, stream, Origin::Client(client), now);
+                self.connections.insert(connection_id, stream, Origin::Client(client), queue, now);
             }
             Remote::Peer { identity, is_outbound, is_send_target } => {
                 let (server, incarnation) = (identity.info.id, identity.incarnation);
@@ -76,7 +84,7 @@ impl Network {
                 }
                 core.handle_peer_connected(&identity);
                 let origin = Origin::Peer(Member { server, incarnation });
-                self.connections.insert(connection_id, stream, origin, now);
+                self.connections.insert(connection_id, stream, origin, ReadQueue::Peers, now);
                 if is_send_target {
                     let is_dialed_by_lower_id = is_outbound == (self.state.info.id < server);
                     let candidate = Candidate {
@@ -146,12 +154,15 @@ impl Network {
         for (client, is_congested) in self.connections.congestion_changes.drain(..) {
             core.set_client_congested(client, is_congested);
         }
-        while let Some(ClosedConnection { id, origin, was_idle }) = self.connections.pop_closed() {
+        while let Some(ClosedConnection { id, origin, was_idle, had_socket }) =
+            self.connections.pop_closed()
+        {
             match origin {
                 Origin::Client(client) => {
                     core.handle_client_disconnected(client);
+                    self.multiplexers.close_channels(id, &mut self.connections);
                     let worker = &self.state.workers[usize::from(self.worker_index)];
-                    worker.client_count.fetch_sub(1, Ordering::Relaxed);
+                    worker.client_count.fetch_sub(had_socket.into(), Ordering::Relaxed);
                 }
                 Origin::Peer(Member { server, .. }) => {
                     let link = self.links.get_mut(&server);

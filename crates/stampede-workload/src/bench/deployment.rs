@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stampede_client::{Client, ClientOptions, ErrorCode, Settings};
-use stampede_local::{LocalCluster, LocalOptions, Relay};
+use stampede_local::{LocalCluster, LocalOptions, LocalProxy, Relay};
 use stampede_protocol::admin::status::{PartitionState, ServerState};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -53,6 +53,8 @@ pub struct Deployment {
     pub client: Client,
     /// The CPUs that no local server uses, or empty if nothing is pinned.
     pub generator_cpus: Vec<usize>,
+    /// Those of `--proxies`.
+    pub proxies: Vec<LocalProxy>,
     /// The processes come first, so that they end before their directory is deleted.
     pub(super) local: Option<(LocalCluster, TempDir)>,
 }
@@ -90,12 +92,21 @@ impl Deployment {
         client.wait_until_ready(Some(Settings::default().timeout)).await?;
         let partition_count = client.get_partition_count().await?;
         let generator_cpus = cpu_plan.generator_cpus;
+        let mut proxies = Vec::new();
+        if let Some((cluster, _)) = &local {
+            let (local_options, indexes) =
+                (cluster.get_options().clone(), 0..options.proxies.into());
+            let started = indexes.map(move |index| LocalProxy::start(&local_options, index));
+            proxies = spawn_pinned(generator_cpus.clone(), || started.collect::<Result<_, _>>())
+                .await??;
+        }
         let mut deployment = Self {
             client_options,
             http_addresses: Vec::new(),
             partition_count,
             client,
             generator_cpus,
+            proxies,
             local,
         };
         if deployment.local.is_some() {

@@ -140,6 +140,8 @@ fn validate_options(
     } else if options.local.round_trip_us.is_some() && matches!(source, ClusterSource::Existing(_))
     {
         "--round-trip-us needs local servers: omit --cluster".to_owned()
+    } else if options.local.proxies > 0 && matches!(source, ClusterSource::Existing(_)) {
+        "--proxies needs local servers: omit --cluster, or append ,unix:PATH to it".to_owned()
     } else if min_basket_size > max_basket_size {
         format!("--min-basket-size {min_basket_size} exceeds --max-basket-size {max_basket_size}")
     } else {

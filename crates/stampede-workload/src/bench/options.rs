@@ -210,6 +210,9 @@ pub struct LocalClusterOptions {
     /// Give every connection this round trip, through a relay on its own CPUs
     #[arg(long, value_parser = value_parser!(u64).range(1..=1_000_000))]
     pub round_trip_us: Option<u64>,
+    /// Connect the generator threads through this many `stampede proxy` processes, on the generator's CPUs
+    #[arg(long, default_value_t = 0)]
+    pub proxies: u8,
     /// Let servers and generator share all CPUs instead of pinning them apart
     #[arg(long)]
     pub no_pin: bool,

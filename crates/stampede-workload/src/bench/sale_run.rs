@@ -233,7 +233,12 @@ impl Bench<'_> {
         let server_count =
             if generator.features.is_production() { http_addresses.len() } else { 0 };
         let mut threads = Vec::new();
+        let mut proxies = self.deployment.proxies.iter().cycle();
         for client_count in client_counts {
+            let client_options = &mut client_options.clone();
+            if let Some(proxy) = proxies.next() {
+                client_options.proxy_socket = Some(proxy.socket_path.clone());
+            }
             let mut session =
                 ClientSession::with_client_count(client_options, client_count, create_workload())?;
             threads.push(spawn_pinned(cpus.clone(), move || {

@@ -34,6 +34,8 @@ const REPORTED_COUNTERS: [&str; 11] = [
 pub struct Usage {
     /// The CPU time of all threads of each local process, by pid.
     cpu_times: BTreeMap<u32, Duration>,
+    /// The CPU time of all proxies, if there are any.
+    proxy_cpu_time: Option<Duration>,
     /// The metrics of each server that answered, by its address.
     metrics: BTreeMap<String, String>,
 }
@@ -54,7 +56,10 @@ impl Usage {
         };
         let answers =
             join_all(servers.into_values().map(|server| fetch_metrics(server.http_address)));
-        Self { cpu_times, metrics: answers.await.into_iter().flatten().collect() }
+        let proxies = deployment.proxies.iter();
+        let proxy_cpu_time = (proxies.filter_map(|proxy| read_process_cpu_time(proxy.get_pid())))
+            .reduce(|sum, time| sum + time);
+        Self { cpu_times, proxy_cpu_time, metrics: answers.await.into_iter().flatten().collect() }
     }
 
     /// Adds the growth since `start` to `result`.
@@ -72,7 +77,12 @@ impl Usage {
         });
         let sync_mean_ms = (get_total("disk_sync_seconds").zip(get_total("disk_syncs")))
             .and_then(|(sum_s, count)| compute_ratio(1e3 * sum_s, count));
+        let proxy_cores = self.proxy_cpu_time.zip(start.proxy_cpu_time).and_then(|(end, start)| {
+            let duration = result.window.end - result.window.start;
+            compute_ratio(end.saturating_sub(start).as_secs_f64(), duration.as_secs_f64())
+        });
         for (name, value) in [
+            ("proxy_cores", proxy_cores.map(Value::from)),
             ("server_counters", totals),
             ("server_stage_mean_ms", stages),
             ("disk_sync_mean_ms", sync_mean_ms.map(Value::from)),

@@ -50,8 +50,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let server_count = options.addresses.len();
     let name = cluster.id.get_name();
     options.cluster_name = Some(name);
-    let connection_string =
-        ConnectionString { cluster_name: Some(name), addresses: options.addresses.clone() };
+    let connection_string = ConnectionString {
+        cluster_name: Some(name),
+        addresses: options.addresses.clone(),
+        proxy_socket: None,
+    };
     let client = Client::connect(options).await?;
     let deadline = Instant::now() + timeout;
     while !client.get_cluster_status().await.is_ok_and(|status| status.is_healthy()) {

@@ -12,6 +12,7 @@ mod feed;
 mod init;
 mod local;
 mod migrate;
+mod proxy;
 mod server;
 mod status;
 mod upgrade;
@@ -28,6 +29,8 @@ pub enum Command {
     Local(local::Arguments),
     /// Runs one server.
     Server(Box<server::Arguments>),
+    /// Joins the connections of this host's client processes, which saves the servers CPU time.
+    Proxy(proxy::Arguments),
     /// Runs a benchmark scenario and audits the result.
     Bench(Box<bench::Arguments>),
     /// Checks that a recorded history is strictly serializable.
@@ -93,6 +96,7 @@ impl Command {
             Self::Demo => block_on(demo::run()),
             Self::Local(arguments) => block_on(local::run(arguments)),
             Self::Server(arguments) => server::run(*arguments),
+            Self::Proxy(arguments) => block_on_one_thread(proxy::run(arguments)),
             Self::Bench(arguments) => block_on(bench::run(*arguments)),
             Self::Check(arguments) => check::run(arguments),
             Self::Init(arguments) => block_on(init::run(arguments)),
@@ -132,8 +136,8 @@ pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Re
     result
 }
 
-/// Runs a subcommand that sends one request at a time. Starting a thread per core would take longer
-/// than the request.
+/// Runs a subcommand that needs only one thread. Starting a thread per core would take longer than
+/// a request.
 fn block_on_one_thread(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
 }

@@ -77,7 +77,7 @@ fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
     };
     format!(
         "cluster: {}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
-        ConnectionString { cluster_name: status.name, addresses },
+        ConnectionString { cluster_name: status.name, addresses, proxy_socket: None },
         count(PartitionState::Healthy),
         count(PartitionState::Degraded),
         count(PartitionState::Unavailable),

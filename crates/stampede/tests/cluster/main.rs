@@ -18,6 +18,7 @@ mod large_results;
 mod load;
 mod local_command;
 mod placement;
+mod proxy;
 mod reconnection;
 mod recover;
 mod replication;

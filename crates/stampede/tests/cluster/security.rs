@@ -2,6 +2,7 @@
 
 mod callbacks;
 mod expiry;
+mod proxy;
 mod readers;
 mod reload;
 

@@ -164,13 +164,18 @@ impl Arguments {
             ..defaults
         };
         let seeds = Vec::from_iter(self.seeds.into_iter().filter(|seed| !seed.is_empty()));
+        let seeds = ConnectionString::from_entries(&seeds)
+            .map_err(|error| anyhow::anyhow!("invalid --seeds: {}", error.message))?;
+        anyhow::ensure!(
+            seeds.proxy_socket.is_none(),
+            "invalid --seeds: a server uses no proxy socket"
+        );
         Ok(ServerOptions {
             id: self.id,
             listen_address: self.listen,
             http_listen_address: self.http_listen,
             advertised_host: self.advertise_host,
-            seeds: ConnectionString::from_entries(&seeds)
-                .map_err(|error| anyhow::anyhow!("invalid --seeds: {}", error.message))?,
+            seeds,
             zone: self.zone,
             data_directory: self.data_dir,
             worker_count: self.workers.unwrap_or(cpu_count as u16),

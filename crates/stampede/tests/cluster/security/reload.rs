@@ -17,7 +17,7 @@ use crate::harness::{TEST_TIMEOUT, TestCluster, create_increment, wait_until};
 use crate::load::CounterLoad;
 
 /// Sends `SIGHUP` to each server, and waits until it has logged `expected_message` once more.
-async fn reload_servers(cluster: &mut TestCluster, expected_message: &str) {
+pub async fn reload_servers(cluster: &mut TestCluster, expected_message: &str) {
     for index in 0..cluster.get_servers().len() {
         let path = cluster.get_servers()[index].get_log_path();
         let count_messages =
