@@ -68,7 +68,7 @@ impl Proxy {
     async fn serve_client(self: Arc<Self>, mut socket: UnixStream) -> io::Result<()> {
         let request = tokio::time::timeout(REQUEST_TIMEOUT, read_request(&mut socket)).await?;
         match request.and_then(|request| self.open_channel(request)) {
-            Ok(channel) => channel.relay_bytes(socket).await,
+            Ok(channel) => channel.relay_bytes(socket.into_std()?).await,
             Err(error) => socket.write_all(&encode_refusal(error)).await,
         }
     }

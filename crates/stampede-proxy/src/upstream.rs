@@ -1,13 +1,14 @@
 //! One connection to a server, and its channels.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::net::UnixStream;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use stampede_client::{ClientOptions, Connection};
 use stampede_protocol::channel::{ChannelId, Multiplexer};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::UnixStream;
+use tokio::io::unix::AsyncFd;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest};
 use tokio::sync::Notify;
 
 use crate::encode_refusal;
@@ -145,15 +146,20 @@ pub(crate) struct Channel {
 
 impl Channel {
     /// Copies bytes between `socket` and the channel until either ends.
-    pub async fn relay_bytes(self, mut socket: UnixStream) -> io::Result<()> {
-        let (mut reader, writer) = socket.split();
+    pub async fn relay_bytes(self, socket: UnixStream) -> io::Result<()> {
+        // With an interest in writing, every read of the client would be an event.
+        let socket = register_socket(socket, Interest::READABLE)?;
         let (mut buffer, mut read_bytes) = (vec![0; MIN_READ_BYTES], 0);
         loop {
             let mut write_error = None;
             let (unwritten_bytes, credit_bytes) = self.upstream.update_multiplexer(|multiplexer| {
                 multiplexer.send_data(self.id, &buffer[..read_bytes]);
                 let write_part = |part: &[u8]| {
-                    writer.try_write(part).map_err(|error| write_error = Some(error)).unwrap_or(0)
+                    socket
+                        .get_ref()
+                        .write(part)
+                        .map_err(|error| write_error = Some(error))
+                        .unwrap_or(0)
                 };
                 (multiplexer.consume_input(self.id, write_part), multiplexer.get_credit(self.id))
             });
@@ -167,12 +173,12 @@ impl Channel {
             let max_bytes = buffer.len().min(credit_bytes);
             read_bytes = tokio::select! {
                 biased;
-                result = reader.read(&mut buffer[..max_bytes]), if max_bytes > 0 => match result? {
+                result = read_input(&socket, &mut buffer[..max_bytes]), if max_bytes > 0 => match result? {
                     0 => return Ok(()),
                     read_bytes => read_bytes,
                 },
                 () = self.signal.notified() => 0,
-                result = writer.writable(), if unwritten_bytes > 0 => result.map(|()| 0)?,
+                result = wait_until_writable(socket.get_ref()), if unwritten_bytes > 0 => result.map(|()| 0)?,
             };
         }
     }
@@ -182,4 +188,31 @@ impl Drop for Channel {
     fn drop(&mut self) {
         self.upstream.update_multiplexer(|multiplexer| multiplexer.close_channel(self.id));
     }
+}
+
+/// Reads into `buffer` once `socket` has input. Returns 0 at its end.
+async fn read_input(socket: &AsyncFd<UnixStream>, buffer: &mut [u8]) -> io::Result<usize> {
+    loop {
+        let mut readiness = std::future::poll_fn(|context| socket.poll_read_ready(context)).await?;
+        if let Ok(result) = readiness.try_io(|socket| socket.get_ref().read(buffer)) {
+            // A short read empties the socket, which saves a system call.
+            if result.as_ref().is_ok_and(|&read_bytes| read_bytes < buffer.len()) {
+                readiness.clear_ready();
+            }
+            return result;
+        }
+    }
+}
+
+async fn wait_until_writable(socket: &UnixStream) -> io::Result<()> {
+    register_socket(socket.try_clone()?, Interest::WRITABLE)?.writable().await.map(drop)
+}
+
+#[expect(
+    unsafe_code,
+    reason = "tokio's own socket types are always registered for both directions"
+)]
+fn register_socket(socket: UnixStream, interest: Interest) -> io::Result<AsyncFd<UnixStream>> {
+    // SAFETY: `socket` owns its descriptor, and nothing in this module replaces it within the result.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }

@@ -41,6 +41,7 @@ struct Socket {
     credentials_version: u64,
     is_established: bool,
     is_writable: bool,
+    has_write_interest: bool,
     /// The start of an incomplete frame.
     partial_input: Vec<u8>,
 }
@@ -81,7 +82,9 @@ impl Sockets {
                     (id, self.start_connection(id, address, Some(target)))
                 }
                 Output::Send(id, bytes) => {
-                    (id, self.find_socket(id).map_or(Ok(()), |socket| socket.write(bytes)))
+                    let socket = self.sockets.get_mut(id.to_index()).and_then(Option::as_mut);
+                    let socket = socket.filter(|socket| socket.id == id);
+                    (id, socket.map_or(Ok(()), |socket| socket.write(bytes, &self.registry)))
                 }
                 Output::Close(id) => return self.close_socket(id),
             };
@@ -98,7 +101,9 @@ impl Sockets {
             return self.handle_resolutions();
         }
         let Some(Some(socket)) = self.sockets.get_mut(event.token().0) else { return };
-        let Err(mut error) = socket.handle_event(event, &mut self.read_buffer, machine) else {
+        let Err(mut error) =
+            socket.handle_event(event, &self.registry, &mut self.read_buffer, machine)
+        else {
             return;
         };
         let (id, credentials_version) = (socket.id, socket.credentials_version);
@@ -174,6 +179,7 @@ impl Sockets {
             credentials_version: self.credentials_version,
             is_established: false,
             is_writable: false,
+            has_write_interest: true,
             partial_input: Vec::new(),
         });
         // A server forwards no channel to its peer, so such a connection is the client's own.
@@ -216,11 +222,19 @@ impl Sockets {
 }
 
 impl Socket {
-    fn write(&mut self, output: &mut Vec<u8>) -> io::Result<()> {
+    fn write(&mut self, output: &mut Vec<u8>, registry: &Registry) -> io::Result<()> {
         let Some(stream) = self.stream.as_mut().filter(|_| self.is_writable) else { return Ok(()) };
         match stream.write_from(output) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
             result => result?,
+        }
+        // Unlike TCP, a Unix socket would report every read of the other end.
+        if let Stream::Unix(socket) = stream
+            && self.has_write_interest == self.is_writable
+        {
+            self.has_write_interest = !self.is_writable;
+            let interest = if self.is_writable { Interest::READABLE } else { STREAM_INTEREST };
+            registry.reregister(socket, Token(self.id.to_index()), interest)?;
         }
         Ok(())
     }
@@ -228,6 +242,7 @@ impl Socket {
     fn handle_event<T>(
         &mut self,
         event: &Event,
+        registry: &Registry,
         buffer: &mut [u8],
         machine: &mut ClientMachine<T>,
     ) -> Result<(), Error> {
@@ -238,7 +253,7 @@ impl Socket {
         }
         // Sends the handshake, and what TLS has buffered.
         let mut hello = std::mem::take(&mut self.hello);
-        self.write(&mut hello).map_err(convert_io_error)?;
+        self.write(&mut hello, registry).map_err(convert_io_error)?;
         self.hello = hello;
         Ok(())
     }
