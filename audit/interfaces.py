@@ -114,7 +114,7 @@ def encode_result(result: object) -> Json:
         return {
             "rows": [{"sort_key": row.sort_key.decode(), "row": row.row} for row in result.rows]
         }
-    return {} if result is None else {"row": result.row}
+    return {"row": result.row} if isinstance(result, stampede.GetResult) else {}
 
 
 def call_native(execute: Callable[[], stampede.Commit]) -> Response:

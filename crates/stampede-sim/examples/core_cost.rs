@@ -28,11 +28,11 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_wal::{DiskBatch, SyncReport};
 use stampede_workload::sale::rows::{
-    RequestEncoder, RowBuilder, Tables, format_item_key, format_shopper_key,
+    RequestEncoder, RowBuilder, Tables, WAREHOUSES, format_item_key, format_shopper_key,
 };
 use stampede_workload::sale::{
     Feature, OrderLog, Population, RequestSource, SaleFeatures, SaleMix, SaleRequest,
-    UNLIMITED_STOCK,
+    UNLIMITED_STOCK, encode_hold,
 };
 
 #[global_allocator]
@@ -42,6 +42,7 @@ const SERVER_COUNT: usize = 3;
 const TURN_DURATION: Duration = Duration::from_micros(500);
 /// The Unix time at which the virtual time starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
+const HOLD_TIME: Duration = Duration::from_secs(600);
 const FEED_NAME: &str = "orders";
 const FEED_POLL_INTERVAL_US: u64 = 250_000;
 const CLIENT: Origin =
@@ -64,6 +65,12 @@ struct Arguments {
     /// Give each checkout an idempotency key
     #[arg(long)]
     idempotency_keys: bool,
+    /// The number of items in a checkout of the flash sale
+    #[arg(long, default_value_t = 2)]
+    basket_size: usize,
+    /// Make each checkout a hold of `order-lifecycle`, for which this many warehouses are empty
+    #[arg(long, value_name = "EMPTY_COUNT", value_parser = clap::value_parser!(u8).range(..3))]
+    holds: Option<u8>,
     /// Measure only this type of transaction, after a warm-up with the mix
     #[arg(long)]
     only: Option<TransactionType>,
@@ -365,6 +372,8 @@ fn main() {
         batch,
         transactions,
         idempotency_keys,
+        basket_size,
+        holds,
         only,
         disk,
         feed,
@@ -378,7 +387,10 @@ fn main() {
     let (tables, mut builder) = (Tables::new(""), RowBuilder::default());
     cluster.run_transactions(rows, batch, |item, client| {
         let (mut put, key) = (Transaction::new(), format_item_key(item));
-        put.put((tables.stock.as_str(), &key), builder.build_stock(item, UNLIMITED_STOCK));
+        for (index, warehouse) in (0..).zip(holds.map_or(&[""][..], |_| &WAREHOUSES)) {
+            let count = if Some(index) < holds { 0 } else { UNLIMITED_STOCK };
+            put.put((tables.stock.as_str(), &key, warehouse), builder.build_stock(item, count));
+        }
         client.execute(&put, &options, 0);
     });
     let has_order_feed = feed || features.has_feature(Feature::OrderFeed);
@@ -388,8 +400,9 @@ fn main() {
         cluster.create_feed(feed_tables, partitions);
     }
     let mut mix = SaleMix::new(Population::First(rows), 0.99, Population::First(rows));
+    mix.basket_size = basket_size;
     mix.features = features.clone();
-    let mut encoder = RequestEncoder::with_features(tables, &features);
+    let mut encoder = RequestEncoder::with_features(tables.clone(), &features);
     let mut orders = OrderLog::from_seed(1);
     let mut rng = SmallRng::seed_from_u64(1);
     let mut send = |only: Option<TransactionType>, client: &mut ClientMachine<u16>| {
@@ -408,6 +421,18 @@ fn main() {
             }
             _ => None,
         };
+        if let (SaleRequest::Checkout(cart, items), Some(_)) = (&request, holds) {
+            let mut hold = Transaction::new();
+            encode_hold(
+                &mut hold,
+                &tables,
+                &mut builder,
+                (cart.shopper, order_id),
+                items,
+                HOLD_TIME,
+            );
+            return client.execute(&hold, &options, 0);
+        }
         client.execute(encoder.encode_request(&request, order_id), &options, 0);
     };
     cluster.run_transactions(transactions / 2, batch, |_, client| send(None, client));

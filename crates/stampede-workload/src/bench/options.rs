@@ -350,9 +350,15 @@ pub struct ScenarioOptions {
     /// The number of stock rows [default: hot-rows 50, hot-reads 100]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub hot_row_count: Option<u32>,
-    /// hot-rows: stock for only half of the demand
+    /// hot-rows, order-lifecycle: stock for only half of the demand
     #[arg(long)]
     pub sell_out: bool,
+    /// order-lifecycle: the lifetime of a hold
+    #[arg(long, default_value_t = 1000, value_parser = value_parser!(u32).range(1..=600_000))]
+    pub hold_ms: u32,
+    /// order-lifecycle: kill, pause and restart the local servers, as `faults` does
+    #[arg(long, conflicts_with = "overlap")]
+    pub faults: bool,
     /// failover: how the primary fails
     #[arg(long, value_enum, default_value_t = Fault::Kill)]
     pub fault: Fault,

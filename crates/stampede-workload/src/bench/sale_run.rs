@@ -72,7 +72,7 @@ impl Bench<'_> {
             load_id: if sharing.step.is_some() { sharing.load_id } else { rand::random() },
             item_count: stock_rows,
             initial_stock: UNLIMITED_STOCK,
-            has_prices: false,
+            has_warehouses: false,
             shopper_count: shoppers,
             cart_count: shoppers.max((cart_bytes / CART_ROW_BYTES as u64) as u32),
             large_partitions: None,

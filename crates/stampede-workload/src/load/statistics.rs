@@ -28,8 +28,6 @@ pub enum TransactionType {
     Pay,
     /// Deletes a reserved order and returns its stock.
     Cancel,
-    /// Returns the stock of an order whose hold has expired.
-    Expire,
     /// Scans the orders of one shopper.
     ListOrders,
     /// A transaction of a list history.
@@ -46,7 +44,7 @@ pub enum TransactionType {
 
 impl TransactionType {
     /// Every type, in the order of the discriminants.
-    pub const ALL: [Self; 12] = {
+    pub const ALL: [Self; 11] = {
         use TransactionType::*;
         [
             ReadStock,
@@ -54,7 +52,6 @@ impl TransactionType {
             Checkout,
             Pay,
             Cancel,
-            Expire,
             ListOrders,
             List,
             Counter,

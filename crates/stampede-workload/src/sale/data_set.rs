@@ -1,23 +1,27 @@
 //! Loads the rows of a sale, and reads them back for the audit.
 
 use std::ops::Range;
+use std::time::{Duration, Instant};
 
-use stampede_client::{Client, Loader};
+use stampede_client::{Client, Loader, ScanPace, TableQuery};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::{OperationResult, Row, Scan, Transaction};
 
 use super::mix::SUPPLIER;
 use super::rows::{
-    AVAILABLE_FIELD, CART_ROW_BYTES, KeyBytes, PRICE_FIELD, RowBuilder, Tables, compute_price,
-    decode_order_items, format_cart_sort_key, format_item_key, format_shopper_key,
+    AVAILABLE_FIELD, CART_ROW_BYTES, KeyBytes, PAID_STATUS, RowBuilder, STATUS_FIELD, Tables,
+    WAREHOUSES, decode_order_items, format_cart_sort_key, format_item_key, format_shopper_key,
 };
-use super::{BulkReader, CartId, Inventory, OrderId, Population, ShopperId};
+use super::{Basket, BulkReader, CartId, Inventory, ItemId, OrderId, Population, ShopperId};
 use crate::error::BenchError;
 
 /// The initial count of an item that must not sell out.
 pub const UNLIMITED_STOCK: i64 = 1_000_000_000_000;
 /// Keeps the results of a batch of scans below the limit of a transaction.
 const ORDER_PAGE_ROW_COUNT: u32 = 256;
+/// How long holds may outlive their time before the audit runs anyway.
+const EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// One of `count` equal shares of the work.
 #[derive(Clone, Copy, Debug)]
@@ -95,12 +99,12 @@ pub struct DataSet {
     pub tables: Tables,
     /// Distinguishes the orders of this load of the stock from those of earlier ones.
     pub load_id: u32,
-    /// The number of stock rows.
+    /// The number of items.
     pub item_count: u32,
     /// The number of units in each stock row.
     pub initial_stock: i64,
-    /// Whether each item also has a price row.
-    pub has_prices: bool,
+    /// Whether each item has a stock row in each warehouse. Only paid orders then keep their units.
+    pub has_warehouses: bool,
     /// The number of shoppers who send requests.
     pub shopper_count: u32,
     /// The number of carts: one for each shopper, and more to reach a given data size.
@@ -110,6 +114,52 @@ pub struct DataSet {
 }
 
 impl DataSet {
+    /// Returns the sort keys of the stock rows of an item.
+    fn list_warehouses(&self) -> &'static [&'static str] {
+        if self.has_warehouses { &WAREHOUSES } else { &[""] }
+    }
+
+    /// Returns the number under which the audit counts the units of one stock row.
+    fn get_stock_id(&self, item: ItemId, warehouse_index: usize) -> ItemId {
+        item.wrapping_add(self.item_count.wrapping_mul(warehouse_index as u32))
+    }
+
+    /// Returns the stock row of each of the `items` of `order`.
+    fn decode_stock_ids(&self, order: &Row, items: &Basket) -> Option<Basket> {
+        if !self.has_warehouses {
+            return Some(items.clone());
+        }
+        let names = order.get_field("warehouses")?.as_list()?.iterate();
+        let indexes =
+            names.map(|name| WAREHOUSES.iter().position(|&other| Some(other) == name.as_str()));
+        items
+            .iter()
+            .zip(indexes)
+            .map(|(&item, index)| Some(self.get_stock_id(item, index?)))
+            .collect()
+    }
+
+    /// Waits until the servers have expired all holds, which last `hold_time`. A table scan expires none itself.
+    pub async fn wait_for_expiries(
+        &self,
+        client: &Client,
+        hold_time: Duration,
+    ) -> Result<(), BenchError> {
+        tokio::time::sleep(hold_time).await;
+        let (query, deadline) =
+            (TableQuery::new(&self.tables.holds, &[])?, Instant::now() + EXPIRY_TIMEOUT);
+        let mut scan = client.scan_table(query.clone(), ScanPace::default());
+        while let Some(rows) = scan.read_rows().await?
+            && Instant::now() < deadline
+        {
+            if !rows.is_empty() {
+                tokio::time::sleep(EXPIRY_POLL_INTERVAL).await;
+                scan = client.scan_table(query.clone(), ScanPace::default());
+            }
+        }
+        Ok(())
+    }
+
     /// Writes one share of the rows.
     pub async fn load_rows(&self, client: &Client, shard: Shard) -> Result<(), BenchError> {
         let mut loader = Loader::new(client.clone()).await?;
@@ -117,13 +167,11 @@ impl DataSet {
         for item in shard.select_range(self.item_count) {
             let key = format_item_key(item);
             puts.clear();
-            puts.put(
-                (self.tables.stock.as_str(), &key),
-                rows.build_stock(item, self.initial_stock),
-            );
-            if self.has_prices {
-                let price = Row::new().with(PRICE_FIELD, compute_price(item));
-                puts.put((self.tables.prices.as_str(), &key), &price);
+            for warehouse in self.list_warehouses() {
+                puts.put(
+                    (self.tables.stock.as_str(), &key, warehouse),
+                    rows.build_stock(item, self.initial_stock),
+                );
             }
             loader.add(&puts).await?;
         }
@@ -156,9 +204,12 @@ impl DataSet {
         let mut reader = BulkReader::new(client, add_stock).await?;
         for item in shard.select_range(self.item_count) {
             let key = format_item_key(item);
-            reader
-                .add_read(item, &key, |batch| batch.get((self.tables.stock.as_str(), &key)))
-                .await?;
+            for (index, warehouse) in self.list_warehouses().iter().enumerate() {
+                let row_key = (self.tables.stock.as_str(), &key, warehouse);
+                reader
+                    .add_read(self.get_stock_id(item, index), &key, |batch| batch.get(row_key))
+                    .await?;
+            }
         }
         reader.finish().await?;
 
@@ -188,8 +239,14 @@ impl DataSet {
                 match OrderId::from_bytes(&order.sort_key)
                     .zip(decode_order_items(order.row.to_ref()))
                 {
-                    Some((id, items)) => inventory.add_order(id, shopper, &items),
-                    None => inventory.invalid_row_count += 1,
+                    _ if self.has_warehouses
+                        && order.row.get_str(STATUS_FIELD) != Some(PAID_STATUS) => {}
+                    Some((id, items))
+                        if let Some(stock_ids) = self.decode_stock_ids(&order.row, &items) =>
+                    {
+                        inventory.add_order_from(id, shopper, &items, &stock_ids)
+                    }
+                    _ => inventory.invalid_row_count += 1,
                 }
             }
             next_pages.extend(page.get_cursor().map(|cursor| (shopper, Some(cursor.to_vec()))));

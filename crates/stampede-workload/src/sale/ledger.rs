@@ -193,13 +193,24 @@ impl Inventory {
 
     /// Adds a stored order, or the record of a restock.
     pub fn add_order(&mut self, id: OrderId, shopper: ShopperId, items: &[ItemId]) {
+        self.add_order_from(id, shopper, items, items);
+    }
+
+    /// Like [`Self::add_order`], if the units came from the stock rows `stock_ids`.
+    pub(super) fn add_order_from(
+        &mut self,
+        id: OrderId,
+        shopper: ShopperId,
+        items: &[ItemId],
+        stock_ids: &[ItemId],
+    ) {
         let stream = self.orders.entry(id.stream_id).or_default();
         stream.orders.merge(Digest::from_order(id, shopper, items));
         for units in items.chunk_by(ItemId::eq) {
             stream.lines.merge(Digest::from_unit(units[0]));
         }
         let factor = if shopper == SUPPLIER.shopper { -RESTOCK_FACTOR } else { 1 };
-        for &item in items {
+        for &item in stock_ids {
             self.ordered_units.merge(Digest::from_unit(item).scale(factor));
         }
     }

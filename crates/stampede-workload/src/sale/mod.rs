@@ -19,7 +19,7 @@ pub use features::{Feature, Mix, SaleFeatures};
 pub use feed_audit::{FeedContents, TimeSamples};
 pub use hot_reads::HotReadMix;
 pub use ledger::{Digest, Inventory, Ledger, OrderId};
-pub use lifecycle::LifecycleWorkload;
+pub use lifecycle::{LifecycleWorkload, encode_hold};
 pub use mix::{Basket, CartId, ItemId, Population, RequestSource, SaleMix, SaleRequest, ShopperId};
 pub use order_log::OrderLog;
 pub use reader::BulkReader;

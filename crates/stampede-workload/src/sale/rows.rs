@@ -21,8 +21,14 @@ pub const CART_ROW_BYTES: usize = 200;
 pub const ORDER_ROW_BYTES: usize = 250;
 /// The field of a stock row that counts its units.
 pub const AVAILABLE_FIELD: &str = "available";
-/// The price in a stock row, and the only field of a price row.
+/// The price in a stock row.
 pub const PRICE_FIELD: &str = "cents";
+/// The field of an order with its state.
+pub const STATUS_FIELD: &str = "status";
+/// That state after the payment.
+pub const PAID_STATUS: &str = "paid";
+/// The sort keys of an item's stock rows in `order-lifecycle`, in the order of preference.
+pub const WAREHOUSES: [&str; 3] = ["east", "north", "west"];
 
 const ITEM_KEY_PREFIX: &str = "sku-";
 const SHOPPER_KEY_PREFIX: &str = "shopper-";
@@ -39,18 +45,16 @@ pub struct Tables {
     pub carts: String,
     /// Keyed by shopper, and sorted by [`OrderId`].
     pub orders: String,
-    /// Keyed by item. Only `order-lifecycle` has prices.
-    pub prices: String,
-    /// Expiring rows with the keys of their orders. Only `order-lifecycle` has holds.
+    /// Keyed by item, and sorted by order. Only `order-lifecycle` has holds.
     pub holds: String,
 }
 
 impl Tables {
     /// Returns the tables whose names start with `prefix` and a dot.
     pub fn new(prefix: &str) -> Self {
-        let [stock, carts, orders, prices, holds] =
-            ["stock", "carts", "orders", "prices", "holds"].map(|name| format!("{prefix}.{name}"));
-        Self { stock, carts, orders, prices, holds }
+        let [stock, carts, orders, holds] =
+            ["stock", "carts", "orders", "holds"].map(|name| format!("{prefix}.{name}"));
+        Self { stock, carts, orders, holds }
     }
 }
 
@@ -150,7 +154,7 @@ impl RowBuilder {
     /// Returns an order.
     #[inline]
     pub fn build_order(&mut self, items: &[ItemId]) -> &Row {
-        self.row.clear().set("items", ItemList(items)).set("status", "reserved");
+        self.row.clear().set("items", ItemList(items)).set(STATUS_FIELD, "reserved");
         self.pad_row(ORDER_ROW_BYTES)
     }
 

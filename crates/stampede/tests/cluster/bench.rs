@@ -129,9 +129,18 @@ async fn hot_rows_sell_out_exactly_in_both_styles() {
 #[tokio::test]
 async fn order_lifecycle_conserves_stock_through_every_step() {
     let report = run_audited_scenario("order-lifecycle --rate 600 --duration 3").await;
-    for step in ["checkout", "pay", "cancel", "expire", "list_orders"] {
+    for step in ["checkout", "pay", "cancel", "list_orders"] {
         assert!(report["latency_ms"][step].is_object(), "{step} in {report}");
     }
+}
+
+#[tokio::test]
+async fn order_lifecycle_conserves_stock_through_a_sell_out_and_faults() {
+    let report = run_audited_scenario(
+        "order-lifecycle --rate 600 --duration 4 --sell-out --faults --hold-ms 200",
+    )
+    .await;
+    assert!(report["fault_count"].as_u64() > Some(0), "{report}");
 }
 
 #[tokio::test]

@@ -1,10 +1,12 @@
-//! `flash-sale`, `production-sale`, `hot-rows`, `hot-reads` and `order-lifecycle`: a constant rate and no faults.
+//! `flash-sale`, `production-sale`, `hot-rows`, `hot-reads` and `order-lifecycle`, at a constant rate.
 
 use std::time::Duration;
 
+use super::faults::inject_faults;
 use crate::bench::options::Step;
 use crate::bench::{Bench, Bound, RunResult};
 use crate::error::BenchError;
+use crate::sale::rows::WAREHOUSES;
 use crate::sale::{
     DataSet, Feature, HotReadMix, LifecycleWorkload, Mix, OrderLog, SaleFeatures, SaleMix,
     SaleWorkload,
@@ -12,6 +14,8 @@ use crate::sale::{
 use crate::session::Workload;
 
 const DEFAULT_HOT_ROW_COUNT: u32 = 50;
+/// 30% of the requests hold 4.3 units on average, of which 70% are paid.
+const SOLD_UNITS_PER_LIFECYCLE_REQUEST: f64 = 0.9;
 /// The initial units of each item of `hot-reads`.
 const HOT_READ_STOCK: i64 = 20;
 
@@ -74,13 +78,41 @@ pub(super) async fn run_hot_reads(
 }
 
 pub(super) async fn run_order_lifecycle(
-    bench: &Bench<'_>,
+    bench: &mut Bench<'_>,
     rate: u64,
     duration: Duration,
 ) -> Result<RunResult, BenchError> {
-    let data_set = DataSet { has_prices: true, ..bench.create_data_set("shop") };
-    let create_workload = || LifecycleWorkload::new(&data_set, bench.create_mix(&data_set));
-    run_steps(bench, &data_set, create_workload, rate, duration).await
+    let scenario = &bench.options.scenario;
+    if scenario.faults {
+        bench.deployment.get_local_cluster()?;
+    }
+    let mut data_set = DataSet { has_warehouses: true, ..bench.create_data_set("shop") };
+    if scenario.sell_out {
+        data_set.item_count = scenario.hot_row_count.unwrap_or(DEFAULT_HOT_ROW_COUNT);
+        let selling_time = bench.options.generator.get_warm_up() + duration / 2;
+        let unit_count =
+            rate as f64 * selling_time.as_secs_f64() * SOLD_UNITS_PER_LIFECYCLE_REQUEST;
+        data_set.initial_stock =
+            (unit_count / f64::from(data_set.item_count) / WAREHOUSES.len() as f64).ceil() as i64;
+    }
+    let (mut mix, hold_time) =
+        (bench.create_mix(&data_set), Duration::from_millis(scenario.hold_ms.into()));
+    if scenario.sell_out {
+        mix.set_zipf_exponent(bench.options.generator.zipf.unwrap_or(0.0));
+    }
+    bench.load_rows(&data_set).await?;
+    let partitions = bench.choose_probed_partitions().await?;
+    let create_workload = || LifecycleWorkload::new(&data_set, mix.clone(), hold_time);
+    let run = bench.start_sale(&data_set, rate, &partitions, create_workload).await?;
+    let (stop_time, mut fault_count) = (run.options.measurement_start + duration, 0);
+    if scenario.faults {
+        (fault_count, _) = inject_faults(bench, run.options.clock, stop_time).await?;
+    }
+    let mut result = bench.finish_sale(run, stop_time).await?;
+    result.add_detail("fault_count", fault_count);
+    data_set.wait_for_expiries(&bench.deployment.client, hold_time).await?;
+    bench.audit_rows(&data_set, &mut result).await?;
+    Ok(result)
 }
 
 async fn run_steps<W: Workload<Output = OrderLog>>(
