@@ -136,10 +136,17 @@ impl LifecycleWorkload {
         let mut results = match outcome {
             Ok(commit) => &commit.results[..],
             Err(Failure { error, label, .. }) if error.code == ErrorCode::ConditionFailed => {
-                let is_empty = |row: &&Row| row.get_integer(AVAILABLE_FIELD) == Some(0);
-                let empty_count =
-                    error.rows.iter().flat_map(|rows| &rows.0).flatten().filter(is_empty).count();
-                return label.as_deref() == Some(SOLD_OUT_LABEL) && empty_count == WAREHOUSES.len();
+                // The warehouses have only the units that earlier lines of the same item would have taken.
+                let line_count = error.operation_index.map_or(0, |index| index as usize / 2 + 1);
+                let Some([earlier_items @ .., item]) = request.items.get(..line_count) else {
+                    return false;
+                };
+                let earlier_count = earlier_items.iter().filter(|&other| other == item).count();
+                let get_count = |row: &Option<Row>| row.as_ref()?.get_integer(AVAILABLE_FIELD);
+                let unit_count =
+                    error.rows.as_ref().and_then(|rows| rows.0.iter().map(get_count).sum());
+                return label.as_deref() == Some(SOLD_OUT_LABEL)
+                    && unit_count == Some(earlier_count as i64);
             }
             Err(_) => return true,
         };
