@@ -164,6 +164,12 @@ fn delete_overdue_rows(context: &mut Context, execution: &mut Execution, request
     execution.overdue_rows.retain(|row| {
         let range = row.range.as_ref().expect("the access of an overdue row is a range");
         let key = Key { sort_key: &range.start, ..row.key };
+        // The execution may have met the row twice, and an `on_expire` may have created it again since.
+        let record =
+            context.primary.get_state().get_store(Space::Rows).get_with_hash(key, row.hash);
+        if record.is_some_and(|record| decode_row(record.value).expiry_ms.is_none()) {
+            return false;
+        }
         let is_free = context.locks.is_row_free(row, requester) || is_skipped_row(context, key);
         if is_free {
             delete_overdue_row(context, key, requester, &mut blocked);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::Transaction;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::{ExpiryUpdate, split_group};
+use stampede_protocol::operation::{ExpiryUpdate, iterate_keys, split_group};
 use stampede_store::{GroupHash, Key};
 
 use crate::changes::write_expiry;
@@ -66,7 +66,8 @@ pub(super) fn create_updates(key: Key, on_expire: &[u8]) -> Transaction {
 }
 
 /// Deletes the overdue row `key` and applies its `updates` in an entry of their own, unless locks block
-/// them. An update that cannot apply to its row, for a type, an overflow or a size, is dropped.
+/// them. An update that cannot apply to its row, for a type, an overflow or a size, is dropped, and so is
+/// one of the row `key` itself.
 pub(super) fn expire_with_updates(
     context: &mut Context,
     key: Key,
@@ -90,7 +91,15 @@ pub(super) fn expire_with_updates(
             is_budget_exhausted: false,
         };
         let mut execution = Execution::new(&mut results);
-        let result = execution.run_operations(&source, updates.as_bytes());
+        // Only a `$chosen` can name the expiring row.
+        let own_index = iterate_keys(updates.as_bytes())
+            .position(|update| (update.group, update.sort_key) == (key.group, key.sort_key));
+        let result = match own_index {
+            Some(index) => Err(Some(index as u32)),
+            None => execution
+                .run_operations(&source, updates.as_bytes())
+                .map_err(|error| error.operation_index),
+        };
         let verdict = context.locks.test_execution(&mut execution, &requester);
         context.policies.budget.charge_work(execution.get_work_bytes());
         if verdict != Verdict::Free {
@@ -99,7 +108,7 @@ pub(super) fn expire_with_updates(
             };
             return blocked.rows.extend(execution.get_accesses().iter().map(copy_row));
         }
-        let Err(error) = result else {
+        let Err(failed_index) = result else {
             let counters = &mut context.statistics.counters;
             counters.expired_row_count += 1;
             counters.dropped_expiry_update_count +=
@@ -112,8 +121,7 @@ pub(super) fn expire_with_updates(
         };
         drop(execution);
         let mut remaining = Transaction::new();
-        let others =
-            (0..).zip(updates.iterate()).filter(|&(index, _)| Some(index) != error.operation_index);
+        let others = (0..).zip(updates.iterate()).filter(|&(index, _)| Some(index) != failed_index);
         others.for_each(|(_, update)| remaining.push(&update));
         updates = remaining;
     }

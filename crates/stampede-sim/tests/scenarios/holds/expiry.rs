@@ -1,7 +1,7 @@
 //! R43.
 
 use stampede_protocol::operation::OnExpire;
-use stampede_protocol::{Comparison, Row, Scan, Transaction};
+use stampede_protocol::{Comparison, Placeholder, Row, Scan, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
 
 use super::Shop;
@@ -118,4 +118,37 @@ fn update_that_cannot_apply_is_dropped_and_an_absent_row_is_created() {
             .sum::<u64>(),
         2
     );
+}
+
+#[test]
+fn row_that_an_expiry_creates_survives_a_request_that_met_its_predecessor_twice() {
+    let Shop { mut simulation, item, .. } = Shop::new([0, 0]);
+    let (mut writes, mut request) = (Transaction::new(), Transaction::new());
+    writes.put(("limits", &item), &Row::new()).set_ttl_ms(1);
+    writes
+        .put(("holds", &item), &Row::new())
+        .set_ttl_ms(2)
+        .set_on_expire(&OnExpire::new().with_update("limits", "", [("count", 1)]));
+    simulation.execute(0, &writes).unwrap();
+    simulation.run_for(to_millis(4));
+    for table in ["limits", "holds", "limits"] {
+        request.get((table, &item));
+    }
+    request.put(("written", &item), &Row::new());
+    simulation.execute(0, &request).unwrap();
+    assert_eq!(simulation.read_row(("limits", &item)), Some(Row::new().with("count", 1)));
+}
+
+#[test]
+fn chosen_sort_key_of_the_expiring_row_does_not_repeat_the_expiry() {
+    let mut shop = Shop::new([1, 0]);
+    let add_unit = |on_expire: OnExpire, table| {
+        on_expire.with_update(table, Placeholder::Chosen(1), [("available", 1)])
+    };
+    let on_expire = ["holds", "stock"].into_iter().fold(OnExpire::new(), add_unit);
+    let mut hold = shop.create_hold("east", 1);
+    hold.update(("holds", &shop.item, "east")).set_ttl_ms(1).set_on_expire(&on_expire);
+    shop.simulation.execute(0, &hold).unwrap();
+    shop.simulation.run_for(to_millis(500));
+    assert_eq!(shop.read_stock(), [1, 0]);
 }

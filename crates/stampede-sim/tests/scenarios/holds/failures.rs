@@ -71,3 +71,38 @@ fn returned_row_includes_a_commit_that_is_not_applied_yet() {
     let error = shop.simulation.wait_for_transaction(ticket).unwrap_err().error;
     assert_eq!(error.get_row(), Some(&Row::new().with("available", 2)));
 }
+
+/// Returns the mean latency of rejections of a sold-out item in [`HOME`], beside checkouts of their other item.
+fn measure_rejections(has_label: bool) -> std::time::Duration {
+    const REJECTION_COUNT: u32 = 1000;
+    let Shop { mut simulation, item, shopper: sold_out_item } = Shop::new([1 << 40, 0]);
+    let order_key = simulation.find_key(PartitionId(2));
+    let mut rejections = Vec::new();
+    for number in 0..2 * REJECTION_COUNT {
+        let (mut checkout, is_rejected) = (Transaction::new(), number % 2 == 1);
+        checkout.insert(("orders", &order_key, &number.to_string()), &Row::new());
+        let keys = [&item, &sold_out_item];
+        for key in &keys[..=usize::from(is_rejected)] {
+            let (mut update, quantity) =
+                (checkout.update(("stock", key, "east")), i64::from(1 + number % 3));
+            update.if_field("available", Comparison::Gte, quantity).add("available", -quantity);
+            if has_label {
+                update.set_label("sold_out");
+            }
+        }
+        let ticket = simulation.start_transaction(0, &checkout);
+        rejections.extend(is_rejected.then_some((simulation.get_time(), ticket)));
+        simulation.run_for(to_millis(1) / 10);
+    }
+    simulation.run_for(to_millis(1000));
+    let latencies =
+        rejections.iter().map(|&(start, ticket)| simulation.get_reply_time(ticket) - start);
+    latencies.sum::<std::time::Duration>() / REJECTION_COUNT
+}
+
+#[test]
+fn labels_add_less_than_half_to_the_latency_of_a_rejection() {
+    let [plain, labelled] = [false, true].map(measure_rejections);
+    println!("plain {plain:?}, labelled {labelled:?}");
+    assert!(labelled < plain * 3 / 2);
+}
