@@ -1,6 +1,7 @@
 //! The errors that a client can receive.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
@@ -83,7 +84,7 @@ pub struct Error {
     /// Names the field, the value and the limit.
     pub message: String,
     /// Present if an operation with `return_on_failure` has a false condition.
-    pub rows: Option<Box<ReturnedRows>>,
+    pub rows: Option<Arc<ReturnedRows>>,
 }
 
 /// The committed row of a failed operation, or that of each alternative of a `first_of`. `None` is an
@@ -151,7 +152,7 @@ impl<'de> Deserialize<'de> for Error {
             Subject::Operation(index) => error.with_operation_index(index),
             Subject::OperationWithRows(index, rows) => {
                 let rows = ReturnedRows(rows.into_iter().map(decode_row).collect());
-                Self { rows: Some(Box::new(rows)), ..error.with_operation_index(index) }
+                Self { rows: Some(Arc::new(rows)), ..error.with_operation_index(index) }
             }
         })
     }

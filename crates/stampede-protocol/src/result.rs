@@ -98,7 +98,7 @@ fn write_page_entry(output: &mut Vec<u8>, tag: u8, sort_key: &[u8], version: Log
 }
 
 /// Appends the result of a `get`.
-#[inline]
+#[inline(always)]
 pub fn write_get_result(output: &mut Vec<u8>, current: Option<VersionedRow>) {
     let offset = begin_record(output, if current.is_some() { ROW_TAG } else { ABSENT_TAG });
     if let Some(current) = current {

@@ -284,11 +284,14 @@ impl<'a> StoredRow<'a> {
     #[inline(always)]
     pub fn get_encoded_length(self) -> usize {
         let count_bytes = |field: Option<u64>| field.map_or(0, count_varint_bytes);
-        let on_expire_length = Some(self.on_expire.len() as u64).filter(|&length| length > 0);
+        let mut on_expire_length = self.on_expire.len();
+        if on_expire_length > 0 {
+            std::hint::cold_path();
+            on_expire_length += count_varint_bytes(on_expire_length as u64);
+        }
         1 + count_bytes(self.expiry_ms)
             + count_bytes(self.version)
-            + count_bytes(on_expire_length)
-            + self.on_expire.len()
+            + on_expire_length
             + self.row.len()
     }
 

@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::sync::Arc;
 
 use super::{Change, Condition, Operation, OperationKind};
 use crate::encoding::{compare_names, quote_bytes, write_slice};
@@ -163,7 +164,7 @@ impl<'a> Operation<'a> {
             return Error { code: ErrorCode::LimitExceeded, message, ..error };
         }
         let rows = rows.into_iter().map(|row| row.map(RowRef::to_row)).collect();
-        Error { rows: Some(Box::new(ReturnedRows(rows))), ..error }
+        Error { rows: Some(Arc::new(ReturnedRows(rows))), ..error }
     }
 
     /// Returns the error for an `add` whose sum is not a 64-bit integer.

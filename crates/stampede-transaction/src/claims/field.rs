@@ -24,7 +24,7 @@ impl<'a> FieldClaim<'a> {
     }
 
     /// Evaluates the comparison, and narrows the claim to the values for which it has that result.
-    #[inline]
+    #[inline(always)]
     pub fn evaluate_comparison(&mut self, comparison: Comparison, operand: ValueRef) -> bool {
         let current = self.get_current_value();
         let ValueRef::Integer(operand) = operand else {
@@ -44,7 +44,7 @@ impl<'a> FieldClaim<'a> {
 
     /// Records an addition, with the condition that it does not overflow. Returns false if it does,
     /// or if the sum of the additions does.
-    #[inline]
+    #[inline(always)]
     pub fn record_addition(&mut self, delta: i64) -> bool {
         let sum = self.term.delta.checked_add(delta);
         let Some(sum) = sum.filter(|&sum| self.value.checked_add(sum).is_some()) else {

@@ -272,14 +272,22 @@ impl<'a> Access<'a> {
     #[inline(always)]
     pub(super) fn claim_changes(&mut self, operation: &Operation<'a>, row: RowRef) {
         let mut remainder = row;
-        let is_shared = self.mode == Mode::Add
-            && (1..=MAX_ESCROW_ROW_BYTES).contains(&row.as_bytes().len())
-            && operation.iterate_changes().all(|(field, change)| {
-                let Change::Add(delta) = change else { return false };
-                let claim = self
-                    .claim_field(field, || remainder.skip_fields_before(field).get_integer(field));
-                claim.is_some_and(|claim| claim.record_addition(delta))
-            });
+        let mut is_shared =
+            self.mode == Mode::Add && (1..=MAX_ESCROW_ROW_BYTES).contains(&row.as_bytes().len());
+        let mut changes = operation.iterate_changes();
+        // `all` would not be inlined.
+        while is_shared && let Some((field, change)) = changes.next() {
+            is_shared = if let Change::Add(delta) = change
+                && let Some(claim) = self.claim_field(
+                    field,
+                    #[inline(always)]
+                    || remainder.skip_fields_before(field).get_integer(field),
+                ) {
+                claim.record_addition(delta)
+            } else {
+                false
+            };
+        }
         if !is_shared {
             self.creates_field = self.mode == Mode::Add && is_first_addition(operation, row);
             self.mode = Mode::Write;

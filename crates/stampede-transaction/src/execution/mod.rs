@@ -306,8 +306,10 @@ impl<'a> Execution<'a> {
         let access = &mut self.accesses[self.current_index];
         let mut key_row = Vec::new();
         // No lock protects a packed key, so an intent must not depend on one.
-        let record = (source.rows.get_with_hash(key, hash))
-            .or_else(|| source.keys.find_row(key, &mut key_row).filter(|_| !source.is_intent));
+        let record = match source.rows.get_with_hash(key, hash) {
+            None if !source.is_intent => source.keys.find_row(key, &mut key_row),
+            record => record,
+        };
         access.stored_length = record.map_or(0, |record| record.value.len() as u32);
         let mut stored = record.map(|record| (decode_row(record.value), record.version));
         if stored.take_if(|(row, _)| source.is_overdue(row)).is_some() {
