@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use smallvec::SmallVec;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::encoding::{append_bytes, read_varint, write_varint};
@@ -152,7 +153,7 @@ struct FixedFields {
 }
 
 /// The participants that write, each with the log index of its intent.
-pub type IntentList = SmallVec<[(PartitionId, LogIndex); 2]>;
+pub type IntentList = SmallVec<[(PartitionId, LogIndex); 4]>;
 
 /// The decision to commit an attempt. It commits exactly the intents that it lists (R9).
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -220,7 +221,7 @@ pub enum KeyLocation {
     /// The intent of this participant holds the key.
     Participant(PartitionId),
     /// The home has inserted the row with this group and this sort key.
-    Home(Box<(Vec<u8>, Vec<u8>)>),
+    Home(Box<(ByteBuf, ByteBuf)>),
 }
 
 impl Decision {

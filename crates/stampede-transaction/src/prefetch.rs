@@ -255,8 +255,7 @@ impl<'a> Prefetcher<'a> {
         hash: KeyHash,
         operations: &'a [u8],
     ) -> usize {
-        state.prefetch_rows();
-        prefetch_value(state.get_intents());
+        state.prefetch_stores();
         self.engine.participant.entries.prefetch_insert(hash, self.new_intent_count);
         self.new_intent_count += 1;
         self.shares.push(Share { state, operations, logged: Logged::Intent });

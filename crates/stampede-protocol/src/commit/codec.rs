@@ -6,8 +6,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage, ReadStep};
 use crate::cut::{Cut, MemberDigest};
 use crate::encoding::{append_bytes, read_slice, read_varint, write_slice, write_varint};
-use crate::frame::{FrameBody, decode, decode_next, encode};
-use crate::id::{Incarnation, PartitionId, ServerId};
+use crate::frame::{FrameBody, decode, encode};
+use crate::id::{Incarnation, PartitionId, ServerId, TransactionId};
 use crate::peer::Relay;
 use crate::time::CommitTimestamp;
 
@@ -122,7 +122,7 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
                     has_id: prepare.transaction_id.is_some().into(),
                 };
                 output.extend_from_slice(fields.as_bytes());
-                prepare.transaction_id.as_ref().inspect(|id| encode(output, id));
+                prepare.transaction_id.as_ref().inspect(|id| id.write(output));
                 append_bytes(output, prepare.operations);
             }
             CommitBody::Prepared { digest, results, .. } => {
@@ -163,7 +163,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
         PREPARE => {
             let (fields, mut operations) = PrepareFields::ref_from_prefix(remainder).ok()?;
             let transaction_id =
-                (fields.has_id != 0).then(|| decode_next(&mut operations)).transpose().ok()?;
+                if fields.has_id != 0 { Some(TransactionId::read(&mut operations)?) } else { None };
             CommitBody::Prepare(Prepare {
                 order: argument,
                 transaction_id,

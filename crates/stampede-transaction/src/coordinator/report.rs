@@ -169,9 +169,10 @@ impl Task {
             return KeyLocation::None;
         };
         match PartitionId::from_key(write.key, context.get_partition_count()) {
-            partition if partition == context.service.partition => {
-                KeyLocation::Home(Box::new((write.group.to_vec(), write.sort_key.to_vec())))
-            }
+            partition if partition == context.service.partition => KeyLocation::Home(Box::new((
+                write.group.to_vec().into(),
+                write.sort_key.to_vec().into(),
+            ))),
             partition => KeyLocation::Participant(partition),
         }
     }

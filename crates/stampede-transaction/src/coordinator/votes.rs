@@ -36,7 +36,7 @@ pub(super) struct Votes {
     /// Only a cluster with a feed needs it.
     pub transaction_id: Option<TransactionId>,
     /// Sorted by partition.
-    voters: SmallVec<[Voter; 2]>,
+    voters: SmallVec<[Voter; 3]>,
     /// The number of voters with each kind of vote.
     counts: [u16; 4],
     /// Whether a voter may [be wounded](Voter::is_wounded).
