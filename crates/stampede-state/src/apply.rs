@@ -8,7 +8,7 @@ use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::time::CommitTimestamp;
-use stampede_store::GroupHash;
+use stampede_store::{GroupHash, Key};
 
 use crate::PartitionState;
 use crate::access::{AccessKind, AccessRecord};
@@ -253,8 +253,9 @@ impl<'a, 'input> Batch<'a, 'input> {
         let mut fingerprints = ArrayVec::<_, GROUP_LENGTH>::new();
         for write in &self.writes {
             match write.record {
-                LogRecord::Access(access)
-                    if let Some(fingerprint) = Fingerprint::from_key(access.key) =>
+                LogRecord::Access(AccessRecord { key: Key { group, sort_key }, .. })
+                | LogRecord::Mutation(Mutation { space: Space::Rows, group, sort_key, .. })
+                    if let Some(fingerprint) = Fingerprint::from_key(Key { group, sort_key }) =>
                 {
                     fingerprints.push(fingerprint);
                     continue;

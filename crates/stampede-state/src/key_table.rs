@@ -1,8 +1,8 @@
 //! The idempotency keys of committed transactions, in 30 bytes each.
 //!
-//! To clients, locks and log entries, a key is a row of the table `$keys`. A row that records a commit
+//! To clients, locks and intents, a key is a row of the table `$keys`. A row that records a commit
 //! is stored here instead of among the rows: as a fingerprint of its key, its expiry time and its digest,
-//! without a version or an entry in the expiry index. Undo records and images hold it as a *packed
+//! without a version or an entry in the expiry index. Entries, undo records and images hold it as a *packed
 //! record*, whose sort key is the fingerprint.
 //!
 //! A cancellation that no key floor covers takes the same form once its row has expired, and is never deleted.
@@ -90,11 +90,19 @@ impl PackedKey {
     /// Packs a record with `fingerprint`, if it is a packed one, or a row that records a commit and
     /// expires. The expiry time is rounded up to a second.
     pub(crate) fn from_record(fingerprint: Fingerprint, key: Key, value: &[u8]) -> Option<Self> {
-        let fingerprint = fingerprint.to_bytes();
-        if key.group == PACKED_GROUP {
-            return Some(Self { fingerprint, value: value.try_into().ok()? });
+        if Self::is_packed_key(key) {
+            return Some(Self {
+                fingerprint: fingerprint.to_bytes(),
+                value: value.try_into().ok()?,
+            });
         }
-        let stored = StoredRow::decode(value).ok()?;
+        Self::from_row(fingerprint, StoredRow::decode(value).ok()?)
+    }
+
+    /// Packs the row `stored` of the key with `fingerprint`, if it records a commit and expires.
+    #[inline]
+    pub fn from_row(fingerprint: Fingerprint, stored: StoredRow) -> Option<Self> {
+        let fingerprint = fingerprint.to_bytes();
         let digest: &[u8; DIGEST_BYTES] = stored.row.strip_prefix(ROW_PREFIX)?.try_into().ok()?;
         let expiry_seconds = u32::try_from(stored.expiry_ms?.div_ceil(1000)).ok()?;
         let mut value = [0; _];
@@ -123,6 +131,12 @@ impl PackedKey {
     #[inline]
     pub fn is_cancellation(&self) -> bool {
         self.value == CANCELLATION_VALUE
+    }
+
+    /// Returns whether `key` has the group of the packed records, which no store holds.
+    #[inline]
+    pub(crate) fn is_packed_key(key: Key) -> bool {
+        key.group == PACKED_GROUP
     }
 
     /// Returns whether `key` and `value` are those of a packed record.

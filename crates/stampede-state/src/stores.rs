@@ -308,6 +308,9 @@ impl Stores {
             // The write replaces the key's row in either form.
             let packed = value.and_then(|value| PackedKey::from_record(fingerprint, key, value));
             self.write_packed_key(fingerprint, packed, version, undo);
+            if PackedKey::is_packed_key(key) {
+                return;
+            }
             value = value.filter(|_| packed.is_none());
         }
         if space == Space::Rows && value.is_some() {

@@ -11,6 +11,7 @@ use crate::PartitionState;
 use crate::access::AccessRecord;
 use crate::format_3::apply_keyed_item;
 use crate::intent::{Decision, Intent};
+use crate::key_table::PackedKey;
 use crate::log_record::{LogRecord, write_payload};
 use crate::outcome::{Outcome, OutcomeRecord, encode_block_group};
 use crate::stores::{Stores, UndoSink};
@@ -82,6 +83,13 @@ impl<'a> EntryWriter<'a> {
             LogRecord::Trim(first_sequence, count).write(self.payload);
             self.state.stores.apply_trim(first_sequence, count, self.index, &mut self.state.undo);
         }
+    }
+
+    /// Writes an idempotency key that has no unpacked row.
+    #[inline]
+    pub fn write_packed_key(&mut self, key: PackedKey) {
+        let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
+        self.write_mutation(Mutation { space: Space::Rows, group, sort_key, value: Some(value) });
     }
 
     /// Writes the [`AccessRecord`]s that `write` appends.

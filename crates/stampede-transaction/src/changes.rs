@@ -3,12 +3,13 @@
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_state::{AccessKind, AccessRecord, EntryWriter, Intent};
+use stampede_protocol::transaction::StoredRow;
+use stampede_state::{AccessKind, AccessRecord, EntryWriter, Fingerprint, Intent, PackedKey};
 use stampede_store::Key;
 
 use crate::admission::charge_key_reserve;
 use crate::context::Context;
-use crate::execution::Execution;
+use crate::execution::{Access, Execution};
 use crate::feed::{FeedSlot, RecordBuilder, locate_commit};
 use crate::history::{Effect, RowChange, RowHistory};
 use crate::{PartitionService, expiry};
@@ -47,9 +48,14 @@ fn write_execution(
     intent_index: Option<LogIndex>,
 ) {
     let iterate_writes = || execution.get_accesses().iter().filter(|access| access.is_write());
+    let mut packed_key = None;
     let write_accesses = |output: &mut _| {
         for access in iterate_writes() {
-            access.write_record(output, intent_index);
+            // The packed record spares each backup the key's fingerprint and a lookup among the rows.
+            match pack_new_key(access) {
+                Some(key) if packed_key.is_none() => packed_key = Some(key),
+                _ => access.write_record(output, intent_index),
+            }
         }
     };
     let mut large_additions = iterate_writes().filter(|access| access.is_addition_logged_as_put());
@@ -63,6 +69,20 @@ fn write_execution(
         }
         recorder.record_change(&change);
     });
+    packed_key.inspect(|&key| entry.write_packed_key(key));
+}
+
+/// Returns the packed form of the idempotency key that `access` inserts.
+#[inline]
+fn pack_new_key(access: &Access) -> Option<PackedKey> {
+    if access.stored_length > 0 {
+        return None;
+    }
+    let (expiry_ms, row) = (access.get_expiry_ms(), access.get_staged_row().as_bytes());
+    PackedKey::from_row(
+        Fingerprint::from_key(access.key)?,
+        StoredRow { expiry_ms, row, ..StoredRow::default() },
+    )
 }
 
 /// Adds the timestamp of `stamp` and the commit of the intent `intent_index` to the open entry. Returns the

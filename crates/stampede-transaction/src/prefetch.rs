@@ -19,11 +19,11 @@ use stampede_state::{Fingerprint, KeyTable, PartitionState, encode_block_group};
 use stampede_store::prefetch::prefetch_value;
 use stampede_store::{GroupHash, Key};
 
-use crate::Engine;
 use crate::coordinator::hash_attempt;
 use crate::hash_index::KeyHash;
 use crate::participant::hash_entry;
 use crate::slots::Slot;
+use crate::{Engine, PartitionService};
 
 /// The number of messages whose cache misses overlap.
 pub const WINDOW_LENGTH: usize = 32;
@@ -42,6 +42,7 @@ pub struct PrefetchTarget<'a> {
 
 /// Operations that a partition is about to run.
 struct Share<'a> {
+    partition: PartitionId,
     state: &'a PartitionState,
     operations: &'a [u8],
     logged: Logged<'a>,
@@ -56,6 +57,7 @@ enum Logged<'a> {
 
 /// A message that continues an attempt or an intent.
 struct Continuation<'a> {
+    partition: PartitionId,
     state: &'a PartitionState,
     hash: KeyHash,
     /// Known after the first pass.
@@ -65,6 +67,7 @@ struct Continuation<'a> {
 /// Makes the passes over one window of messages.
 pub struct Prefetcher<'a> {
     engine: &'a Engine,
+    find_service: &'a dyn Fn(PartitionId) -> Option<&'a PartitionService>,
     partition_count: u16,
     new_task_count: usize,
     new_intent_count: usize,
@@ -74,15 +77,20 @@ pub struct Prefetcher<'a> {
     acknowledgements: ArrayVec<KeyHash, WINDOW_LENGTH>,
     lookups: Lookups<'a>,
     /// The idempotency keys, each with its next step of [`KeyTable::prefetch_insert`].
-    keys: ArrayVec<(&'a KeyTable, Fingerprint, u8), WINDOW_LENGTH>,
+    keys: ArrayVec<(&'a PartitionService, &'a KeyTable, Fingerprint, u8), WINDOW_LENGTH>,
 }
 
 impl<'a> Prefetcher<'a> {
     /// Starts a window.
     #[inline(always)]
-    pub fn new(engine: &'a Engine, partition_count: u16) -> Self {
+    pub fn new(
+        engine: &'a Engine,
+        find_service: &'a dyn Fn(PartitionId) -> Option<&'a PartitionService>,
+        partition_count: u16,
+    ) -> Self {
         Self {
             engine,
+            find_service,
             partition_count,
             new_task_count: 0,
             new_intent_count: 0,
@@ -108,7 +116,7 @@ impl<'a> Prefetcher<'a> {
             TransactionRequest::Execute(execute) => execute,
             TransactionRequest::Prepare(prepare) => {
                 let hash = hash_entry(partition, prepare.home, prepare.attempt);
-                return Some(self.add_prepare(state, hash, prepare.operations));
+                return Some(self.add_prepare(target, hash, prepare.operations));
             }
             TransactionRequest::Feed(_) => {
                 state.prefetch_stores();
@@ -128,11 +136,11 @@ impl<'a> Prefetcher<'a> {
         }
         let Some(id) = &execute.id else {
             state.prefetch_rows();
-            self.shares.push(Share { state, operations, logged: Logged::Nothing });
+            self.shares.push(Share { partition, state, operations, logged: Logged::Nothing });
             return Some(0);
         };
         state.prefetch_stores();
-        self.shares.push(Share { state, operations, logged: Logged::Outcome(id) });
+        self.shares.push(Share { partition, state, operations, logged: Logged::Outcome(id) });
         Some(operations.len() + ENTRY_BYTES)
     }
 
@@ -149,18 +157,18 @@ impl<'a> Prefetcher<'a> {
         match &message.body {
             CommitBody::Prepare(prepare) => {
                 let hash = hash_entry(partition, relay.partition, message.attempt);
-                return Some(self.add_prepare(state, hash, prepare.operations));
+                return Some(self.add_prepare(target, hash, prepare.operations));
             }
             CommitBody::Prepared { .. } => {
                 let hash = hash_attempt(partition, message.attempt);
                 coordinator.attempts.index.prefetch_bucket(hash);
-                self.votes.push(Continuation { state, hash, slot: None });
+                self.votes.push(Continuation { partition, state, hash, slot: None });
             }
             CommitBody::Commit(_) => {
                 let hash = hash_entry(partition, relay.partition, message.attempt);
                 participant.entries.index.prefetch_bucket(hash);
                 state.prefetch_stores();
-                self.commits.push(Continuation { state, hash, slot: None });
+                self.commits.push(Continuation { partition, state, hash, slot: None });
             }
             CommitBody::Acknowledge => {
                 let hash = hash_attempt(partition, message.attempt);
@@ -170,7 +178,7 @@ impl<'a> Prefetcher<'a> {
             }
             CommitBody::Read(ReadMessage::Request { operations, .. }) => {
                 state.prefetch_rows();
-                self.shares.push(Share { state, operations, logged: Logged::Nothing });
+                self.shares.push(Share { partition, state, operations, logged: Logged::Nothing });
                 return Some(0);
             }
             CommitBody::Read(_) => {
@@ -204,7 +212,7 @@ impl<'a> Prefetcher<'a> {
     #[inline(never)]
     pub fn run_second_pass(&mut self) {
         let Engine { coordinator, participant, locks, .. } = self.engine;
-        for (index, &Continuation { state, slot, .. }) in self.votes.iter().enumerate() {
+        for (index, &Continuation { partition, state, slot, .. }) in self.votes.iter().enumerate() {
             let count_votes =
                 || self.votes[..=index].iter().filter(|vote| vote.slot == slot).count();
             if let Some((operations, id)) =
@@ -213,7 +221,7 @@ impl<'a> Prefetcher<'a> {
                 prefetch_value(operations);
                 state.prefetch_stores();
                 let logged = id.map_or(Logged::Nothing, Logged::Outcome);
-                self.shares.push(Share { state, operations, logged });
+                self.shares.push(Share { partition, state, operations, logged });
             }
         }
         for &Continuation { state, slot, .. } in &self.commits {
@@ -239,7 +247,8 @@ impl<'a> Prefetcher<'a> {
     /// Takes the next step of each lookup. Returns whether any has a step left.
     #[inline]
     fn advance_lookups(&mut self) -> bool {
-        self.keys.retain(|(table, fingerprint, step)| {
+        self.keys.retain(|(service, table, fingerprint, step)| {
+            service.prefetch_key_floor(*step);
             table.prefetch_insert(*fingerprint, *step);
             *step += 1;
             *step < KeyTable::PREFETCH_STEP_COUNT
@@ -251,19 +260,19 @@ impl<'a> Prefetcher<'a> {
     #[inline(always)]
     fn add_prepare(
         &mut self,
-        state: &'a PartitionState,
+        PrefetchTarget { partition, state }: PrefetchTarget<'a>,
         hash: KeyHash,
         operations: &'a [u8],
     ) -> usize {
         state.prefetch_stores();
         self.engine.participant.entries.prefetch_insert(hash, self.new_intent_count);
         self.new_intent_count += 1;
-        self.shares.push(Share { state, operations, logged: Logged::Intent });
+        self.shares.push(Share { partition, state, operations, logged: Logged::Intent });
         operations.len() + ENTRY_BYTES
     }
 
     fn prefetch_shares(&mut self) {
-        for &Share { state, operations, ref logged } in &self.shares {
+        for &Share { partition, state, operations, ref logged } in &self.shares {
             let mut previous_hash = None;
             for operation in iterate_keys(operations) {
                 let key = Key { group: operation.group, sort_key: operation.sort_key };
@@ -272,8 +281,10 @@ impl<'a> Prefetcher<'a> {
                 if previous_hash.replace(hash) == Some(hash) {
                     continue;
                 }
-                if let Some(fingerprint) = Fingerprint::from_key(key) {
-                    _ = self.keys.try_push((state.get_keys(), fingerprint, 0));
+                if let Some(fingerprint) = Fingerprint::from_key(key)
+                    && let Some(service) = (self.find_service)(partition)
+                {
+                    _ = self.keys.try_push((service, state.get_keys(), fingerprint, 0));
                     is_ordered = false;
                 }
                 if !prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered) {

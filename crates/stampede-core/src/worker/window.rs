@@ -125,7 +125,8 @@ impl Worker {
     fn prefetch_window(&self, window: &Window<'_>) {
         let partition_count =
             self.environment.view.cluster.map_or(1, |cluster| cluster.partition_count);
-        let mut prefetcher = Prefetcher::new(&self.engine, partition_count);
+        let find_service = |id| self.partitions.get(id)?.service.get_transactions();
+        let mut prefetcher = Prefetcher::new(&self.engine, &find_service, partition_count);
         let mut pending = ArrayVec::<_, WINDOW_LENGTH>::new();
         let mut feed_users = ArrayVec::<_, WINDOW_LENGTH>::new();
         for (frame, message) in window {

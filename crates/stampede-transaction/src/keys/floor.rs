@@ -1,6 +1,7 @@
 //! The replicated limit of the idempotency keys that a partition knows (R33).
 
 use serde::{Deserialize, Serialize};
+use stampede_store::prefetch::prefetch_value;
 
 /// The group of the metadata record that holds the [`KeyFloor`].
 pub(crate) const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
@@ -70,6 +71,12 @@ pub(super) struct FloorStep {
 }
 
 impl DateFloor {
+    /// Starts to load the step that covers the newest keys.
+    #[inline]
+    pub fn prefetch_last_step(&self) {
+        self.steps.last().inspect(|&step| prefetch_value(step));
+    }
+
     #[inline]
     pub(super) fn get_date(&self) -> u64 {
         self.date

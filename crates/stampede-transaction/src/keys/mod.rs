@@ -16,11 +16,11 @@ use stampede_protocol::idempotency::{
     DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
     is_key_group,
 };
-use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{iterate_keys, split_group};
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_state::PackedKey;
-use stampede_store::{Key, Record};
+use stampede_store::Key;
 
 use self::floor::{ClockPair, DateFloor, FloorStep};
 pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
@@ -260,19 +260,13 @@ pub(crate) fn record_key(context: &mut Context, key: Key, row: RowRef, expiry_ms
         && let Some(tombstone) = PackedKey::create_tombstone(key, clock_ms + floor.retention_ms)
     {
         // The key can be used again after its own retention, but a query must still learn of the commit.
-        write_packed_key(context, tombstone);
+        context.primary.open_entry().write_packed_key(tombstone);
         let floor = &mut context.service.key_floor;
         if floor.tombstone_clock_ms <= Some(clock_ms) {
             floor.tombstone_clock_ms = Some(clock_ms + 1000);
             write_floor(context);
         }
     }
-}
-
-fn write_packed_key(context: &mut Context, key: PackedKey) {
-    let Record { key: Key { group, sort_key }, value, .. } = key.to_record();
-    let mutation = Mutation { space: Space::Rows, group, sort_key, value: Some(value) };
-    context.primary.open_entry().write_mutation(mutation);
 }
 
 /// Adds the deletion of the overdue key row `key` to the open entry. A cancellation that the floor does not
@@ -286,7 +280,7 @@ pub(crate) fn delete_overdue_key(context: &mut Context, key: Key) {
     let must_stay_closed = !is_below_floor && is_cancelled(context.primary.get_state(), key);
     delete_record(&mut context.primary, Space::Rows, key);
     if must_stay_closed && let Some(cancellation) = PackedKey::from_cancelled_key(key) {
-        write_packed_key(context, cancellation);
+        context.primary.open_entry().write_packed_key(cancellation);
     }
 }
 

@@ -9,12 +9,14 @@ pub(crate) mod scheduler;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_base::prefetch::Depth;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::MARKER_GROUP;
 use stampede_replication::PrimaryHandle;
+use stampede_store::prefetch::{prefetch_bytes, prefetch_value};
 
 use self::clock::Expiry;
 use self::load::PartitionLoad;
@@ -137,6 +139,19 @@ impl PartitionService {
     #[inline]
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Makes the pass `depth` over what the insert of an idempotency key reads.
+    #[inline]
+    pub(crate) fn prefetch_key_floor(&self, depth: Depth) {
+        match depth {
+            0 => prefetch_bytes(self, Self::HOT_BYTES..size_of::<Self>()),
+            1 => prefetch_value(&*self.key_floor),
+            _ => {
+                self.key_floor.generation.prefetch_last_step();
+                self.key_floor.uuid.prefetch_last_step();
+            }
+        }
     }
 
     /// Returns when to call [`Engine::handle_timeout`](crate::Engine::handle_timeout).
