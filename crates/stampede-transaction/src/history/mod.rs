@@ -4,6 +4,7 @@
 //! and any other write by its before-image. The queues of the [feeds](crate::feed) hold the same
 //! [`RowChange`]s in the replicated state.
 
+mod cache;
 mod change;
 mod ring;
 #[cfg(test)]
@@ -21,10 +22,14 @@ use stampede_protocol::transaction::StoredRow;
 use stampede_state::Term;
 use stampede_store::{GroupHash, Key, Record, Store};
 
+use self::cache::RowVersionId;
 pub(crate) use self::change::{Effect, RowChange, add_to_field, decode_stored_row};
 pub(crate) use self::ring::RowHistory;
 use self::ring::{RetainedChange, Undo};
 use crate::context::Context;
+
+/// The number of visited changes from which a rollback is cached.
+const MIN_CACHED_CHANGE_COUNT: usize = 4;
 
 /// A row at a timestamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -94,13 +99,24 @@ impl<'a> HistoryView<'a> {
     /// Returns the row `key`, whose group has `hash`.
     #[inline]
     pub fn read_row(self, key: Key, hash: GroupHash) -> RowAt {
+        let Self { history: Some(history), partition, timestamp, .. } = self else {
+            return RowAt::Current;
+        };
+        let id = RowVersionId { partition, key, hash, timestamp };
+        if let Some(row) = history.cache.find_row(id) {
+            return row;
+        }
         let mut rollback = Rollback::default();
         for change in self.iterate_changes(key.group, hash) {
             if change.key.sort_key == key.sort_key {
                 rollback.add_change(&change, self.timestamp);
             }
         }
-        rollback.build_row(|| self.rows.get_with_hash(key, hash))
+        let row = rollback.build_row(|| self.rows.get_with_hash(key, hash));
+        if rollback.previous_versions.len() >= MIN_CACHED_CHANGE_COUNT {
+            history.cache.insert_row(id, &row);
+        }
+        row
     }
 
     /// Returns the rows of `group` that are not [`RowAt::Current`], by sort key, among those that satisfy

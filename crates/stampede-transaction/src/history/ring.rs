@@ -12,6 +12,7 @@ use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_store::{GroupHash, Key};
 
+use super::cache::RollbackCache;
 use super::{Effect, RowChange, decode_stored_row};
 use crate::changes::CommitStamp;
 
@@ -87,6 +88,7 @@ pub(crate) struct RowHistory {
     closed_bytes: usize,
     floor: CommitTimestamp,
     visited_count: Cell<usize>,
+    pub(super) cache: RollbackCache,
 }
 
 impl Default for RowHistory {
@@ -100,6 +102,7 @@ impl Default for RowHistory {
             closed_bytes: 0,
             floor: CommitTimestamp::ZERO,
             visited_count: Cell::new(0),
+            cache: RollbackCache::default(),
         }
     }
 }
@@ -113,6 +116,7 @@ impl RowHistory {
         stamp: CommitStamp,
         change: &RowChange,
     ) {
+        self.cache.invalidate_row(change.hash, stamp.timestamp);
         let segment = &self.open_segment;
         if segment.headers.len() as u64 == SEGMENT_LENGTH || segment.bytes.len() >= SEGMENT_BYTES {
             self.close_segment();

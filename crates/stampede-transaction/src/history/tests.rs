@@ -119,6 +119,25 @@ fn row_at_each_timestamp_has_the_writes_at_or_below_it() {
 }
 
 #[test]
+fn repeated_read_visits_no_change_until_one_at_or_below_its_timestamp_is_applied() {
+    let read_count = |Primary { rows, history, .. }: &Primary| {
+        let timestamp = CommitTimestamp(10);
+        let view = HistoryView { history: Some(history), rows, partition: PARTITION, timestamp };
+        let row = view.read_row(Key { group: GROUP, sort_key: &[] }, rows.hash_group(GROUP));
+        let RowAt::Past(value) = row else { panic!("the row is {row:?}") };
+        (decode_count(&value).unwrap(), history.take_work_bytes() > 0)
+    };
+    let mut primary = Primary::new();
+    primary.apply_write(&[], Write::Put(100), 1, "");
+    (11..20).for_each(|timestamp| primary.apply_write(&[], Write::Add(-1), timestamp, ""));
+    assert_eq!(read_count(&primary), (100, true));
+    primary.apply_write(&[], Write::Add(-1), 20, "");
+    assert_eq!(read_count(&primary), (100, false));
+    primary.apply_write(&[], Write::Add(-7), 10, "");
+    assert_eq!(read_count(&primary), (93, true));
+}
+
+#[test]
 fn history_is_bounded_and_complete_from_its_floor() {
     for (note_bytes, write_count) in [(0, 100_000), (1_000_000, 30)] {
         let (mut primary, note) = (Primary::new(), "x".repeat(note_bytes));
