@@ -28,6 +28,7 @@ stampede_base::define_marks! {
     OutcomesMayBeLost = "outcomes may be lost",
     ParticipantSilent = "participant silent",
     RecordedOutcomeAnswered = "recorded outcome answered",
+    ReadJoinedEqualRead = "read joined equal read",
     ReadRepeated = "read repeated",
     ReadResortedToLocks = "read resorted to locks",
     ReportAwaitedAcknowledgement = "report awaited an acknowledgement",

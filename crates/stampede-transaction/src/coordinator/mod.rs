@@ -266,19 +266,21 @@ impl Coordinator {
 
     #[cold]
     fn start_locking_read(&mut self, context: &mut Context, read: &LockingRead) {
-        let (execute, mut runs) = (read.get_request(), Runs::new(None));
-        let result = runs
-            .read_operations(execute.operations, context.get_partition_count())
-            .and_then(|_| {
-                let phase = if runs.is_local(context.service.partition) {
-                    Phase::Deciding
-                } else {
-                    Phase::Testing
-                };
-                self.start_task(context, read.caller, &execute, &mut runs, phase, None)
-            });
-        if let Err(error) = result {
-            context.send_response(read.caller, ImmediateResponse::Refused(error));
+        for &caller in &read.callers {
+            let (execute, mut runs) = (read.get_request(), Runs::new(None));
+            let result = runs
+                .read_operations(execute.operations, context.get_partition_count())
+                .and_then(|_| {
+                    let phase = if runs.is_local(context.service.partition) {
+                        Phase::Deciding
+                    } else {
+                        Phase::Testing
+                    };
+                    self.start_task(context, caller, &execute, &mut runs, phase, None)
+                });
+            if let Err(error) = result {
+                context.send_response(caller, ImmediateResponse::Refused(error));
+            }
         }
     }
 

@@ -7,12 +7,16 @@
 //! | Snapshot | A probe, and then a read at the highest clock |
 //! | Stale | One read at the clock of the home |
 //!
+//! Equal strict reads that await the same cut share one read, so a hot row is evaluated once for each cut.
+//!
 //! A pass that fails is repeated until the retry interval ends. The read then takes locks, which guarantee
 //! progress and report every kind of outage.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use stampede_base::{Trace, Turn};
 use stampede_protocol::Consistency;
@@ -45,6 +49,13 @@ const SLOT_BITS: u32 = 20;
 const MAX_CUT_SERVER_COUNT: usize = 128;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
+
+/// The callers that share one read. It bounds the work of one answer.
+const MAX_SHARING_CALLER_COUNT: usize = 256;
+/// The length of [`Reads::recent_slots`].
+const RECENT_SLOT_COUNT: usize = 256;
+
+type Callers = SmallVec<[Caller; 1]>;
 
 /// Returns whether `execute`, whose operations are valid, can run without locks.
 ///
@@ -84,7 +95,7 @@ struct Part {
 }
 
 struct Read {
-    caller: Caller,
+    callers: Callers,
     /// The request without its operations, which are in `plan`.
     request: Execute<'static>,
     plan: Plan,
@@ -109,7 +120,7 @@ struct Read {
 
 /// A read that has to take locks.
 pub(super) struct LockingRead {
-    pub caller: Caller,
+    pub callers: Callers,
     request: Execute<'static>,
     plan: Plan,
 }
@@ -128,6 +139,8 @@ pub(super) struct Reads {
     part_count: usize,
     /// The reads that wait for a cut above each timestamp, which ascend.
     cut_waiters: VecDeque<(CommitTimestamp, Job)>,
+    /// For each hash of the operations, the slot of the last read that began by awaiting a cut.
+    recent_slots: Vec<Slot>,
     /// The newest certified cut at the start of the turn.
     certified: CommitTimestamp,
     next_demand_time: Timestamp,
@@ -179,6 +192,14 @@ impl Reads {
         if slot.0 >> SLOT_BITS > 0 || uses_cut && !can_await_cut(context) {
             return false;
         }
+        if uses_cut {
+            self.recent_slots.resize(RECENT_SLOT_COUNT, slot);
+            let index = FxBuildHasher.hash_one(execute.operations) as usize % RECENT_SLOT_COUNT;
+            if self.try_join_read(context, self.recent_slots[index], caller, execute, needs_cuts) {
+                return true;
+            }
+            self.recent_slots[index] = slot;
+        }
         let mut parts = SmallVec::new();
         let operations = self.spare_buffers.copy_operations(execute.operations);
         let plan = Plan::new(
@@ -199,7 +220,7 @@ impl Reads {
         let mut trace = start_trace(context, execute.operations);
         trace.enter_stage(Stage::Votes, context.now);
         let read = Read {
-            caller,
+            callers: Callers::from_buf([caller]),
             request: execute.replace_operations(&[]),
             plan,
             parts,
@@ -224,6 +245,32 @@ impl Reads {
             self.start_first_pass(context, slot);
         }
         true
+    }
+
+    /// Adds `caller` to the read in `slot`, if that equals `execute` and awaits a cut that this server has not
+    /// closed yet (R30). The callers share one timeout, so theirs must be similar. Returns whether it did.
+    #[inline]
+    fn try_join_read(
+        &mut self,
+        context: &mut Context,
+        slot: Slot,
+        caller: Caller,
+        execute: &Execute,
+        needs_cuts: bool,
+    ) -> bool {
+        let can_join = self.slots.get_item(context.service.partition, slot).is_some_and(|read| {
+            read.plan.get_request() == execute.operations
+                && read.request.timeout_ms.abs_diff(execute.timeout_ms) <= execute.timeout_ms / 16
+                && read.callers.len() < MAX_SHARING_CALLER_COUNT
+                && read.pass == Pass::AwaitingCut(context.messenger.turn.cuts.get_last_closed())
+        });
+        if can_join {
+            context.record_mark(Mark::ReadJoinedEqualRead);
+            context.service.load.add_request(execute.operations.len());
+            self.slots[slot].callers.push(caller);
+            self.slots[slot].needs_cuts |= needs_cuts;
+        }
+        can_join
     }
 
     /// Handles the `answer` of `sender`, whose clock was `clock`.
@@ -310,11 +357,12 @@ impl Reads {
             return Some(self.resort_to_locks(context, job.slot));
         }
         if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
-            context.statistics.counters.cut_read_count += 1;
+            context.statistics.counters.cut_read_count += read.callers.len() as u64;
             let (read, step) = (&mut self.slots[job.slot], ReadStep::ReadCut(cut));
             read.timestamp = cut.timestamp;
             if let [part] = &mut read.parts[..]
                 && part.share.partition == job.partition
+                && let [caller] = read.callers[..]
             {
                 (part.is_awaited, read.awaited_count) = (true, 1);
                 read.enter_pass(context, job.slot, Pass::Reading);
@@ -322,14 +370,7 @@ impl Reads {
                 let home = Address { partition: job.partition, server, attempt: read.attempt };
                 let (max_bytes, operations) =
                     (MAX_SMALL_WORK_BYTES as u32, read.plan.get_request());
-                shares.handle_request(
-                    context,
-                    home,
-                    step,
-                    max_bytes,
-                    operations,
-                    Some(read.caller),
-                );
+                shares.handle_request(context, home, step, max_bytes, operations, Some(caller));
             } else {
                 self.start_pass(context, job.slot, Pass::Reading, |_| step);
             }
@@ -344,13 +385,13 @@ impl Reads {
         if read.is_none_or(|read| read.attempt != answered.attempt) {
             return;
         }
-        let Read { caller, mut plan, trace, needs_cuts, .. } =
+        let Read { callers, mut plan, trace, needs_cuts, .. } =
             self.remove_read(context.service, slot);
         self.spare_buffers.recycle_plan(&mut plan);
         if answered.was_busy && needs_cuts {
             self.record_demand(context.messenger.turn);
         }
-        pace_callers(context, &[caller], answered.result_bytes);
+        pace_callers(context, &callers, answered.result_bytes);
         context
             .statistics
             .counters
@@ -381,12 +422,10 @@ impl Reads {
         departure: &Departure,
     ) {
         for slot in self.slots.list_slots(service.partition) {
-            let response = ImmediateResponse::Redirect(departure.route.clone());
-            messenger.send_response(
-                service.partition,
-                self.remove_read(service, slot).caller,
-                response,
-            );
+            for caller in self.remove_read(service, slot).callers {
+                let response = ImmediateResponse::Redirect(departure.route.clone());
+                messenger.send_response(service.partition, caller, response);
+            }
         }
     }
 
@@ -466,17 +505,21 @@ impl Reads {
     }
 
     fn finish_read(&mut self, context: &mut Context, slot: Slot, result: Result<&[u8], Error>) {
-        let Read { caller, mut plan, trace, parts, timestamp, .. } =
+        let Read { callers, mut plan, trace, parts, timestamp, .. } =
             self.remove_read(context.service, slot);
         self.spare_buffers.recycle_plan(&mut plan);
-        pace_callers(context, &[caller], result.as_ref().map_or(0, |results| results.len()));
+        pace_callers(context, &callers, result.as_ref().map_or(0, |results| results.len()));
         let (turn, counters) = (&mut *context.messenger.turn, &mut context.statistics.counters);
-        counters.multi_partition_count += u64::from(parts.len() > 1 && result.is_ok());
-        let response = match result.inspect_err(|error| turn.metrics.record_failure(error.code)) {
+        let error_code = result.as_ref().err().map(|error| error.code);
+        let response = match result {
             Ok(results) => TransactionResponse::Committed { results },
             Err(error) => TransactionResponse::Aborted(error),
         };
-        counters.count_response(&response, true);
+        for _ in &callers {
+            counters.multi_partition_count += u64::from(parts.len() > 1 && error_code.is_none());
+            counters.count_response(&response, true);
+            error_code.inspect(|&code| turn.metrics.record_failure(code));
+        }
         if trace.is_sampled() {
             turn.metrics.finish_trace(
                 trace,
@@ -485,24 +528,28 @@ impl Reads {
                 turn.now,
             );
         }
-        context.send_response(caller, ImmediateResponse::Read(response, timestamp));
+        for caller in callers {
+            context.send_response(caller, ImmediateResponse::Read(response.clone(), timestamp));
+        }
     }
 
     #[cold]
     fn resort_to_locks(&mut self, context: &mut Context, slot: Slot) -> LockingRead {
         context.record_mark(Mark::ReadResortedToLocks);
-        context.statistics.counters.locking_read_count += 1;
-        let Read { caller, mut request, plan, start_time, .. } =
+        let Read { callers, mut request, plan, start_time, .. } =
             self.remove_read(context.service, slot);
         let elapsed_ms = (context.now - start_time).as_millis().try_into().unwrap_or(u32::MAX);
         request.timeout_ms = request.timeout_ms.saturating_sub(elapsed_ms);
-        LockingRead { caller, request, plan }
+        context.statistics.counters.locking_read_count += callers.len() as u64;
+        LockingRead { callers, request, plan }
     }
 
     fn remove_read(&mut self, service: &mut PartitionService, slot: Slot) -> Read {
         let read = self.slots.take_item(slot);
         self.part_count -= read.parts.len();
-        service.load.remove_request(read.plan.get_request_length());
+        for _ in &read.callers {
+            service.load.remove_request(read.plan.get_request_length());
+        }
         read
     }
 }

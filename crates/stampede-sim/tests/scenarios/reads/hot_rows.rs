@@ -93,6 +93,31 @@ fn snapshot_reads_delay_no_transfer_under_clock_skew() {
 }
 
 #[test]
+fn equal_reads_share_only_a_cut_that_closes_after_their_arrival() {
+    let mut simulation = create_accounts(create_skewed_options(10));
+    run_transfers(&mut simulation, Some(Consistency::Strict));
+    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
+    let commit = simulation.execute(0, &read).unwrap();
+    let mut min_balance = decode_balances(&read, &commit)[0];
+    let deposit = create_deposit(&simulation, &[HOME]);
+    let (mut deposit_tickets, mut reads) = (Vec::new(), Vec::new());
+    let initial_join_count = simulation.count_marks("read joined equal read");
+    for _ in 0..2000 {
+        let acknowledged = deposit_tickets.extract_if(.., |ticket| simulation.has_reply(*ticket));
+        min_balance += acknowledged.count() as i64;
+        deposit_tickets.push(simulation.start_transaction(1, &deposit));
+        reads.push((min_balance, start_read(&mut simulation, 0, &read, Consistency::Strict)));
+        simulation.run_for(Duration::from_micros(50));
+    }
+    for (min_balance, ticket) in reads {
+        let balance = decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap())[0];
+        assert!(balance >= min_balance, "read {balance} after {min_balance} was acknowledged");
+    }
+    let join_count = simulation.count_marks("read joined equal read") - initial_join_count;
+    assert!(join_count > 1000, "only {join_count} reads were shared");
+}
+
+#[test]
 fn cuts_continue_without_a_dead_server() {
     let mut simulation = create_accounts(Options::new(4, 3));
     simulation.cut_power(ServerId(2));
