@@ -389,6 +389,9 @@ pub struct ScenarioOptions {
     /// faults: let faults overlap, up to all servers at once; needs disk durability
     #[arg(long)]
     pub overlap: bool,
+    /// Add stale reads to the recorded history, which only `stampede check` accepts
+    #[arg(long)]
+    pub stale_reads: bool,
     /// Also run list-append transactions, write their history here, and check it in the audit
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,

@@ -13,7 +13,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Consistency, OperationResult, Transaction};
 use tokio::task::JoinSet;
 
-use super::{Deployment, RunResult};
+use super::{Bench, Deployment, RunResult};
 use crate::error::{BenchError, attribute_to};
 use crate::history::{
     DataType, History, MicroOperation, TransactionGenerator, TransactionIndex, encode_transaction,
@@ -74,10 +74,11 @@ pub struct HistoryLoad {
 impl HistoryLoad {
     /// Starts the clients, on keys that earlier runs are unlikely to have used.
     pub fn start(
-        deployment: &Deployment,
+        bench: &Bench,
         data_type: DataType,
         options: &LoadOptions,
     ) -> Result<Self, BenchError> {
+        let deployment = &bench.deployment;
         let group_count = options.rate.div_ceil(RATE_PER_GROUP) as usize;
         let generator = TransactionGenerator::new(data_type, group_count, rand::random());
         let recording = Arc::new(Mutex::new(Recording { history: History::default(), generator }));
@@ -91,6 +92,7 @@ impl HistoryLoad {
             let workload = HistoryWorkload {
                 shared: shared.clone(),
                 client_id: client_index as u64,
+                has_stale_reads: bench.options.scenario.stale_reads,
                 transaction_type,
                 transaction,
                 options,
@@ -140,6 +142,7 @@ pub fn save_history(history: &History, path: &Path) -> Result<(), BenchError> {
 
 struct HistoryWorkload {
     shared: SharedRecording,
+    has_stale_reads: bool,
     client_id: u64,
     transaction_type: TransactionType,
     transaction: Transaction,
@@ -159,7 +162,7 @@ struct HistoryRequest {
 impl HistoryWorkload {
     fn draw_wide_read(&self, rng: &mut SmallRng) -> HistoryRequest {
         let consistency = [Consistency::Strict, Consistency::Snapshot, Consistency::Stale]
-            [rng.random_range(0..3)];
+            [rng.random_range(0..2 + usize::from(self.has_stale_reads))];
         let operations =
             self.shared.lock_recording().generator.generate_read_at_level(consistency, rng);
         let mut transaction = encode_transaction(&operations);

@@ -265,7 +265,7 @@ impl Bench<'_> {
         let probes = Probes::start(&self.deployment, &options, probed_partitions)?;
         let start_history = |_| {
             let options = LoadOptions { rate: HISTORY_RATE, ..options.clone() };
-            HistoryLoad::start(&self.deployment, DataType::List, &options)
+            HistoryLoad::start(self, DataType::List, &options)
         };
         let history = self.options.scenario.history.as_ref().map(start_history).transpose()?;
         let load = start_load(&options);

@@ -93,6 +93,15 @@ fn snapshot_includes_the_acknowledged_writes_of_its_rows() {
 }
 
 #[test]
+fn stale_read_is_any_prefix_of_timestamp_order() {
+    assert_anomalies(&[], &[create_add(1, 1, Some(10)), create_read("stale", 1, &[(1, 0)])]);
+    let read = json!({"consistency": "stale", "value": [["exists", 1, false]]});
+    assert_anomalies(&[], &[json!({"value": [["insert", 1, 0]]}), read]);
+    let (first, second) = (create_add(1, 1, Some(10)), create_add(2, 2, Some(20)));
+    assert_eq!(check_inverted_read("stale", &first, &second), [AnomalyKind::TimestampOrder]);
+}
+
+#[test]
 fn commit_timestamps_follow_conflicts() {
     let create_append = |element, timestamp| json!({"commit_timestamp": timestamp, "value": [["r", 1, Vec::from_iter(1..element)], ["append", 1, element]]});
     assert_anomalies(&[], &[create_append(1, 10), create_append(2, 20)]);

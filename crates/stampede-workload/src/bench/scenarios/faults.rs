@@ -51,12 +51,9 @@ pub(super) async fn run_faults(
     let lock_rate = rate.div_ceil(4);
     let lock_options = LoadOptions { seed: options.seed ^ 1, rate: lock_rate, ..options.clone() };
     let loads = [
-        ("json", HistoryLoad::start(&bench.deployment, DataType::List, &options)?),
-        (
-            "counters.json",
-            HistoryLoad::start(&bench.deployment, DataType::Counter, &counter_options)?,
-        ),
-        ("locks.json", HistoryLoad::start(&bench.deployment, DataType::Lock, &lock_options)?),
+        ("json", HistoryLoad::start(bench, DataType::List, &options)?),
+        ("counters.json", HistoryLoad::start(bench, DataType::Counter, &counter_options)?),
+        ("locks.json", HistoryLoad::start(bench, DataType::Lock, &lock_options)?),
     ];
     let holds = HoldLoad::start(&bench.deployment, &lock_options)?;
     let partitions: Vec<_> =
