@@ -114,6 +114,8 @@ pub(super) struct PendingRequest<C> {
     pub attempt_count: u32,
     /// How often a stale read was sent to a follower. From the second time on, any copy answers it.
     pub follower_count: u32,
+    /// Whether it reads several partitions.
+    pub needs_primary: bool,
     /// Whether its last routing has chosen a follower.
     pub is_for_follower: bool,
     /// When the last copy was sent.
@@ -139,7 +141,13 @@ impl<C> PendingRequest<C> {
     /// Returns whether the request is a stale read that may go to a follower once more.
     #[inline]
     pub fn accepts_follower(&self) -> bool {
-        self.session.consistency == Consistency::Stale && self.follower_count <= self.attempt_count
+        self.has_follower_path() && self.follower_count <= self.attempt_count
+    }
+
+    /// Returns whether the request is a stale read that a follower may serve.
+    #[inline]
+    pub fn has_follower_path(&self) -> bool {
+        self.session.consistency == Consistency::Stale && !self.needs_primary
     }
 
     /// Returns whether the request may leave its suspected link for another path to the same answer. Each
@@ -209,6 +217,7 @@ impl<C> RequestTable<C> {
             session,
             attempt_count: 1,
             follower_count: 0,
+            needs_primary: false,
             is_for_follower: false,
             sent_at: Timestamp(0),
             stall_count: 0,

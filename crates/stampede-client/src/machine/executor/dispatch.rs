@@ -182,7 +182,7 @@ impl<C> Executor<C> {
                 .any(|operation| PartitionId::from_key(operation.key, partition_count) != home)
         {
             // Only primaries can read several partitions at one timestamp.
-            request.follower_count = u32::MAX;
+            request.needs_primary = true;
         }
         let mut link = self.router.find_primary(home, now);
         let follower = (request.accepts_follower()
@@ -320,6 +320,14 @@ impl<C> Executor<C> {
                     self.router.links.is_suspected(link) && request.can_change_path(self.now)
                 }
                 _ if lost_roles.contains(&(link, partition)) => true,
+                _ if request.has_follower_path()
+                    && self.router.links.is_suspected(link)
+                    && self.router.find_follower(partition, self.now).is_some() =>
+                {
+                    // A silent copy has not declined the read.
+                    request.follower_count = u32::from(self.router.is_primary_in_doubt(partition));
+                    true
+                }
                 _ => {
                     self.router.links.is_suspected(link)
                         && self.router.is_replaced(

@@ -45,20 +45,21 @@ fn followers_share_stale_reads_and_lag_by_less_than_30_ms() {
 
 #[test]
 fn any_last_copy_serves_stale_reads() {
-    for survivor_index in 0..3 {
+    for (survivor_index, is_paused) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
         let mut simulation = create_connected_cluster(2);
         simulation.execute(1, &create_deposit(&simulation, &[PARTICIPANT])).unwrap();
         simulation.run_for(to_millis(1000));
         let members = simulation.get_members(PARTICIPANT);
         for server in members.into_iter().filter(|&server| server != members[survivor_index]) {
-            simulation.kill_server(server);
+            if is_paused { simulation.pause_server(server) } else { simulation.kill_server(server) }
         }
-        for delay_ms in [0, 100, 10_000] {
+        for delay_ms in [0, 0, 0, 100, 10_000] {
             simulation.run_for(to_millis(delay_ms));
             let start = simulation.get_time();
             assert_eq!(read_stale_balances(&mut simulation, &[PARTICIPANT]), [1]);
             let latency = simulation.get_time() - start;
-            assert!(delay_ms == 0 || latency < to_millis(50), "copy {survivor_index}: {latency:?}");
+            let limit = to_millis(if delay_ms == 0 { 1000 } else { 50 });
+            assert!(latency < limit, "copy {survivor_index}, is_paused={is_paused}: {latency:?}");
         }
     }
 }
