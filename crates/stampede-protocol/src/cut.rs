@@ -33,6 +33,8 @@ pub enum CutStep {
     Closed {
         /// The time between two cuts that the sender needs.
         period_ns: u32,
+        /// How long its busy workers may delay its next notice.
+        notice_delay_us: u16,
         /// Whether the sender's own reads have recently met busy rows.
         has_demand: bool,
     },

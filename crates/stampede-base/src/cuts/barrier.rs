@@ -12,7 +12,7 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 /// Periods are this times a power of two, and cuts are multiples of their period. So servers with similar
 /// clocks choose the same cuts without a message.
 pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
-/// An output waits for a cut for at most this part of the period.
+/// An output waits for a cut for at most this part of the period, or [`CutInput::notice_delay`] if that is longer.
 const HOLD_DIVISOR: u32 = 2;
 /// The periods after which a cut for which no output waits is sealed without the missing servers.
 const SEAL_PERIOD_COUNT: u32 = 2;
@@ -34,6 +34,8 @@ pub struct CutInput<'a> {
     pub peers: &'a [ServerId],
     /// The time between two cuts that this server needs.
     pub period: Duration,
+    /// How long the worker's turns may delay an exchange of notices.
+    pub notice_delay: Duration,
     /// The worker's commit clock.
     pub clock: CommitTimestamp,
     /// The worker's monotonic time.
@@ -92,6 +94,10 @@ pub struct CutBarrier {
     status: CutStatus,
     /// The longest period that this server or a member of its last cut needs.
     period: Duration,
+    /// The highest [`CutInput::notice_delay`] of this server's workers since the last close.
+    own_notice_delay: Duration,
+    /// The same of all servers, since the last seal and before it.
+    notice_delays: [Duration; 2],
     own_demand_end: Timestamp,
     /// Cuts run until then.
     activity_end: Timestamp,
@@ -110,6 +116,8 @@ impl Default for CutBarrier {
             missed_counts: BTreeMap::new(),
             status: CutStatus::default(),
             period: MIN_CUT_PERIOD,
+            own_notice_delay: Duration::ZERO,
+            notice_delays: [Duration::ZERO; 2],
             own_demand_end: Timestamp::default(),
             activity_end: Timestamp::default(),
             close_deadline: Timestamp::NEVER,
@@ -136,13 +144,13 @@ impl CutBarrier {
 
     /// Records that a read has met a busy row, so that cuts run for a while.
     pub fn record_demand(&mut self, now: Timestamp) {
-        self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.period;
+        self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.get_cut_duration();
         self.extend_demand(self.own_demand_end, now);
     }
 
     /// Has one more cut run, for a read that waits.
     pub fn request_cut(&mut self, now: Timestamp) {
-        self.extend_activity(now + 2 * self.period, now);
+        self.extend_activity(now + 2 * self.get_cut_duration(), now);
     }
 
     /// Replaces the `configurations` of this server's primary of `partition`. A former primary has none.
@@ -175,7 +183,7 @@ impl CutBarrier {
 
     /// Records that an output waits for the open cut, which limits the time until its seal.
     pub fn record_hold(&mut self, now: Timestamp) {
-        let deadline = now + self.period / HOLD_DIVISOR;
+        let deadline = now + self.get_notice_delay().max(self.period / HOLD_DIVISOR);
         if let Some(record) = self.get_open_record() {
             record.deadline = record.deadline.min(deadline);
         }
@@ -185,7 +193,9 @@ impl CutBarrier {
     pub fn handle_notice(&mut self, sender: Member, notice: CutNotice, now: Timestamp) {
         let record = self.records.entry(notice.timestamp).or_default();
         match notice.step {
-            CutStep::Closed { period_ns, has_demand } => {
+            CutStep::Closed { period_ns, notice_delay_us, has_demand } => {
+                self.notice_delays[0] =
+                    self.notice_delays[0].max(Duration::from_micros(notice_delay_us.into()));
                 if !record.is_sealed && !record.members.contains(&sender) {
                     record.members.push(sender);
                     record.period = record.period.max(Duration::from_nanos(period_ns.into()));
@@ -198,7 +208,10 @@ impl CutBarrier {
                     self.request_cut(now);
                 }
                 if has_demand {
-                    self.extend_demand(now + PEER_DEMAND_PERIOD_COUNT * self.period, now);
+                    self.extend_demand(
+                        now + PEER_DEMAND_PERIOD_COUNT * self.get_cut_duration(),
+                        now,
+                    );
                 }
             }
             CutStep::Skipped => record.skipped_servers.push(sender.server),
@@ -208,6 +221,8 @@ impl CutBarrier {
 
     /// Takes the steps that are due, and appends their `notices` for all peers.
     pub fn advance(&mut self, input: CutInput, notices: &mut Vec<CutNotice>) {
+        self.own_notice_delay = self.own_notice_delay.max(input.notice_delay);
+        self.notice_delays[0] = self.notice_delays[0].max(input.notice_delay);
         while !self.is_open() || self.try_seal(input, notices) {
             let next = self.select_next_cut(input);
             let skipped = self.records.range_mut(..next.unwrap_or(self.exposure_limit));
@@ -235,6 +250,15 @@ impl CutBarrier {
 
     pub(super) fn get_deadline(&self) -> Timestamp {
         if self.is_open() { self.records[&self.last_closed].deadline } else { self.close_deadline }
+    }
+
+    /// Returns the usual limit of the time from one cut to the next.
+    fn get_cut_duration(&self) -> Duration {
+        self.period.max(self.get_notice_delay())
+    }
+
+    fn get_notice_delay(&self) -> Duration {
+        self.notice_delays[0].max(self.notice_delays[1])
     }
 
     /// Returns whether the last closed cut is not sealed yet.
@@ -276,12 +300,18 @@ impl CutBarrier {
         // A clock that is ahead of the wall clock is slow. Cuts advance it, but slower than time does.
         self.close_deadline = now + self.period + self.period / 8;
         self.status.uncertified_since.get_or_insert(now);
+        let deadline = now + SEAL_PERIOD_COUNT * self.get_cut_duration();
         let record = self.records.entry(timestamp).or_default();
-        (record.is_answered, record.deadline) = (true, now + SEAL_PERIOD_COUNT * self.period);
+        (record.is_answered, record.deadline) = (true, deadline);
         record.period = record.period.max(period);
         record.members.push(member);
+        let notice_delay_us = std::mem::take(&mut self.own_notice_delay)
+            .max(input.notice_delay)
+            .as_micros()
+            .try_into()
+            .unwrap_or(u16::MAX);
         let (period_ns, has_demand) = (period.as_nanos() as u32, now < self.own_demand_end);
-        CutNotice { timestamp, step: CutStep::Closed { period_ns, has_demand } }
+        CutNotice { timestamp, step: CutStep::Closed { period_ns, notice_delay_us, has_demand } }
     }
 
     /// Seals the open cut, unless a peer is still awaited. Returns whether it did.
@@ -299,6 +329,7 @@ impl CutBarrier {
             *count = count.saturating_add(1);
         }
         (record.is_sealed, self.period) = (true, record.period);
+        self.notice_delays = [Duration::ZERO, self.notice_delays[0]];
         self.exposure_limit = round_up(CommitTimestamp(timestamp.0 + 1), self.period);
         let incarnations = record.members.iter().map(|member| member.incarnation.0);
         let digest = MemberDigest(incarnations.fold(0, u64::wrapping_add));

@@ -45,7 +45,14 @@ impl Cluster {
         let others = (0..SERVER_COUNT).filter(|&other| other != index);
         let peers = &Vec::from_iter(others.clone().map(|other| to_member(other).server));
         let (member, clock, mut notices) = (to_member(index), self.clocks[index], Vec::new());
-        let input = CutInput { member, peers, period: MIN_CUT_PERIOD, clock, now: self.now };
+        let input = CutInput {
+            member,
+            peers,
+            period: MIN_CUT_PERIOD,
+            notice_delay: Default::default(),
+            clock,
+            now: self.now,
+        };
         self.barriers[index].advance(input, &mut notices);
         for notice in notices {
             if matches!(notice.step, CutStep::Closed { .. }) {

@@ -17,10 +17,19 @@ const ROUND_TRIPS_PER_PERIOD: u32 = 3;
 /// What the notices to and from one peer add to the period of a server with one worker.
 const PERIOD_PER_PEER: Duration = Duration::from_micros(250);
 const MAX_PERIOD_FACTOR: u32 = 8;
+/// A notice and its answer each wait for a turn of their sender and of their receiver. A cut that gave up sooner
+/// would fail whenever turns are long, and the locks that its reads then take would keep them long.
+const TURNS_PER_NOTICE_DELAY: u32 = 4;
+/// A longer turn is a stall, for which no other server should wait.
+const MAX_TURN_DURATION_US: f32 = 6000.0;
+/// The share of a long turn that is remembered after the next one.
+const TURN_DURATION_DECAY: f32 = 0.95;
 
 /// One worker's share in the cuts of its server. Whichever worker first sees that a step is due takes it.
 #[derive(Default)]
 pub(super) struct CutDriver {
+    /// The decaying maximum of the worker's turns.
+    turn_duration_us: f32,
     status_version: u64,
     /// Whether this turn has sealed or certified a cut, which other workers may wait for.
     has_progress: bool,
@@ -29,6 +38,15 @@ pub(super) struct CutDriver {
 }
 
 impl CutDriver {
+    /// Records the `interval` between the starts of two turns, of which the worker runs for `busy_fraction`.
+    #[inline]
+    pub fn record_turn(&mut self, interval: Duration, busy_fraction: f32) {
+        let duration_us = (interval.as_secs_f32() * 1e6).min(MAX_TURN_DURATION_US)
+            * busy_fraction.clamp(0.0, 1.0);
+        self.turn_duration_us =
+            duration_us.max(self.turn_duration_us * TURN_DURATION_DECAY).max(1.0);
+    }
+
     /// Takes the steps that are due, and updates the worker's copy of the status.
     #[inline]
     pub fn advance_if_due(&mut self, environment: &mut Environment) {
@@ -78,6 +96,8 @@ impl CutDriver {
             member: turn.member,
             peers: &self.peers,
             period: MIN_CUT_PERIOD * factor.min(MAX_PERIOD_FACTOR).next_power_of_two(),
+            notice_delay: TURNS_PER_NOTICE_DELAY
+                * Duration::from_micros(self.turn_duration_us as u64),
             clock: turn.commit_clock.get_latest(),
             now: turn.start_time,
         };

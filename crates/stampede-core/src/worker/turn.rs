@@ -137,6 +137,7 @@ impl Worker {
         self.environment.turn.pressure =
             Pressure { queue_delay, network_delay, unstable_bytes, ..pressure };
         self.admission.begin_turn();
+        self.cuts.record_turn(pause, pressure.busy_fraction);
         self.engine.begin_turn(now);
         if self.replay.take().is_some() {
             self.finish_replay();

@@ -150,6 +150,25 @@ fn is_cut_notice(message: &Message) -> bool {
 }
 
 #[test]
+fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
+    for turn_ms in [3, 6] {
+        let mut options = Options::new(8, 3);
+        options.cpu.turn_cost = to_millis(turn_ms);
+        let mut simulation = create_accounts(options);
+        run_transfers(&mut simulation, None);
+        let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
+        for mark in ["read resorted to locks", "read repeated"] {
+            let count = simulation.count_marks(mark);
+            // The reads before the first cut are repeated.
+            assert!(
+                count <= if mark == "read repeated" { 50 } else { 0 },
+                "{mark}: {count}, {latencies:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn paused_or_slow_server_without_the_rows_delays_transfers_by_half_a_period_at_most() {
     for delay in [None, Some(to_millis(1)), Some(to_millis(5)), Some(to_millis(50))] {
         let mut simulation = create_accounts(Options::new(7, 4));
