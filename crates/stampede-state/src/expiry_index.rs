@@ -54,12 +54,11 @@ impl ExpiryIndex {
         old_expiry_ms: Option<u64>,
         new_expiry_ms: Option<u64>,
     ) {
-        // In this order, the renewal of the only row keeps the buffers.
-        if let Some(expiry_ms) = new_expiry_ms {
-            self.insert_row(runs, expiry_ms, row);
-        }
         if let Some(expiry_ms) = old_expiry_ms {
             self.remove_row(runs, expiry_ms, row);
+        }
+        if let Some(expiry_ms) = new_expiry_ms {
+            self.insert_row(runs, expiry_ms, row);
         }
     }
 
@@ -152,8 +151,6 @@ impl ExpiryIndex {
             self.first_run.extend_from_slice(run.value);
             let sort_key = IndexKey::from_slice(run.key.sort_key);
             runs.delete(Key { group: RUN_GROUP, sort_key: &sort_key }, |_| {});
-        } else if self.last_run.is_empty() {
-            *self = Self::default();
         } else {
             std::mem::swap(&mut self.first_run, &mut self.last_run);
         }
