@@ -301,6 +301,10 @@ impl Primary {
             self.commit_entries(quorum, copy, context);
         }
         copy.log.set_trim_index(min_match_index);
+        // The check must also time a lag of this server's disk.
+        if self.tracker.durable_index >= quorum.index {
+            self.cancel_needless_retransmission(now);
+        }
         copy.finish_turn(context);
         false
     }
@@ -649,12 +653,20 @@ impl Primary {
         }
         copy.log
             .set_trim_index(self.tracker.compute_trim_index(copy.log.get_commit_index(), context));
+        if self.handover.is_none() {
+            self.cancel_needless_retransmission(context.turn.now);
+        }
+    }
+
+    /// Cancels the retransmission if every follower has acknowledged the last round.
+    #[inline]
+    fn cancel_needless_retransmission(&mut self, now: Timestamp) {
         let is_current = |follower: &Progress| {
             follower.get_acknowledged_round() == self.schedule.get_round()
                 && follower.get_image().is_none()
         };
-        if self.handover.is_none() && self.tracker.followers.iter().all(is_current) {
-            self.schedule.cancel_retransmission(context.turn.now);
+        if self.tracker.followers.iter().all(is_current) {
+            self.schedule.cancel_retransmission(now);
         }
     }
 

@@ -11,11 +11,15 @@ use stampede_protocol::image::{ImagePart, ImageRequest};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::ClockReading;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_store::prefetch::prefetch_elements;
 use stampede_transport::{Destination, Outbox};
 
 use super::SentPart;
 use super::uptime::{ProcessTime, ReplayedClocks, UptimeTimer};
 use crate::hard_state::HardState;
+
+/// How far ahead of its end the buffer of a batch is prefetched.
+const PREFETCH_DISTANCE_BYTES: usize = 1 << 10;
 
 /// One change to the durable state of a replica. Its encoding is part of the on-disk format.
 #[derive(Debug, Serialize, Deserialize)]
@@ -58,6 +62,8 @@ pub struct DiskWriter {
     pub batch: DiskBatch,
     /// The size of the records of all earlier batches.
     closed_bytes: usize,
+    /// The size of the records of the newest closed batch.
+    last_batch_bytes: usize,
     /// The newest report of the log.
     pub report: SyncReport,
     pub(crate) uptime: UptimeTimer,
@@ -81,6 +87,7 @@ impl DiskWriter {
             is_enabled: durability == Durability::Disk,
             batch: DiskBatch { sequence: 1, ..DiskBatch::default() },
             closed_bytes: 0,
+            last_batch_bytes: 0,
             report: SyncReport::default(),
             replayed_clocks: ReplayedClocks::default(),
             uptime: UptimeTimer::default(),
@@ -111,7 +118,11 @@ impl DiskWriter {
         if !self.is_enabled {
             return 0;
         }
-        record.write_frame(&mut self.batch.records, partition);
+        let records = &mut self.batch.records;
+        let start = records.len();
+        record.write_frame(records, partition);
+        // Each batch has a new buffer, which is not in the cache.
+        prefetch_elements(records, start + PREFETCH_DISTANCE_BYTES, records.len() - start);
         self.batch.sequence
     }
 
@@ -236,9 +247,12 @@ impl DiskWriter {
         }
         batch.partition_total = partition_total;
         self.closed_bytes += batch.records.len();
+        // The two batches of a turn differ in size.
+        let previous_bytes = std::mem::replace(&mut self.last_batch_bytes, batch.records.len());
+        let expected_bytes = previous_bytes.max(batch.records.len()) * 3 / 2;
         let next = DiskBatch {
             sequence: batch.sequence + 1,
-            records: Vec::with_capacity(batch.records.len().next_power_of_two().min(1 << 20)),
+            records: Vec::with_capacity(expected_bytes.next_power_of_two().min(1 << 20)),
             ..DiskBatch::default()
         };
         Some(std::mem::replace(batch, next))
