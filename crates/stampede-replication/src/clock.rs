@@ -61,6 +61,12 @@ impl PartitionClock {
         self.next_share_at <= now
     }
 
+    /// Starts to load what [`Self::is_share_due`] reads.
+    #[inline]
+    pub fn prefetch_share_time(&self) {
+        stampede_store::prefetch::prefetch_value(&self.next_share_at);
+    }
+
     /// Sends the clock that the primary of `epoch` has started to `followers`, and saves it.
     pub fn share_reading(
         &mut self,

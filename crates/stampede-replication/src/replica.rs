@@ -640,6 +640,7 @@ impl Replica {
             primary.prefetch_fields();
             if logged_bytes > 0 {
                 self.copy.log.prefetch_tail(logged_bytes);
+                self.copy.clock.prefetch_share_time();
             }
         } else if depth == 2 {
             primary.prefetch_output();

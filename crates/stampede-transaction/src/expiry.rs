@@ -1,9 +1,11 @@
 //! Row expiry.
 
 mod on_expire;
+mod prefetch;
 
 use std::time::Duration;
 
+use smallvec::SmallVec;
 use stampede_protocol::RowRef;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
 use stampede_protocol::mutation::Space;
@@ -141,13 +143,13 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     };
     let mut candidates = (state.iterate_expiring_rows_from(&context.service.expiry.row_cursor))
         .take_while(|&(expiry_ms, _)| expiry_ms <= clock_ms);
-    let overdue_rows: Vec<_> = (candidates.by_ref())
+    let overdue_rows: SmallVec<[_; 8]> = (candidates.by_ref())
         .map(|(_, key)| key)
         .take(MAX_VISITED_ROW_COUNT)
         .filter(|&key| is_unlocked(context, key) || is_skipped_row(context, key))
         .take(MAX_SWEEP_ROW_COUNT)
         .take_while(charge_row)
-        .map(|key| (key.group.to_vec(), key.sort_key.to_vec()))
+        .map(|key| [key.group, key.sort_key].map(SmallVec::<[u8; 32]>::from_slice))
         .collect();
     let next_cursor =
         { candidates }.next().map(|(expiry_ms, key)| encode_expiry_key(expiry_ms, key));
@@ -157,7 +159,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
         context.service.expiry.row_cursor = next_cursor.unwrap_or_default().into_vec();
     }
     let (requester, mut blocked) = (create_requester(context), BlockedExpiries::default());
-    for (group, sort_key) in &overdue_rows {
+    for [group, sort_key] in &overdue_rows {
         delete_overdue_row(context, Key { group, sort_key }, &requester, &mut blocked);
     }
     if blocked.enqueue_sweep(context) {

@@ -29,7 +29,9 @@ use crate::{Engine, PartitionService};
 pub const WINDOW_LENGTH: usize = 32;
 /// The size of a typical entry, or of its before-images, apart from the operations of its message.
 const ENTRY_BYTES: usize = 64;
-const UNDO_BYTES: usize = 256;
+pub(crate) const UNDO_BYTES: usize = 256;
+/// The size of a typical key of the expiry index.
+pub(crate) const EXPIRY_KEY_BYTES: usize = 48;
 
 /// The partition that a message is addressed to.
 #[derive(Clone, Copy)]
@@ -298,6 +300,7 @@ impl<'a> Prefetcher<'a> {
                 Logged::Outcome(&id) => {
                     self.lookups.add(state.get_store(Space::Outcomes), &encode_block_group(id));
                     state.get_decisions().prefetch_items();
+                    state.prefetch_expiry_end(EXPIRY_KEY_BYTES);
                     state.prefetch_undo(UNDO_BYTES);
                 }
             }
@@ -317,7 +320,7 @@ impl<'a> Prefetcher<'a> {
 /// Starts to load the row of `state` whose group has `hash`, and its locks. Returns false if `lookups`
 /// is full.
 #[inline(always)]
-fn prefetch_row<'a>(
+pub(crate) fn prefetch_row<'a>(
     engine: &Engine,
     lookups: &mut Lookups<'a>,
     state: &'a PartitionState,

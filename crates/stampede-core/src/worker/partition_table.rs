@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use arrayvec::ArrayVec;
 use rand::Rng;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::routing::{ClusterInfo, Route};
@@ -15,6 +16,8 @@ use stampede_transaction::Engine;
 
 /// How many partitions a pass over the table prefetches ahead.
 const PREFETCH_DISTANCE: usize = 24;
+/// The size of a typical entry that a timer logs.
+const TIMER_ENTRY_BYTES: usize = 128;
 /// `recover` waits for longer than this before it leaves a silent server out.
 const MIN_PAUSE: Duration = Duration::from_secs(4);
 /// The time after such a pause in which a worker connects to its peers again.
@@ -246,8 +249,7 @@ impl PartitionTable {
             }
         }
         for ids in due_ids.chunks(PREFETCH_DISTANCE) {
-            self.prefetch_headers(ids.iter().copied());
-            ids.iter().filter_map(|&id| self.get(id)).for_each(Partition::prefetch_roles);
+            self.prefetch_timeouts(ids, environment.turn.now, engine);
             for &id in ids {
                 if let Some(partition) = self.get_and_mark_dirty(id) {
                     partition.handle_timeout(environment, engine);
@@ -255,6 +257,25 @@ impl PartitionTable {
             }
             self.flush(environment, engine);
         }
+    }
+
+    /// Loads what the timers of the partitions `ids` access, one level of pointers in each pass.
+    fn prefetch_timeouts(&self, ids: &[PartitionId], now: Timestamp, engine: &Engine) {
+        self.prefetch_headers(ids.iter().copied());
+        let mut due_services = ArrayVec::<_, PREFETCH_DISTANCE>::new();
+        for partition in ids.iter().filter_map(|&id| self.get(id)) {
+            partition.prefetch_roles();
+            if partition.service.get_deadline() <= now {
+                partition.prefetch_service();
+                partition.replica.get_state().prefetch_stores();
+                partition.replica.prefetch_primary(1, TIMER_ENTRY_BYTES);
+                due_services.push(partition);
+            }
+        }
+        let services = due_services.iter().filter_map(|partition| {
+            Some((partition.service.get_transactions()?, partition.replica.get_state()))
+        });
+        engine.prefetch_sweeps(services, now);
     }
 
     /// Flushes each partition that this turn has touched.

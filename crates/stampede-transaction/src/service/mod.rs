@@ -92,6 +92,8 @@ pub struct PartitionService {
     /// The decisions that the next entry removes, and when they get an entry of their own.
     completed_decisions: SmallVec<[LogIndex; 2]>,
     completion_deadline: Timestamp,
+    /// Indexed by timer.
+    deadlines: [Timestamp; Timer::ALL.len()],
     pub(crate) expiry: Expiry,
     pub(crate) outcomes: Outcomes,
     /// Most messages read only the fields before this one.
@@ -99,8 +101,6 @@ pub struct PartitionService {
     pub(crate) key_floor: Box<KeyFloor>,
     /// The worker's clock when the partition was attached. The row history starts there.
     pub(crate) attach_timestamp: CommitTimestamp,
-    /// Indexed by timer.
-    deadlines: [Timestamp; Timer::ALL.len()],
 }
 
 impl PartitionService {
@@ -166,9 +166,14 @@ impl PartitionService {
         self.earliest_deadline = self.earliest_deadline.min(deadline);
     }
 
+    #[inline]
+    pub(crate) fn is_timer_due(&self, timer: Timer, now: Timestamp) -> bool {
+        self.earliest_deadline <= now && self.deadlines[timer as usize] <= now
+    }
+
     /// Stops `timer` if it has expired. Returns whether it has.
     pub(crate) fn poll_timer(&mut self, timer: Timer, now: Timestamp) -> bool {
-        let is_due = self.earliest_deadline <= now && self.deadlines[timer as usize] <= now;
+        let is_due = self.is_timer_due(timer, now);
         if is_due {
             self.deadlines[timer as usize] = Timestamp::NEVER;
             self.earliest_deadline = self.deadlines.into_iter().fold(Timestamp::NEVER, Ord::min);
