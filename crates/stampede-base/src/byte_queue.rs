@@ -4,7 +4,7 @@ use stampede_store::prefetch::{prefetch_all, prefetch_elements, prefetch_prefix,
 
 /// The capacity that an empty queue keeps, so that one large item does not hold memory for good.
 const MAX_IDLE_CAPACITY_BYTES: usize = 1 << 20;
-/// How much of each buffer is prefetched for [`ByteQueue::drain_while`].
+/// The size of the tags that are prefetched for [`ByteQueue::drain_while`]. Their bytes are larger.
 const FRONT_BYTES: usize = 128;
 
 /// A queue of `(tag, bytes)` items that allocates only when it grows.
@@ -94,7 +94,7 @@ impl<T: Copy> ByteQueue<T> {
     #[inline]
     pub fn prefetch_front(&self) {
         self.prefetch_tags();
-        self.bytes.first().inspect(|byte| prefetch_prefix(*byte, FRONT_BYTES));
+        prefetch_value(&self.bytes[..self.bytes.len().min(4 * FRONT_BYTES)]);
     }
 
     /// Starts to load the oldest tags.

@@ -632,18 +632,19 @@ impl Replica {
         }
     }
 
-    /// Makes the pass `depth`, 1 or 2, for work that holds an output and logs `logged_bytes`.
+    /// Makes the pass `depth`, 1 or 2, for a message to the primary. It holds an output and logs
+    /// `logged_bytes`, unless that is `None`.
     #[inline(always)]
-    pub fn prefetch_primary(&self, depth: Depth, logged_bytes: usize) {
+    pub fn prefetch_primary(&self, depth: Depth, logged_bytes: Option<usize>) {
         let Some(primary) = self.consensus.get_primary() else { return };
         if depth == 1 {
             primary.prefetch_fields();
-            if logged_bytes > 0 {
+            if let Some(logged_bytes @ 1..) = logged_bytes {
                 self.copy.log.prefetch_tail(logged_bytes);
                 self.copy.clock.prefetch_share_time();
             }
-        } else if depth == 2 {
-            primary.prefetch_output();
+        } else if logged_bytes.is_some() {
+            primary.prefetch_round(&self.copy.log);
         }
     }
 

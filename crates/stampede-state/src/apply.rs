@@ -45,7 +45,7 @@ struct TableChanges<'a> {
     /// The items that the batch has added, by index.
     added: SmallVec<[AddedItem<'a>; 32]>,
     /// The indexes of the earlier items that it has removed.
-    removed: SmallVec<[LogIndex; 8]>,
+    removed: SmallVec<[LogIndex; 32]>,
     /// The changes of format 3.
     keyed: Vec<(LogIndex, Mutation<'a>)>,
 }

@@ -54,7 +54,7 @@ pub struct Engine {
     pub(crate) coordinator: Coordinator,
     pub(crate) participant: Participant,
     pub(crate) locks: LockManager,
-    history: RowHistory,
+    pub(crate) history: RowHistory,
     record_builder: RecordBuilder,
     policies: Policies,
     /// The counters, and what the worker has yet to account for.

@@ -317,7 +317,7 @@ impl<'a> Prefetcher<'a> {
     }
 }
 
-/// Starts to load the row of `state` whose group has `hash`, and its locks. Returns false if `lookups`
+/// Starts to load the row of `state` whose group has `hash`, its locks and its history. Returns false if `lookups`
 /// is full.
 #[inline(always)]
 pub(crate) fn prefetch_row<'a>(
@@ -328,5 +328,6 @@ pub(crate) fn prefetch_row<'a>(
     is_ordered: bool,
 ) -> bool {
     engine.locks.prefetch_group(hash);
+    engine.history.prefetch_bucket(hash);
     lookups.add_hash(state.get_store(Space::Rows), hash, is_ordered)
 }

@@ -27,7 +27,7 @@ pub struct PeerLimits {
 impl PeerLimits {
     /// Returns this server or one that satisfies `is_member` if it is at a limit, and that limit. It prefers
     /// the strictest.
-    #[inline]
+    #[inline(always)]
     pub fn find_reached_limit(
         &self,
         is_member: impl Fn(ServerId) -> bool,
@@ -37,6 +37,7 @@ impl PeerLimits {
         if self.notices.is_empty() {
             return own_limit;
         }
+        std::hint::cold_path();
         let notices = self.notices.iter().filter(|notice| is_member(notice.server));
         (own_limit.into_iter().chain(notices.map(|notice| (notice.server, notice.limit))))
             .min_by_key(|&(_, limit)| limit != GrowthLimit::MemoryAllowance)

@@ -268,8 +268,13 @@ impl PartitionTable {
             if partition.service.get_deadline() <= now {
                 partition.prefetch_service();
                 partition.replica.get_state().prefetch_stores();
-                partition.replica.prefetch_primary(1, TIMER_ENTRY_BYTES);
+                partition.replica.prefetch_primary(1, Some(TIMER_ENTRY_BYTES));
                 due_services.push(partition);
+            }
+        }
+        for partition in ids.iter().filter_map(|&id| self.get(id)) {
+            if partition.replica.get_deadline() <= now {
+                partition.replica.prefetch_primary(2, Some(0));
             }
         }
         let services = due_services.iter().filter_map(|partition| {

@@ -141,9 +141,7 @@ impl Worker {
                 }
                 Message::Transaction(_, _, request) => prefetcher.add_request(target, request),
             };
-            if let Some(logged_bytes) = logged_bytes {
-                pending.push((replica, logged_bytes));
-            }
+            pending.push((replica, logged_bytes));
             if matches!(
                 message,
                 Message::Commit(

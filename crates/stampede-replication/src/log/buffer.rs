@@ -352,6 +352,16 @@ impl EntryBuffer {
         prefetch_elements(&self.tail.bytes, self.tail.bytes.len(), added_bytes);
     }
 
+    /// Starts to load the last few small entries.
+    #[inline]
+    pub fn prefetch_last_entries(&self) {
+        const ENTRY_COUNT: usize = 4;
+        const BYTE_COUNT: usize = 128;
+        let Segment { ends, bytes, .. } = &self.tail;
+        prefetch_value(&ends[ends.len().saturating_sub(ENTRY_COUNT)..]);
+        prefetch_value(&bytes[bytes.len().saturating_sub(BYTE_COUNT)..]);
+    }
+
     /// Starts to load the entries of a short log.
     pub fn prefetch_entries(&self) {
         prefetch_value(&self.tail.ends[..]);

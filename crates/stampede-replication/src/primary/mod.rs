@@ -561,10 +561,14 @@ impl Primary {
         self.gate.prefetch_front();
     }
 
-    /// Starts to load the room for one output. It reads what [`Self::prefetch_fields`] loads.
+    /// Starts to load the room for one output, and the entries that await its round. It reads what
+    /// [`Self::prefetch_fields`] loads.
     #[inline]
-    pub fn prefetch_output(&self) {
+    pub fn prefetch_round(&self, log: &ReplicatedLog) {
         self.gate.prefetch_back();
+        if self.submitted_index < log.get_last_index() {
+            log.prefetch_last_entries();
+        }
     }
 
     /// Returns whether the barrier is committed, the followers are exactly the other two members, each

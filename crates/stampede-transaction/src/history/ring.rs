@@ -10,6 +10,7 @@ use std::time::Duration;
 use stampede_protocol::encoding::append_bytes;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::time::CommitTimestamp;
+use stampede_store::prefetch::{prefetch_elements, prefetch_value};
 use stampede_store::{GroupHash, Key};
 
 use super::cache::RollbackCache;
@@ -26,6 +27,8 @@ const SEGMENT_BYTES: usize = 48 << 10;
 const BUCKET_COUNT: usize = 2048;
 /// What visiting one change adds to the work of a turn.
 const WORK_BYTES_PER_CHANGE: usize = 32;
+/// How far ahead of its end the open segment is prefetched.
+const PREFETCH_DISTANCE_BYTES: usize = 512;
 
 /// How to undo a change.
 #[derive(Clone, Copy)]
@@ -130,12 +133,13 @@ impl RowHistory {
             .map_or(0, |record| decode_stored_row(record.value).version.unwrap_or(record.version));
         let number = self.open_segment_number * SEGMENT_LENGTH + headers.len() as u64;
         self.max_timestamp = self.max_timestamp.max(stamp.timestamp);
+        let offset = bytes.len();
         headers.push(ChangeHeader {
             timestamp: stamp.timestamp,
             max_timestamp: self.max_timestamp,
             previous_version,
             previous_number: std::mem::replace(&mut self.buckets[to_bucket(change.hash)], number),
-            offset: bytes.len() as u32,
+            offset: offset as u32,
             undo_length: undo.len() as u32,
             group_length: key.group.len() as u16,
             sort_key_length: key.sort_key.len() as u16,
@@ -145,6 +149,15 @@ impl RowHistory {
         append_bytes(bytes, key.group);
         append_bytes(bytes, key.sort_key);
         append_bytes(bytes, undo);
+        // A reused segment is no longer in the cache.
+        prefetch_elements(headers, headers.len() + 2, 1);
+        prefetch_elements(bytes, offset + PREFETCH_DISTANCE_BYTES, bytes.len() - offset);
+    }
+
+    /// Starts to load the bucket of the group with `hash`.
+    #[inline]
+    pub fn prefetch_bucket(&self, hash: GroupHash) {
+        prefetch_value(&self.buckets[to_bucket(hash)]);
     }
 
     /// Returns and resets the work of the reads, which the budget of the turn is to be charged.
