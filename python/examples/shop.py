@@ -287,6 +287,11 @@ def main() -> None:
         print("In stock:", shop.get_stock(sku))
 
         print("Ada gets a refund:", shop.refund_order(ada, order_id))
+        for name, shopper in (("Bob", bob), ("Ada", ada)):
+            shop.add_to_cart(shopper, sku, 1)
+            order_id, lines = shop.start_checkout(shopper)
+            shop.reserve_order(shopper, order_id, lines, warehouses)
+            print(name, "buys one:", shop.pay_order(shopper, order_id, f"payment-of-{name}"))
         print("In stock:", shop.get_stock(sku))
 
 

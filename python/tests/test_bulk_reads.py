@@ -78,4 +78,4 @@ def test_paid_orders_of_the_shop_are_shipped_and_archived(private_servers, tmp_p
     run_command(BINARY, "archive", "orders", "--if", condition, "--output-directory", directory)
     [path] = directory.glob("*.jsonl")
     assert len(path.read_text().splitlines()) == 2
-    assert json.loads(run_command(BINARY, "scan-table", "orders"))["row"]["state"] == "expired"
+    assert json.loads(run_command(BINARY, "scan-table", "orders"))["row"]["state"] == "refunded"

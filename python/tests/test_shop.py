@@ -26,7 +26,9 @@ Bob holds two in north
 Bob pays too late: False
 In stock: {'east': 0, 'north': 2}
 Ada gets a refund: True
-In stock: {'east': 1, 'north': 2}
+Bob buys one: True
+Ada buys one: True
+In stock: {'east': 0, 'north': 1}
 """
 
 
