@@ -82,14 +82,7 @@ impl RecordWriter {
         {
             return self.write_record(&record, disk);
         }
-        let record = DiskRecord::Entries {
-            previous_index: previous.index,
-            epoch: run.epoch,
-            commit_index: log.get_commit_index().min(run.last_index),
-            trim_index: log.get_base().index,
-            entries: run.bytes,
-        };
-        self.write_record(&record, disk);
+        self.write_record(&create_entries_record(log, previous.index, run), disk);
     }
 
     /// Writes what an image that ends at `index` lacks, so that the replica needs no earlier record.
@@ -120,5 +113,21 @@ impl RecordWriter {
     ) {
         let disk = &mut context.shared.disk;
         disk.send_after_sync(self.last_batch, server, self.partition, message, context.outbox);
+    }
+}
+
+/// Returns the long form of the record of `run`, which follows `previous_index` in `log`.
+#[inline(always)]
+pub(crate) fn create_entries_record<'a>(
+    log: &ReplicatedLog,
+    previous_index: LogIndex,
+    run: EntryRun<'a>,
+) -> DiskRecord<'a> {
+    DiskRecord::Entries {
+        previous_index,
+        epoch: run.epoch,
+        commit_index: log.get_commit_index().min(run.last_index),
+        trim_index: log.get_base().index,
+        entries: run.bytes,
     }
 }

@@ -9,10 +9,15 @@ use crate::options::LogOptions;
 const CAPACITY_RATIO: u64 = 3;
 /// The active segment, the next one, and the margin.
 const MIN_LOG_FILE_COUNT: u64 = 2 + MARGIN_SEGMENT_COUNT;
-/// Entries leave a margin for the turns in progress and for the switches of a cycle: this many segments, but at
-/// most this part of the log's capacity.
+/// Entries leave a margin for the turns in progress and for the switches of a cycle: this many segments and
+/// the largest transactions, but at most this part of the log's capacity.
 const MARGIN_SEGMENT_COUNT: u64 = 2;
-const MARGIN_CAPACITY_DIVISOR: u64 = 3;
+const MAX_MARGIN_PERCENT: u64 = 70;
+/// Beyond its credit, a turn may log one transaction of its own and one of each other member. Each may rewrite
+/// a whole partition.
+const EXCESS_TRANSACTION_COUNT: u64 = 3;
+/// An image holds an uncommitted entry again, and also the rows that it has replaced.
+pub(crate) const UNSTABLE_COPY_COUNT: u64 = 2;
 /// The spare files let the log grow by this part of the data, too.
 const HEADROOM_DATA_DIVISOR: u64 = 8;
 /// An image also holds the changes during its pass, and so may have this multiple of its partition's size.
@@ -41,6 +46,8 @@ pub struct SpaceBudget {
     /// The stored size of the current images, and the files that they occupy.
     pub(crate) image_bytes: u64,
     pub(crate) image_file_count: u64,
+    /// The size of the entries that images hold besides the data, because they are uncommitted or unapplied.
+    pub(crate) unstable_bytes: u64,
     /// The most that images lose by filling whole blocks.
     pub(crate) padding_bytes: u64,
 }
@@ -64,7 +71,11 @@ impl SpaceBudget {
     /// Returns the number of files that the images have or may need during a cycle.
     pub(crate) fn compute_image_file_count(&self) -> u64 {
         let SpaceSample { data_bytes, concurrent_bytes, .. } = self.sample;
-        let complete_bytes = self.image_bytes.max(data_bytes + self.padding_bytes.min(data_bytes));
+        let complete_bytes = self.image_bytes.max(
+            data_bytes
+                + UNSTABLE_COPY_COUNT * self.unstable_bytes
+                + self.padding_bytes.min(data_bytes),
+        );
         let byte_count = complete_bytes + IMAGE_GROWTH_FACTOR * concurrent_bytes;
         (byte_count / self.options.segment_bytes + 1).max(self.image_file_count)
     }
@@ -74,8 +85,9 @@ impl SpaceBudget {
         let file_count =
             self.compute_capacity_count().saturating_sub(self.compute_image_file_count());
         let capacity_bytes = file_count * self.options.segment_bytes;
-        let margin_bytes = (MARGIN_SEGMENT_COUNT * self.options.segment_bytes)
-            .min(capacity_bytes / MARGIN_CAPACITY_DIVISOR);
+        let margin_bytes = ((MARGIN_SEGMENT_COUNT + self.compute_excess_count())
+            * self.options.segment_bytes)
+            .min(capacity_bytes / 100 * MAX_MARGIN_PERCENT);
         (capacity_bytes - margin_bytes).saturating_sub(used_bytes)
     }
 
@@ -98,7 +110,8 @@ impl SpaceBudget {
     pub(crate) fn compute_min_file_count(&self, sealed_count: u64) -> u64 {
         let headroom_count =
             self.sample.data_bytes / HEADROOM_DATA_DIVISOR / self.options.segment_bytes;
-        let log_count = sealed_count + MIN_LOG_FILE_COUNT + headroom_count;
+        let log_count =
+            sealed_count + MIN_LOG_FILE_COUNT + self.compute_excess_count() + headroom_count;
         (self.compute_image_file_count() + log_count).min(self.compute_capacity_count())
     }
 
@@ -109,6 +122,14 @@ impl SpaceBudget {
         self.compute_min_file_count(
             sealed_count.max(peak_bytes.div_ceil(self.options.segment_bytes)),
         )
+    }
+
+    /// Returns the files that large transactions can fill once the credit is used up.
+    fn compute_excess_count(&self) -> u64 {
+        let byte_count = (EXCESS_TRANSACTION_COUNT * self.sample.concurrent_bytes)
+            .min(self.sample.data_bytes)
+            .min(u64::from(self.options.max_backlog_bytes) / 2);
+        (1 + UNSTABLE_COPY_COUNT) * byte_count / self.options.segment_bytes
     }
 
     /// Returns the size of the log at which a cycle starts.

@@ -1,9 +1,12 @@
 //! A checkpoint: an image of a replica's own copy, which lets the server drop its earlier records.
 
-use stampede_protocol::image::{ImageEnd, ImagePart};
+use stampede_protocol::id::LogPosition;
+use stampede_protocol::image::ImagePart;
 
 use super::{ImageSource, ImageWriter, OutgoingImage};
+use crate::log::EntryRun;
 use crate::marks::Mark;
+use crate::record_writer::create_entries_record;
 use crate::shared::disk::{DiskRecord, DiskWriter};
 use crate::{Context, LocalCopy};
 
@@ -36,7 +39,8 @@ pub struct Checkpointer {
 struct Checkpoint {
     image: OutgoingImage,
     writer: ImageWriter,
-    end: Option<ImageEnd>,
+    /// The last entry in the image, once that is complete.
+    end: Option<LogPosition>,
 }
 
 impl Checkpointer {
@@ -104,8 +108,19 @@ impl LocalCopy {
             None => return CheckpointStep::Blocked,
             Some(ImagePart::Aborted) => self.checkpointer.cancel_checkpoint(disk),
             Some(ImagePart::End(end)) => {
-                checkpoint.writer.flush_records(disk);
-                checkpoint.end = Some(end);
+                checkpoint.writer.write_part(ImagePart::End(end), context);
+                // With the uncommitted entries in the image, a cycle needs next to no space in the log.
+                let (mut index, last) = (end.position.index, self.log.get_last_position());
+                while index < last.index {
+                    let run = self.log.get_run(index, last.index);
+                    let previous_index = std::mem::replace(&mut index, run.last_index);
+                    checkpoint.writer.write_record(
+                        &create_entries_record(&self.log, previous_index, run),
+                        context,
+                    );
+                }
+                checkpoint.writer.flush_records(&mut context.shared.disk);
+                checkpoint.end = Some(last);
             }
             Some(part) => {
                 checkpoint.writer.write_part(part, context);
@@ -120,13 +135,20 @@ impl LocalCopy {
         }
     }
 
-    /// Switches to the durable checkpoint up to `end`, unless the entries after it were trimmed meanwhile.
-    fn finish_checkpoint(&mut self, end: ImageEnd, context: &mut Context<'_>) {
-        let (index, record) = (end.position.index, DiskRecord::Image(ImagePart::End(end)));
-        if index < self.log.get_base().index {
+    /// Switches to the durable checkpoint up to `end`, unless the log was trimmed or truncated past that meanwhile.
+    fn finish_checkpoint(&mut self, end: LogPosition, context: &mut Context<'_>) {
+        if !self.log.has_position(end) {
             self.checkpointer.cancel_checkpoint(&mut context.shared.disk);
         } else if let Some(checkpoint) = self.checkpointer.running.take() {
-            self.switch_to_image(checkpoint.writer, &record, index, context);
+            // This record holds the present commit index.
+            let run = EntryRun {
+                epoch: end.epoch,
+                first_index: end.index + 1,
+                last_index: end.index,
+                bytes: &[],
+            };
+            let record = create_entries_record(&self.log, end.index, run);
+            self.switch_to_image(checkpoint.writer, &record, end.index, context);
         }
     }
 }

@@ -37,12 +37,16 @@ impl ImageWriter {
     }
 
     pub fn write_part(&mut self, part: ImagePart<'_>, context: &mut Context<'_>) {
+        self.write_record(&DiskRecord::Image(part), context);
+    }
+
+    pub fn write_record(&mut self, record: &DiskRecord<'_>, context: &mut Context<'_>) {
         let disk = &mut context.shared.disk;
         if !disk.is_enabled() {
             return;
         }
         let old_bytes = self.records.len();
-        DiskRecord::Image(part).write_frame(&mut self.records, self.partition);
+        record.write_frame(&mut self.records, self.partition);
         disk.image_bytes += (self.records.len() - old_bytes) as u64;
         if self.records.len() >= PARTS_PER_CHUNK * context.turn.settings.image_chunk_bytes {
             self.write_chunk(disk);

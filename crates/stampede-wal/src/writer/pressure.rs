@@ -3,11 +3,10 @@
 use super::WalWriter;
 use crate::batch::LogPressure;
 use crate::file_system::FileSystem;
-use crate::space::SpaceBudget;
+use crate::space::{SpaceBudget, UNSTABLE_COPY_COUNT};
 
-/// The credit is this part of the free space. A switch logs an uncommitted entry again, and a large batch
-/// leaves up to its own size unused at the end of a segment.
-const CREDIT_DIVISOR: u64 = 3;
+/// The credit is this part of the free space, because images may hold each entry too.
+const CREDIT_DIVISOR: u64 = 1 + UNSTABLE_COPY_COUNT;
 /// Between two cycles, the log takes at least this part of a segment, so that deletes commit without free space.
 pub(super) const MIN_CREDIT_DIVISOR: u64 = 8;
 
@@ -18,9 +17,8 @@ impl<F: FileSystem> WalWriter<F> {
         let space = self.get_space_budget();
         let backlog_bytes = self.metrics.pending_bytes + queued_bytes;
         let unsynced_bytes = self.pending_record_bytes + queued_bytes;
-        let unstable_bytes: u64 = self.unstable_bytes.iter().sum();
-        let free_bytes = space
-            .compute_free_bytes(self.segments.count_used_bytes() + unsynced_bytes + unstable_bytes);
+        let free_bytes =
+            space.compute_free_bytes(self.segments.count_used_bytes() + unsynced_bytes);
         let mut space_credit_bytes = free_bytes.div_ceil(CREDIT_DIVISOR);
         let mut due_cycle_fraction = 0.0;
         if self.is_checkpointing() {
@@ -55,6 +53,7 @@ impl<F: FileSystem> WalWriter<F> {
             sample.data_bytes = sample.data_bytes.max(self.images.live_bytes);
         }
         SpaceBudget {
+            unstable_bytes: self.unstable_bytes.iter().sum(),
             options: self.options,
             sample,
             image_bytes: self.images.live_bytes,
