@@ -75,7 +75,7 @@ pub struct Arguments {
     #[arg(long, env = "STAMPEDE_MEMORY_LIMIT", value_name = "SIZE")]
     memory_limit: Option<ByteSize>,
     /// The space that the log may take. Writes that grow the data are refused when it would need
-    /// more, about five times the data [default: what its file system has]
+    /// more, about three times the data [default: what its file system has]
     #[arg(long, env = "STAMPEDE_DISK_LIMIT", value_name = "SIZE")]
     disk_limit: Option<ByteSize>,
     /// The largest number of client connections.
