@@ -60,3 +60,13 @@ Reads without locks first bypassed the window of `Prepare`s. In `goodput_of_cont
 in its last 250 ms, 735 commits came with 3,881 repeated passes and 1,660 reads that timed out into locks. A saturated worker now applies its limit of contended `Prepare`s to the parts of its reads too, and
 the excess waits in that window. Over 12 simulated runs of 8 s, every second then had 6,258 to 9,460 commits. So the peak is lower, because a deferred read takes locks.
 Deferring it without locks was not tried.
+
+## Long turns
+
+An output waited for a cut for half a period, 2.1 ms. A notice and its answer wait for up to four turns, so cuts failed once turns took about 2 ms. At 120,000 transactions/s
+from 320 clients, thousands of cart views then took locks on the hot rows, which kept the turns long: the checkout p99 was 0.2 to 1.8 s.
+
+| Limit of the wait | Result in the simulator |
+|---|---|
+| Twice the mean latency of a vote | The wait itself lengthens the votes. Beside an uninvolved server with 5 ms of delay, the p99 of transfers rose from 3.3 to 18.5 ms |
+| **Four turns of the slowest server, which each notice reports** | No read takes locks with turns of 3 or 6 ms, and a slow link changes nothing |
