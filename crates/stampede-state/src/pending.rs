@@ -174,7 +174,7 @@ impl PendingTable {
         self.items.len() - self.get_item_count()
     }
 
-    /// A search of the whole table would load resolved items, which have left the cache.
+    /// Gallops from the oldest pending items. A search of the whole table would miss the cache in each step.
     #[inline]
     fn find_unresolved(&self, index: LogIndex) -> Option<usize> {
         let (mut start, mut step) = (self.get_recent_start(), 1);
@@ -183,7 +183,12 @@ impl PendingTable {
         }
         let mut position = start;
         if self.items[start].index != index {
-            position += self.items[start..].binary_search_by_key(&index, |item| item.index).ok()?;
+            while self.items.get(start + step).is_some_and(|item| item.index <= index) {
+                step *= 2;
+            }
+            let end = self.items.len().min(start + step);
+            position +=
+                self.items[start..end].binary_search_by_key(&index, |item| item.index).ok()?;
         }
         (self.items[position].resolved_index == UNRESOLVED).then_some(position)
     }

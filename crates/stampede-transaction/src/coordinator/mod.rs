@@ -198,6 +198,10 @@ impl Coordinator {
         }
         check_reserves(context, operations)?;
         if !runs.is_local(context.service.partition) {
+            if direct_attempt.is_none() {
+                runs.iterate_partitions()
+                    .for_each(|partition| context.messenger.view.prefetch_route(partition));
+            }
             if self.try_start_read(context, caller, execute, &mut runs, true)? {
                 return Ok(());
             }

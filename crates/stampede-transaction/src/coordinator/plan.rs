@@ -77,6 +77,12 @@ impl Runs {
         self.runs.iter().any(|run| run.has_writes)
     }
 
+    /// Iterates over the partition of each run.
+    #[inline]
+    pub fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.runs.iter().map(|run| run.partition)
+    }
+
     /// Returns whether all operations belong to `home`.
     #[inline]
     pub fn is_local(&self, home: PartitionId) -> bool {
