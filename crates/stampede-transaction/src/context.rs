@@ -30,7 +30,6 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct Policies {
     pub budget: WorkBudget,
- pub is_deciding: bool,
     pub scheduler_budget: SchedulerBudget,
     pub client_clock: ClientClock,
     pub period: PeriodEstimator,

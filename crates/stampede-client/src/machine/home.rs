@@ -44,7 +44,7 @@ impl HomeSelector {
         }
         let (mut best, mut operation_count, mut hot_row_count) = (None, 0, 0);
         for operation in iterate_operations(operations) {
-            let access_count = if { static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("COLDHOME").is_some()); *IS_SET } { 0 } else { self.record_access(&operation) };
+            let access_count = self.record_access(&operation);
             operation_count += 1;
             hot_row_count += usize::from(access_count > 0);
             let rank = (operation.kind.is_write(), access_count, operation.bytes.len());

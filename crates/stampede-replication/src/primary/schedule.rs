@@ -100,7 +100,7 @@ impl RoundSchedule {
                 self.check_deadline = retransmit_time.round_up(TIMER_PERIOD);
             }
         } else if has_deferred_work && self.deferred_deadline == Timestamp::NEVER {
-            self.deferred_deadline = if { static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("LAZY").is_some()); *IS_SET } { (now + 15 * DEFERRED_ROUND_DELAY).round_up(DEFERRED_ROUND_DELAY) } else { (now + DEFERRED_ROUND_DELAY).round_up(DEFERRED_ROUND_DELAY) };
+            self.deferred_deadline = (now + DEFERRED_ROUND_DELAY).round_up(DEFERRED_ROUND_DELAY);
         }
         is_due
     }

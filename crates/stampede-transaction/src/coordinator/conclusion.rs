@@ -96,9 +96,6 @@ pub(super) fn conclude_transaction(
     match response {
         TransactionResponse::Committed { results } => {
             for caller in callers {
-                if context.policies.is_deciding && { static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("EARLY").is_some()); *IS_SET } {
- context.send_response(*caller, crate::messenger::ImmediateResponse::Read(TransactionResponse::Committed { results }, timestamp));
- continue; }
                 caller.hold_commit(&mut context.primary, results, timestamp);
             }
             pace_callers(

@@ -501,7 +501,7 @@ impl Coordinator {
                         || now >= task.deadline
                         || task.has_outlasted_deferral(&self.attempts.window.controller, now)
                 }
-                Attempt::Decided(pending) => pending.timer.is_due(now, if { static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("LAZY").is_some()); *IS_SET } { retry_interval + Duration::from_millis(160) } else { retry_interval }),
+                Attempt::Decided(pending) => pending.timer.is_due(now, retry_interval),
             };
             if is_due {
                 schedule(Job { partition, slot, kind: JobKind::CheckAttempt });

@@ -231,9 +231,7 @@ impl Task {
                 return self.report_first_failure(context, results, None);
             }
             (Evaluation::Ready, Phase::Deciding) => {
-context.policies.is_deciding = !self.votes.get_voters().is_empty() && self.identity.id.is_some();
                 let result = self.commit_attempt(context, &mut execution);
-context.policies.is_deciding = false;
                 drop(execution);
                 return result.unwrap_or_else(|error| self.abort_transaction(context, error));
             }

@@ -185,7 +185,7 @@ impl PartitionService {
     #[inline]
     pub(crate) fn complete_decision(&mut self, index: LogIndex, now: Timestamp) {
         if self.completed_decisions.is_empty() {
-            self.completion_deadline = compute_next_tick(if { static IS_SET: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("LAZY").is_some()); *IS_SET } { now + 8 * COMPLETION_PERIOD } else { now }, COMPLETION_PERIOD);
+            self.completion_deadline = compute_next_tick(now, COMPLETION_PERIOD);
         }
         self.completed_decisions.push(index);
     }
