@@ -1,9 +1,7 @@
 //! The choice of a transaction's home partition.
 
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::operation::{
-    Change, Condition, Operation, OperationKind, iterate_keys, iterate_operations,
-};
+use stampede_protocol::operation::{Operation, iterate_keys, iterate_operations};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const COUNTER_COUNT: usize = 1 << 13;
@@ -32,11 +30,9 @@ impl HomeSelector {
     }
 
     /// Returns the partition of the hottest written row, because the home locks no row across a
-    /// round trip. Among cold rows the largest write wins, because no `Prepare` repeats the home's writes.
-    ///
-    /// One worker would then coordinate every transaction of a hot row. So a row that is only added to
-    /// yields to a larger write: its intent blocks no other addition. Large transactions with many hot rows
-    /// also spread their homes.
+    /// round trip. Among cold rows the largest write wins, because the home logs its writes once
+    /// and a participant twice. Large transactions with many hot rows spread their homes instead, or
+    /// one worker would coordinate them all.
     #[inline]
     pub fn select_home(&mut self, operations: &[u8], partition_count: u16) -> PartitionId {
         let mut keys = iterate_keys(operations);
@@ -46,30 +42,20 @@ impl HomeSelector {
                 return PartitionId::from_key(only.key, partition_count);
             }
         }
-        let (mut best, mut best_exclusive) = (Candidate::default(), Candidate::default());
-        let (mut operation_count, mut hot_row_count) = (0, 0);
+        let (mut best, mut operation_count, mut hot_row_count) = (None, 0, 0);
         for operation in iterate_operations(operations) {
             let access_count = self.record_access(&operation);
             operation_count += 1;
             hot_row_count += usize::from(access_count > 0);
-            best.offer_operation(&operation, access_count);
-            if operation.kind.is_write() && !can_share_row(&operation) {
-                best_exclusive.offer_operation(&operation, access_count);
+            let rank = (operation.kind.is_write(), access_count, operation.bytes.len());
+            if best.is_none_or(|(best_rank, _)| best_rank < rank) {
+                best = Some((rank, operation.key));
             }
         }
-        let is_best_shared = || {
-            iterate_operations(operations).all(|operation| {
-                (operation.group, operation.sort_key) != best.row || can_share_row(&operation)
-            })
-        };
-        let key = if best_exclusive.get_byte_count() > best.get_byte_count() && is_best_shared() {
-            best_exclusive.key
-        } else if hot_row_count >= MANY_HOT_ROW_COUNT && operation_count >= MANY_OPERATION_COUNT {
-            select_arbitrary_key(operations)
-        } else {
-            best.key
-        };
-        PartitionId::from_key(key, partition_count)
+        if hot_row_count >= MANY_HOT_ROW_COUNT && operation_count >= MANY_OPERATION_COUNT {
+            return PartitionId::from_key(select_arbitrary_key(operations), partition_count);
+        }
+        PartitionId::from_key(best.map_or(&[], |(_, key)| key), partition_count)
     }
 
     /// Returns the row's count, or 0 if collisions with other rows can explain it.
@@ -95,47 +81,6 @@ impl HomeSelector {
     }
 }
 
-/// The operation with the highest rank so far.
-#[derive(Default)]
-struct Candidate<'a> {
-    /// Whether it writes, the access count of its row, and its size.
-    rank: Option<(bool, u16, usize)>,
-    key: &'a [u8],
-    /// The group and the sort key.
-    row: (&'a [u8], &'a [u8]),
-}
-
-impl<'a> Candidate<'a> {
-    fn get_byte_count(&self) -> usize {
-        self.rank.map_or(0, |(.., byte_count)| byte_count)
-    }
-
-    #[inline]
-    fn offer_operation(&mut self, operation: &Operation<'a>, access_count: u16) {
-        let rank = Some((operation.kind.is_write(), access_count, operation.bytes.len()));
-        if rank > self.rank {
-            *self = Self { rank, key: operation.key, row: (operation.group, operation.sort_key) };
-        }
-    }
-}
-
-/// Returns whether `operation` only tests or adds to fields, so that escrow lets it share its row (R13).
-#[inline]
-fn can_share_row(operation: &Operation) -> bool {
-    let is_shared_kind = match operation.kind {
-        OperationKind::Check => true,
-        OperationKind::Update => {
-            operation.ttl_ms.is_none()
-                && operation.iterate_changes().all(|(_, change)| matches!(change, Change::Add(_)))
-        }
-        _ => false,
-    };
-    is_shared_kind
-        && !operation
-            .iterate_conditions()
-            .any(|condition| matches!(condition, Condition::Version(_)))
-}
-
 /// Returns the key of one of `operations`, and of a write if there is any. Each is equally likely.
 #[inline(never)]
 fn select_arbitrary_key(operations: &[u8]) -> &[u8] {
@@ -154,7 +99,7 @@ mod tests {
     fn select_checkout_home(selector: &mut HomeSelector, sku: &str, shopper: &str) -> PartitionId {
         let mut checkout = Transaction::new();
         checkout.get(("prices", "hot-but-only-read"));
-        checkout.update(("stock", sku)).set("available", 7);
+        checkout.update(("stock", sku)).add("available", -1);
         checkout.put(("orders", shopper), &Row::new().with("note", "x".repeat(200)));
         selector.select_home(checkout.as_bytes(), 4096)
     }
@@ -169,28 +114,6 @@ mod tests {
         // The first accesses look cold, and rarely a cold row shares both counters with hot ones.
         assert!(miss_count <= 5, "{miss_count} misses");
         assert_eq!(select_checkout_home(&mut selector, "cold", "ada"), get_partition("ada"));
-    }
-
-    #[test]
-    fn hot_addition_is_the_home_only_if_it_locks_its_row_or_no_write_is_larger() {
-        for (reads_stock, writes_order, expects_hot_home) in
-            [(false, true, false), (true, true, true), (false, false, true)]
-        {
-            let mut selector = HomeSelector::new();
-            let mut select_home = |shopper: &str| {
-                let mut checkout = Transaction::new();
-                checkout.get((if reads_stock { "stock" } else { "prices" }, "hot"));
-                checkout.update(("stock", "hot")).add("available", -1);
-                checkout.update(("points", shopper)).add("earned_points", 1);
-                if writes_order {
-                    checkout.put(("orders", shopper), &Row::new().with("note", "x".repeat(200)));
-                }
-                selector.select_home(checkout.as_bytes(), 4096)
-            };
-            (0..100).for_each(|index| _ = select_home(&format!("shopper-{index}")));
-            let expected_key = if expects_hot_home { "hot" } else { "ada" };
-            assert_eq!(select_home("ada"), PartitionId::from_key(expected_key.as_bytes(), 4096));
-        }
     }
 
     #[test]

@@ -22,8 +22,6 @@ fn deferred_commits_are_applied_after_a_failed_handover() {
         write.put((TABLE, &key, &sort_key), &row);
         simulation.execute(0, &write).unwrap();
         let mut update = create_deposit(&simulation, &[HOME, HOME]);
-        // The read locks the hot account, which therefore stays the home.
-        update.get((TABLE, &simulation.find_key(HOME)));
         update.update((TABLE, &key, &sort_key)).set(FIELD, 1);
         update
     }));
