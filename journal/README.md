@@ -83,6 +83,9 @@ One entry per design decision, with the problem, the options with their numbers,
 | [client](client.md) | One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU |
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
+| [long-turns](long-turns.md) | The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps |
+| [tls-records](tls-records.md) | Servers encrypt in their own buffers, with the keys of rustls |
+| [proxy](proxy.md) | Client connections become channels of one connection per server and token |
 | [feeds-in-timestamp-order](feeds-in-timestamp-order.md) | A row history, and feeds that sort additions instead of delaying them |
 | [order-of-additions](order-of-additions.md) | A home raises its participants' clocks while it replicates, so a feed keeps the real-time order of each row with any clocks |
 | [cost-of-feeds](cost-of-feeds.md) | Append-only buffers for queued changes: the two feeds of a sale fell from 9,600 to 6,500 instructions per transaction |

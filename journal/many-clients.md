@@ -59,8 +59,7 @@ so a turn had about 12 requests and cold caches. Three interleaved runs of 1.5 s
 The last row returns its buffers with `ProvideBuffers` entries, which count as sending; a buffer ring was not tried. The wrong guess was that entering the kernel is the cost.
 It is the TCP path of each packet. On loopback, about two thirds of a server's send is the receiver's TCP processing and its epoll callback, which run on the sender's core.
 
-So a request in its own packets costs about 8 us in the kernel, which explains under half of the gap. What remains untried is fewer packets, through a proxy that joins the clients of one host,
-and moving connections from a server's busiest worker to the others. The second needs a `ClientHandle` that does not name the worker of its socket.
+So a request in its own packets costs about 8 us in the kernel, which explains under half of the gap. [A later measurement](long-turns.md) explains the rest, and led to [TLS in place](tls-records.md) and [a proxy](proxy.md).
 
 ## The largest gap was memory
 
