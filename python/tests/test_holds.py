@@ -78,6 +78,32 @@ def test_exported_hold_returns_its_unit_after_an_import(private_servers, table):
         assert client.get(table, "lamp", "east") == {"taken": 0}
 
 
+def test_repeated_import_returns_a_hold_once(private_servers, table):
+    stock = {"table": table, "key": "lamp", "sort_key": "east"}
+    reversal = [{**stock, "op": "update", "add": {"available": 1}}]
+    hold = {**stock, "sort_key": "hold", "row": {}, "ttl_ms": 3_600_000, "on_expire": reversal}
+    filler = {**stock, "sort_key": "filler", "row": {"text": "x" * 70_000}}
+    address = private_servers[0]["address"]
+    run_command(private_servers, "import", "-", "--keep-keys", text=json.dumps(hold))
+    command = [BINARY, "import", "-", "--keep-keys", "--cluster", address]
+    with stampede.Client(address) as client:
+
+        def expire_hold():
+            client.execute(Transaction().update(table, "lamp", "hold", ttl=0.001))
+            while client.get(table, "lamp", "hold") is not None:
+                time.sleep(0.01)
+
+        # The hold of the first import expires after the second has written the stock.
+        with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as process:
+            for line in [{**stock, "row": {"available": 0}}, hold, *[filler] * 50]:
+                print(json.dumps(line), file=process.stdin, flush=True)
+            while client.get(table, "lamp", "east") is None:
+                time.sleep(0.01)
+            expire_hold()
+        expire_hold()
+        assert client.get(table, "lamp", "east") == {"available": 1}
+
+
 def test_chosen_counts_the_buffered_writes_of_an_interactive_transaction(client, table):
     client.execute(Transaction().put(table, "lamp", b"\xff", row={"available": 1}))
 

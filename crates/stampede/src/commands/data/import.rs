@@ -1,6 +1,7 @@
 //! `stampede import`.
 
 mod deferred_rows;
+mod pipe_copy;
 mod write_mode;
 
 use std::fs::File;
@@ -24,6 +25,7 @@ use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use self::deferred_rows::DeferredRows;
+use self::pipe_copy::PipeCopy;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
 use super::open_input;
 use crate::cluster_arguments::ClusterArguments;
@@ -182,7 +184,7 @@ fn print_counts(arguments: &Arguments, mode: WriteMode, counts: KeyCounts) -> an
     print_line(format!("{verb} {} rows", HumanCount(row_count)))
 }
 
-/// If a line is invalid, every row before it is written.
+/// If a line is invalid, every row before it is written, except those with `on_expire`.
 async fn load_rows(
     source: RowSource,
     mode: WriteMode,
@@ -202,7 +204,7 @@ async fn load_rows(
                 || sender.blocking_send(std::mem::take(&mut chunk)).is_ok()
         });
         _ = sender.blocking_send(chunk);
-        (result, deferred_rows)
+        (result, deferred_rows, source)
     });
     let mut has_raised_floor = false;
     while let Some(chunk) = chunks.recv().await {
@@ -214,13 +216,13 @@ async fn load_rows(
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
     }
-    let (result, deferred_rows) = parser.await?;
+    let (result, deferred_rows, source) = parser.await?;
     loader.finish().await?;
-    for put in deferred_rows.into_puts() {
+    if result.is_ok() && !deferred_rows.is_empty() {
         if expires_keys && !std::mem::replace(&mut has_raised_floor, true) {
             raise_key_floor(client, Duration::ZERO).await?;
         }
-        loader.add(&mode.create_writes(&put)).await?;
+        deferred_rows.write_rows(source, mode, loader).await?;
     }
     // The key of a row can be ahead of the clock, and the floor stays behind it.
     let input_is_old = tokio::time::sleep(2 * MAX_KEY_CLOCK_SKEW);
@@ -303,6 +305,8 @@ struct RowSource {
     path: PathBuf,
     /// A copy of CSV from a pipe, which must be read more than once.
     spool_file: Option<File>,
+    /// Receives JSON Lines from a pipe.
+    pipe_copy: Option<PipeCopy>,
     /// `None` for input that can be read only once.
     length: Option<u64>,
     encoding: Option<&'static Encoding>,
@@ -316,12 +320,28 @@ impl RowSource {
         let path = arguments.file.clone();
         let metadata = path.metadata().ok().filter(|metadata| metadata.is_file() && path != *"-");
         let length = metadata.map(|metadata| metadata.len());
-        let mut source =
-            Self { path, spool_file: None, length, encoding: arguments.encoding, schema: None };
+        let mut source = Self {
+            path,
+            spool_file: None,
+            pipe_copy: None,
+            length,
+            encoding: arguments.encoding,
+            schema: None,
+        };
         if let Some(options) = arguments.get_csv_options()? {
             source.infer_schema(options).context("no row was written")?;
         }
+        source.pipe_copy = source.length.is_none().then(PipeCopy::new);
         Ok(source)
+    }
+
+    /// Returns a source of the same records, once all have been read.
+    fn into_repeatable(mut self) -> anyhow::Result<Self> {
+        if let Some(copy) = self.pipe_copy.take() {
+            let context = "rows with on_expire from a pipe need a copy of the input in TMPDIR";
+            self.spool_file = Some(copy.into_file().context(context)?);
+        }
+        Ok(self)
     }
 
     fn infer_schema(&mut self, options: CsvOptions) -> anyhow::Result<()> {
@@ -349,6 +369,7 @@ impl RowSource {
                 file.rewind()?;
                 Box::new(file.try_clone()?)
             }
+            None if let Some(copy) = &self.pipe_copy => copy.wrap_reader(open_input(&self.path)?),
             None => open_input(&self.path)?,
         };
         Ok(decode_text(bar.wrap_read(input), self.encoding))

@@ -1,7 +1,6 @@
 //! What an import does to the rows that exist.
 
 use stampede_client::{Error, ErrorCode, Operation, RowRef, Transaction};
-use stampede_protocol::operation::OnExpire;
 use stampede_protocol::quote_bytes;
 
 /// The most field names that an error lists.
@@ -31,9 +30,6 @@ impl WriteMode {
                 updates.update((&*String::from_utf8_lossy(put.table), put.key, put.sort_key));
             if let Some(ttl_ms) = put.ttl_ms {
                 update.set_ttl_ms(ttl_ms);
-            }
-            if let Some(on_expire) = put.get_on_expire() {
-                update.set_on_expire(&OnExpire::from_bytes(on_expire));
             }
             for (name, value) in put.get_row().unwrap_or_default().iterate() {
                 update.set(name, value);
