@@ -64,10 +64,11 @@ fn to_block_layout(layout: Layout) -> Layout {
     find_class(layout).map_or(layout, get_layout)
 }
 
+// Inlining these functions enlarged the code by 7%, and was slower.
 // SAFETY: each allocation is one of the inner allocator with the layout of `to_block_layout`, which satisfies
 // every layout of its class. A free list owns its blocks.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let pop_block = |list: &FreeList| {
             let block = Some(list.head.get()).filter(|block| !block.is_null())?;
@@ -82,13 +83,13 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
         block.unwrap_or_else(|| unsafe { self.0.alloc(to_block_layout(layout)) })
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as in `alloc`.
         unsafe { self.0.alloc_zeroed(to_block_layout(layout)) }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         let push_block = |list: &FreeList| {
             list.spare_capacity.set(list.spare_capacity.get().checked_sub(1)?);
@@ -105,7 +106,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: the caller guarantees that `new_size` is valid, and that it owns `block` with `layout`.
         unsafe {
