@@ -30,9 +30,9 @@ impl HomeSelector {
     }
 
     /// Returns the partition of the hottest written row, because the home locks no row across a
-    /// round trip. Among cold rows the largest write wins, because the home logs its writes once
-    /// and a participant twice. Large transactions with many hot rows spread their homes instead, or
-    /// one worker would coordinate them all.
+    /// round trip. Among cold rows the largest write wins, because no `Prepare` repeats
+    /// the home's writes. Large transactions with many hot rows spread their homes instead, or
+    /// one worker would coordinate them all. So does a read-only one, which takes no locks: its coldest row wins.
     #[inline]
     pub fn select_home(&mut self, operations: &[u8], partition_count: u16) -> PartitionId {
         let mut keys = iterate_keys(operations);
@@ -47,7 +47,9 @@ impl HomeSelector {
             let access_count = self.record_access(&operation);
             operation_count += 1;
             hot_row_count += usize::from(access_count > 0);
-            let rank = (operation.kind.is_write(), access_count, operation.bytes.len());
+            let is_write = operation.kind.is_write();
+            let preference = if is_write { access_count } else { u16::MAX - access_count };
+            let rank = (is_write, preference, operation.bytes.len());
             if best.is_none_or(|(best_rank, _)| best_rank < rank) {
                 best = Some((rank, operation.key));
             }
@@ -114,6 +116,18 @@ mod tests {
         // The first accesses look cold, and rarely a cold row shares both counters with hot ones.
         assert!(miss_count <= 5, "{miss_count} misses");
         assert_eq!(select_checkout_home(&mut selector, "cold", "ada"), get_partition("ada"));
+    }
+
+    #[test]
+    fn home_of_a_read_is_its_coldest_row() {
+        let mut selector = HomeSelector::new();
+        let mut select_home = |sku: &str| {
+            let mut view = Transaction::new();
+            ["hot-item", sku].into_iter().for_each(|sku| view.get(("stock", sku)));
+            selector.select_home(view.as_bytes(), 4096)
+        };
+        (0..100).for_each(|index| _ = select_home(&index.to_string()));
+        assert_eq!(select_home("cold"), PartitionId::from_key(b"cold", 4096));
     }
 
     #[test]
