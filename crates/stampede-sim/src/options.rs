@@ -88,6 +88,7 @@ impl Options {
             log: LogOptions {
                 segment_bytes: 64 << 10,
                 min_checkpoint_interval_bytes: 256 << 10,
+                max_small_log_bytes: 0,
                 ..LogOptions::new(true, 0)
             },
             max_sync_latency: Duration::from_micros(500),

@@ -12,6 +12,8 @@ pub struct LogOptions {
     pub segment_bytes: u64,
     /// A checkpoint cycle starts when the log has the size of the data, and at least this size if space allows.
     pub min_checkpoint_interval_bytes: u64,
+    /// A log up to this size costs little space and replay time, so it may have several times the size of the data.
+    pub max_small_log_bytes: u64,
     /// The size of the unsynced batches at which primaries stop writing. Followers stop at half of it.
     pub max_backlog_bytes: u32,
     /// The threads that read and verify segments ahead of a replay. With 0, the caller does that.
@@ -26,6 +28,7 @@ impl LogOptions {
             seed,
             segment_bytes: 32 << 20,
             min_checkpoint_interval_bytes: 256 << 20,
+            max_small_log_bytes: 3 << 30,
             max_backlog_bytes: 128 << 20,
             reader_thread_count: 0,
         }

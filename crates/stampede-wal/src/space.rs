@@ -22,7 +22,10 @@ pub(crate) const UNSTABLE_COPY_COUNT: u64 = 2;
 const HEADROOM_DATA_DIVISOR: u64 = 8;
 /// An image also holds the changes during its pass, and so may have this multiple of its partition's size.
 const IMAGE_GROWTH_FACTOR: u64 = 2;
-/// While a cycle runs, the log grows by this share of the size at which the cycle starts.
+/// A small log reaches this multiple of the data before a cycle, and grows by as much during it. Checkpoints then
+/// add only the inverse of that to the writes.
+const SMALL_LOG_RATIO: u64 = 4;
+/// While a cycle runs, a larger log grows by this share of the size at which the cycle starts.
 const CYCLE_GROWTH_PERCENT: u64 = 60;
 
 /// What the driver of the log measures.
@@ -103,7 +106,10 @@ impl SpaceBudget {
 
     /// Returns how much is logged during a cycle at its ordinary pace.
     pub(crate) fn compute_cycle_growth(&self) -> u64 {
-        self.compute_cycle_threshold() / 100 * CYCLE_GROWTH_PERCENT
+        let [min_bytes, max_bytes] =
+            [self.compute_cycle_threshold(), self.compute_free_bytes(0) / 2]
+                .map(|byte_count| byte_count / 100 * CYCLE_GROWTH_PERCENT);
+        self.compute_small_log_bytes().clamp(min_bytes, max_bytes)
     }
 
     /// Returns how many files the pool keeps allocated beside a log of `sealed_count` segments.
@@ -118,7 +124,11 @@ impl SpaceBudget {
     /// Returns how many files the pool uses up to the end of the next cycle. Overwriting a file is cheaper to
     /// sync than filling a new one, and a removal can stall the whole device while it discards the blocks.
     pub(crate) fn compute_max_file_count(&self, sealed_count: u64) -> u64 {
-        let peak_bytes = self.compute_cycle_threshold() + self.compute_cycle_growth();
+        // Otherwise each file that another program takes would shorten the cycles, and so make another one excess.
+        let sample =
+            SpaceSample { capacity_bytes: u64::MAX, available_bytes: u64::MAX, ..self.sample };
+        let unlimited = Self { sample, ..*self };
+        let peak_bytes = unlimited.compute_cycle_threshold() + unlimited.compute_cycle_growth();
         self.compute_min_file_count(
             sealed_count.max(peak_bytes.div_ceil(self.options.segment_bytes)),
         )
@@ -132,9 +142,15 @@ impl SpaceBudget {
         (1 + UNSTABLE_COPY_COUNT) * byte_count / self.options.segment_bytes
     }
 
+    fn compute_small_log_bytes(&self) -> u64 {
+        (SMALL_LOG_RATIO * self.sample.data_bytes)
+            .min(self.options.max_small_log_bytes)
+            .max(self.options.min_checkpoint_interval_bytes)
+    }
+
     /// Returns the size of the log at which a cycle starts.
     fn compute_cycle_threshold(&self) -> u64 {
-        let ample_bytes = self.sample.data_bytes.max(self.options.min_checkpoint_interval_bytes);
+        let ample_bytes = self.sample.data_bytes.max(self.compute_small_log_bytes());
         ample_bytes.min(self.compute_free_bytes(0) / 2)
     }
 }

@@ -25,7 +25,15 @@ fn overwrite_all_rows(simulation: &mut Simulation) {
 /// Overwrites all rows repeatedly, checks the size of the log, and cuts the power. Returns the number
 /// of checkpoint cycles during [`OVERWRITE_COUNT`] overwrites.
 fn count_cycles_under_load(partition_count: u16, max_sync_ms: u64, max_size_ratio: f64) -> u64 {
-    let mut options = Options::new(1, 3);
+    count_cycles_with(Options::new(1, 3), partition_count, max_sync_ms, max_size_ratio)
+}
+
+fn count_cycles_with(
+    mut options: Options,
+    partition_count: u16,
+    max_sync_ms: u64,
+    max_size_ratio: f64,
+) -> u64 {
     (options.worker_counts, options.partition_count) = (vec![1; 3], partition_count);
     (options.log.segment_bytes, options.settings.image_chunk_bytes) = (128 << 10, 4 << 10);
     options.settings.checkpoint_bytes_per_s = 1000;
@@ -63,6 +71,14 @@ fn fast_disk_holds_less_than_three_times_the_data() {
 fn slow_disk_holds_less_than_three_times_the_data() {
     let cycle_count = count_cycles_under_load(32, 10, 3.0);
     assert!(cycle_count.abs_diff(OVERWRITE_COUNT) <= 4, "{cycle_count} cycles");
+}
+
+#[test]
+fn small_data_gets_a_log_of_about_five_times_its_size() {
+    let mut options = Options::new(1, 3);
+    options.log.max_small_log_bytes = 1 << 30;
+    let cycle_count = count_cycles_with(options, 32, 1, 6.0);
+    assert!(cycle_count.abs_diff(OVERWRITE_COUNT / 4) <= 1, "{cycle_count} cycles");
 }
 
 #[test]

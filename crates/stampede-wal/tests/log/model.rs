@@ -62,6 +62,7 @@ pub fn open_recovery(
     let options = LogOptions {
         segment_bytes: FILE_BYTES,
         min_checkpoint_interval_bytes: 2 * FILE_BYTES,
+        max_small_log_bytes: 12 * FILE_BYTES,
         ..LogOptions::new(true, seed)
     };
     Recovery::open(disk.clone(), options)
