@@ -18,6 +18,11 @@ import pytest
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PAGES = "".join((ROOT_DIRECTORY / path).read_text() for path in ["README.md", "docs/storage.md"])
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
+# These bugs are fixed, but their tests need a real file system that is full.
+FIXED_SCRIPTS = [
+    "reproductions/recovery/large_transactions_exhaust_log_reserve.py",
+    "reproductions/storage/full_disk_fetch_starves_under_writes.py",
+]
 CORES_PER_SCRIPT = 4
 TIMEOUT_S = 240
 # Each script has its own loopback interface, and its processes end with it.
@@ -72,3 +77,9 @@ def test_known_issue(script, script_runs):
     if result.returncode != 0 and (result.returncode != 1 or has_crashed):
         pytest.skip(f"the setup of {script} failed: {(result.stderr or result.stdout)[-300:]}")
     assert result.returncode == 0, result.stdout[-1000:]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and mounts need root")
+@pytest.mark.parametrize("script", FIXED_SCRIPTS)
+def test_fixed_issue(script, script_runs):
+    test_known_issue(script, script_runs)

@@ -1,7 +1,7 @@
 //! The reserve of spare files, on a file system that another user fills.
 
 use stampede_protocol::id::PartitionId;
-use stampede_wal::{FileSystem, Maintenance, MemoryFileSystem, WalWriter};
+use stampede_wal::{DiskBatch, EncodedBatch, FileSystem, Maintenance, MemoryFileSystem, WalWriter};
 
 use crate::model::*;
 use crate::support::*;
@@ -105,6 +105,42 @@ fn crashes_during_one_checkpoint_leave_no_space_to_a_growing_file() {
     assert_eq!(disk.get_byte_count(), byte_count);
     run_steps(&mut model, 300, 50, 4, 0);
     assert!(model.log.get_metrics().checkpoint_count > 0);
+}
+
+#[test]
+fn reserve_holds_a_fetched_image_beside_uncommitted_entries() {
+    for record_count in [10, 50, 200] {
+        let disk = MemoryFileSystem::new(0);
+        let mut model = Model::open(&disk, 0).unwrap();
+        // Every record has an uncommitted change, so each checkpoint has three times the size of its partition.
+        let unstable_bytes = (PARTITION_COUNT * record_count) as u64 * RECORD_BYTES;
+        model.log.append_batch(
+            1,
+            EncodedBatch::new(DiskBatch { unstable_bytes, ..DiskBatch::default() }),
+        );
+        run_steps(&mut model, 2, record_count, 1, AMPLE_BYTES);
+        disk.set_out_of_space(true);
+        model.sample_space(record_count, 0);
+        let fetched = model.append_image(0, record_count);
+        (0..PARTITION_COUNT).for_each(|index| model.write_checkpoint(index, 3 * record_count));
+        model.switch_to_image(fetched);
+        model.flush_log();
+        restart_model(model, &disk, 1);
+    }
+}
+
+#[test]
+#[should_panic = "no space for the image"]
+fn pool_without_a_spare_file_completes_a_cycle_on_a_full_file_system() {
+    let disk = MemoryFileSystem::new(0);
+    let mut model = Model::open(&disk, 0).unwrap();
+    model.append_records(0, 4);
+    model.flush_log();
+    disk.set_out_of_space(true);
+    let mut model = restart_model(model, &disk, 1);
+    model.append_records(0, 1);
+    model.flush_log();
+    model.write_checkpoint(0, 5);
 }
 
 #[test]
