@@ -119,6 +119,24 @@ fn outdated_copies_on_a_full_file_system_catch_up_under_writes() {
 }
 
 #[test]
+fn fetched_image_survives_a_power_cut_before_its_last_chunks_are_written() {
+    let (mut options, server) = (create_options(1), ServerId(3));
+    options.log.min_checkpoint_interval_bytes = 1 << 30;
+    let mut simulation = create_filled_cluster(options);
+    simulation.damage_disk(server, DiskDamage::Erase);
+    simulation.start_server(server);
+    simulation.set_image_delay(server, to_millis(20));
+    simulation.wait_until("the server has recovered", |simulation| {
+        simulation.is_healthy() && simulation.has_recovered(server)
+    });
+    simulation.cut_power(server);
+    simulation.start_server(server);
+    assert!(simulation.get_log_metrics(server).unwrap().image_bytes > 0);
+    assert_eq!(simulation.get_replica_status(server, HOME).unwrap().row_count, ROW_COUNT as u64);
+    simulation.audit();
+}
+
+#[test]
 fn copy_without_disk_space_pauses_between_its_fetches() {
     let mut simulation = create_cluster(create_options(1));
     put_random_row(&mut simulation, HOME, 0);
