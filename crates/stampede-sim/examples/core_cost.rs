@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
 use cpu_time::ThreadTime;
-use mimalloc::MiMalloc;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use stampede_client::machine::{self, ClientMachine, ConnectionId, MachineOptions, Reply};
@@ -27,7 +26,6 @@ use stampede_protocol::id::{ClusterId, Incarnation, PartitionId, ServerId};
 use stampede_protocol::routing::{ClusterInfo, ServerInfo};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
-use stampede_store::{CachingAllocator, enable_allocation_cache};
 use stampede_wal::{DiskBatch, SyncReport};
 use stampede_workload::sale::rows::{
     RequestEncoder, RowBuilder, Tables, WAREHOUSES, format_item_key, format_shopper_key,
@@ -38,9 +36,7 @@ use stampede_workload::sale::{
 };
 
 #[global_allocator]
-#[expect(unsafe_code, reason = "the constructor is unsafe")]
-// SAFETY: the process has no other `CachingAllocator`.
-static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(MiMalloc) };
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SERVER_COUNT: usize = 3;
 const TURN_DURATION: Duration = Duration::from_micros(500);
@@ -383,7 +379,6 @@ fn main() {
         feed,
         features,
     } = Arguments::parse();
-    enable_allocation_cache();
     let idempotency_keys = idempotency_keys || features.has_feature(Feature::Keys);
     let durability = if disk { Durability::Disk } else { Durability::Memory };
     let (mut cluster, mut options) =

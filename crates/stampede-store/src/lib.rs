@@ -12,11 +12,10 @@
 //! assert_eq!(store.get(key).map(|record| record.version), Some(1));
 //! ```
 //!
-//! Only the allocators (`chunk`, `heap`, `caching_allocator`) and `block` (the owning pointer) contain `unsafe` code.
+//! Only `chunk` and `heap` (the allocator) and `block` (its owning pointer) contain `unsafe` code.
 
 mod block;
 mod bytes;
-mod caching_allocator;
 mod chunk;
 mod compaction;
 mod extent;
@@ -27,7 +26,6 @@ mod record;
 mod store;
 mod table;
 
-pub use caching_allocator::{CachingAllocator, enable_allocation_cache};
 pub use chunk::{avoid_page_fault_stalls, start_prefaulting};
 pub use compaction::{Compaction, HeapUsage, measure_heap_usage};
 pub use group::SortKeyRange;

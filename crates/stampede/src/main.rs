@@ -9,13 +9,9 @@ pub mod output;
 use std::process::ExitCode;
 
 use clap::Parser;
-use mimalloc::MiMalloc;
-use stampede_store::CachingAllocator;
 
 #[global_allocator]
-#[expect(unsafe_code, reason = "the constructor is unsafe")]
-// SAFETY: the process has no other `CachingAllocator`.
-static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(MiMalloc) };
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded, replicated, in-memory store with strictly serializable transactions.
 #[derive(Parser)]

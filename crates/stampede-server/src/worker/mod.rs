@@ -117,7 +117,6 @@ impl WorkerLoop {
 
     /// Runs turns from the opening of the log until [`Message::Exit`], then saves what a restart needs.
     pub fn run(mut self) {
-        stampede_store::enable_allocation_cache();
         self.io.disk.wait_for_log();
         let mut sharing = SharingPolicy::new(self.state.options.min_shared_thread_delay);
         while !self.io.must_exit {
