@@ -456,7 +456,8 @@ impl Links {
     /// requests, or the hop that it saves is slow.
     #[inline]
     pub fn favors_direct_attempts(&self) -> bool {
-        self.outstanding_count >= MIN_PIPELINE_DEPTH
+        // A slow server also makes requests accumulate, and must not get more packets for that.
+        self.outstanding_count >= MIN_PIPELINE_DEPTH && self.pacer.is_writing_often()
             || self.pacer.get_min_response_time() >= self.settings.min_direct_response_time
     }
 

@@ -121,6 +121,11 @@ impl Pacer {
     }
 
     #[inline]
+    pub fn is_writing_often(&self) -> bool {
+        self.policy.is_active()
+    }
+
+    #[inline]
     pub fn get_min_response_time(&self) -> Duration {
         self.response_times.get_minimum()
     }

@@ -1,12 +1,14 @@
 //! Where packets cost time, servers send fewer, and more workers do not multiply them.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_sim::{Body, Options, SaleExperiment, SaleLatency, Simulation, Verdict};
 
-use crate::support::intercept;
+use crate::support::{HOME, PARTICIPANT, create_cluster, create_deposit, intercept};
 
 const SALE: SaleExperiment = SaleExperiment {
     servers: 4,
@@ -95,7 +97,7 @@ fn goodput_holds_when_one_server_drains_a_sudden_load_slowly() {
 fn sudden_load_of_ten_times_the_network_capacity_causes_no_election() {
     let sale = SaleExperiment { rate: 20_000.0, duration_ms: 2000, ..BANDWIDTH_LIMITED_SALE };
     for seed in 1..=12 {
-        let mut simulation = crate::support::create_cluster(sale.create_options(seed));
+        let mut simulation = create_cluster(sale.create_options(seed));
         let failover_count = simulation.count_marks("failover");
         sale.measure_latency(&mut simulation);
         assert_eq!(
@@ -126,6 +128,29 @@ fn seed_determines_the_sale() {
     assert_eq!(first, second);
 }
 
+fn count_direct_prepares(simulation: &mut Simulation) -> Rc<Cell<usize>> {
+    intercept(simulation, Verdict::Deliver, |message| {
+        matches!(&message.body, Body::Request(request)
+            if matches!(request.body, RequestBody::Transaction(TransactionRequest::Prepare(_))))
+    })
+}
+
+#[test]
+fn requests_that_accumulate_at_slow_servers_cause_no_direct_attempts() {
+    let mut simulation =
+        create_cluster(Options { client_settings: Default::default(), ..Options::new(1, 3) });
+    simulation.measure_commit_gap(1, Duration::from_millis(600));
+    simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
+    simulation.run_for(Duration::from_secs(2));
+    let prepare_count = count_direct_prepares(&mut simulation);
+    simulation.list_servers().into_iter().for_each(|server| simulation.pause_server(server));
+    for _ in 0..30 {
+        simulation.start_transaction(1, &create_deposit(&simulation, &[HOME, PARTICIPANT]));
+        simulation.run_for(Duration::from_millis(2));
+    }
+    assert_eq!(prepare_count.get(), 0);
+}
+
 #[test]
 fn only_a_distant_or_pipelining_client_makes_direct_attempts() {
     for (latency_us, rate, is_direct) in
@@ -134,10 +159,7 @@ fn only_a_distant_or_pipelining_client_makes_direct_attempts() {
         let sale = SaleExperiment { latency_us, rate, packet_cost_us: 1, duration_ms: 200, ..SALE };
         let options = Options { client_settings: Default::default(), ..sale.create_options(1) };
         let mut simulation = Simulation::new(options);
-        let prepare_count = intercept(&mut simulation, Verdict::Deliver, |message| {
-            matches!(&message.body, Body::Request(request)
-                if matches!(request.body, RequestBody::Transaction(TransactionRequest::Prepare(_))))
-        });
+        let prepare_count = count_direct_prepares(&mut simulation);
         sale.measure_latency(&mut simulation);
         let checkout_count = 0.4 * rate / 5.0;
         let ratio = prepare_count.get() as f64 / checkout_count;
