@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use stampede_protocol::time::Timestamp;
 
-/// The latency of started work while the CPU is overloaded, and the shortest sample of the completion rate.
-const OVERLOAD_LATENCY: Duration = Duration::from_millis(20);
-/// A busy worker that is not overloaded permits this multiple of that latency. A copy or a checkpoint
-/// also makes a worker busy and slow, and a lower limit would not make it faster.
-const BUSY_LATENCY_FACTOR: u32 = 4;
+/// The shortest sample of the completion rate. A shorter queue delay is no backlog.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// The latency of the work that a busy worker has started. Replication and the transactions of other homes
+/// also make a worker busy and slow, and a lower limit would not make it faster.
+const BUSY_LATENCY: Duration = Duration::from_millis(80);
 /// The round trips of a transaction. A lower limit would not shorten them.
 const ROUND_TRIP_COUNT: u32 = 3;
-/// Work that waits for disks, peers or locks may take its timeout divided by this.
+/// Work that waits for disks, peers or locks may take the rest of its timeout divided by this.
 const TIMEOUT_DIVISOR: u32 = 8;
 /// The longest queue delay during an overload. A shorter one never causes a refusal.
 const OVERLOAD_QUEUE_DELAY: Duration = Duration::from_millis(100);
@@ -33,10 +33,13 @@ pub struct AdmissionController {
     interval: LoadInterval,
     /// The highest recent completion rate of an interval, so that a stall does not count as a load.
     capacity: f32,
-    /// The arrival rate over the capacity, in each of the last two intervals.
-    loads: [f32; 2],
+    /// The arrived cost per second in each of the last two intervals.
+    arrival_rates: [f32; 2],
     /// The longest timeout of the recent requests.
     timeout: Duration,
+    queue_delay: Duration,
+    /// When the queue last had no backlog.
+    backlog_start: Timestamp,
     is_overloaded: bool,
 }
 
@@ -84,19 +87,26 @@ impl AdmissionController {
     /// waited for `queue_delay`.
     ///
     /// An overload starts when that delay reaches what the timeout permits. A lasting load above the
-    /// capacity lowers that threshold, to [`OVERLOAD_QUEUE_DELAY`] at twice the capacity.
+    /// capacity lowers that threshold, to [`OVERLOAD_QUEUE_DELAY`] at twice the capacity. It also
+    /// starts when a backlog has lasted that long, and still grows.
     #[inline]
     pub fn update_state(&mut self, in_flight_cost: usize, queue_delay: Duration, now: Timestamp) {
         let completed_cost = self.started_cost.saturating_sub(in_flight_cost);
         // Slow rounds complete in batches, so a sample lasts for at least the latency of the work.
-        if now >= self.sample_start + OVERLOAD_LATENCY && completed_cost >= in_flight_cost {
+        if now >= self.sample_start + SAMPLE_INTERVAL && completed_cost >= in_flight_cost {
             self.started_cost = in_flight_cost;
             self.finish_sample(completed_cost, now);
         }
+        self.queue_delay = queue_delay;
+        if queue_delay <= SAMPLE_INTERVAL {
+            self.backlog_start = now;
+        }
         if queue_delay > OVERLOAD_QUEUE_DELAY && !self.is_overloaded {
-            let headroom = (2.0 - self.loads[0].min(self.loads[1])).clamp(0.0, 1.0);
-            self.is_overloaded =
-                queue_delay >= compute_max_queue_delay(self.timeout).mul_f32(headroom);
+            let load = self.arrival_rates[0].min(self.arrival_rates[1]) / self.capacity.max(1.0);
+            let headroom = (2.0 - load).clamp(0.0, 1.0);
+            let max_delay = compute_max_queue_delay(self.timeout);
+            self.is_overloaded = queue_delay >= max_delay.mul_f32(headroom)
+                || load > 1.0 && now - self.backlog_start >= max_delay;
         }
     }
 
@@ -114,8 +124,8 @@ impl AdmissionController {
         let [arrival_rate, completion_rate] = [interval.arrived_cost, interval.completed_cost]
             .map(|cost| cost as f32 / elapsed.as_secs_f32());
         let decay = (-elapsed.div_duration_f32(CAPACITY_DECAY_TIME)).exp();
-        self.capacity = completion_rate.max(self.capacity * decay).max(1.0);
-        self.loads = [self.loads[1], arrival_rate / self.capacity];
+        self.capacity = completion_rate.max(self.capacity * decay);
+        self.arrival_rates = [self.arrival_rates[1], arrival_rate];
         self.is_overloaded &= interval.has_refusal;
         if !interval.max_timeout.is_zero() {
             self.timeout = interval.max_timeout;
@@ -134,7 +144,10 @@ impl AdmissionController {
     /// Returns whether a request that would queue behind `preceding_cost` is refused on arrival. That
     /// keeps the queue of an overload at half of its longest delay.
     pub fn is_excess(&self, preceding_cost: usize) -> bool {
-        self.is_overloaded && preceding_cost > self.compute_completed_cost(OVERLOAD_QUEUE_DELAY / 2)
+        // A burst that meets no standing queue would otherwise extend an overload that has ended.
+        self.is_overloaded
+            && self.queue_delay > SAMPLE_INTERVAL
+            && preceding_cost > self.compute_completed_cost(OVERLOAD_QUEUE_DELAY / 2)
     }
 
     /// Returns the cost that completes in `duration`.
@@ -148,12 +161,12 @@ impl AdmissionController {
     /// waits for disks or peers. `network_delay` is that of one round trip.
     #[inline]
     pub fn compute_limit(&self, idle_share: f32, network_delay: Duration) -> usize {
-        let factor = if self.is_overloaded { 1 } else { BUSY_LATENCY_FACTOR };
-        let busy_latency =
-            factor * (OVERLOAD_LATENCY + ROUND_TRIP_COUNT * network_delay.min(OVERLOAD_LATENCY));
-        self.compute_completed_cost(
-            busy_latency.max((self.timeout / TIMEOUT_DIVISOR).mul_f32(idle_share)),
-        )
+        let busy_latency = BUSY_LATENCY + ROUND_TRIP_COUNT * network_delay.min(BUSY_LATENCY);
+        let idle_latency =
+            (self.timeout.saturating_sub(self.queue_delay) / TIMEOUT_DIVISOR).mul_f32(idle_share);
+        // By the current rate alone, a latency above the target would lower the limit without end.
+        let min_cost = (self.capacity * BUSY_LATENCY.as_secs_f32()) as usize;
+        self.compute_completed_cost(busy_latency.max(idle_latency)).max(min_cost)
     }
 }
 
@@ -197,7 +210,7 @@ mod tests {
     #[test]
     fn backlog_that_drains_is_not_refused() {
         for (name, phase) in
-            [("burst", (1, 15_000, 10)), ("stall", (1500, 8, 0)), ("surge", (2000, 15, 10))]
+            [("burst", (1, 15_000, 10)), ("stall", (1500, 8, 0)), ("surge", (1500, 15, 10))]
         {
             assert_eq!(find_refusal_period(&[(1000, 8, 10), phase, (9000, 8, 10)]), None, "{name}");
         }
@@ -224,6 +237,6 @@ mod tests {
     #[test]
     fn slight_overload_is_refused_before_the_timeout() {
         let (first_ms, last_ms) = find_refusal_period(&[(20_000, 12, 10)]).unwrap();
-        assert!(first_ms / 6 < 2000 && last_ms > 19_900, "{first_ms} to {last_ms} ms");
+        assert!(first_ms < 2500 && last_ms > 19_900, "{first_ms} to {last_ms} ms");
     }
 }

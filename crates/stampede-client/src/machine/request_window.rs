@@ -95,8 +95,9 @@ impl Default for RequestWindow {
 }
 
 impl RequestWindow {
-    pub fn get_limit(&self) -> u64 {
-        self.limit
+    /// Returns by how much the last round trip exceeded twice the target, which the window alone maintains.
+    pub fn get_excess_delay_us(&self) -> u64 {
+        self.previous_mean_us.saturating_sub(2 * self.target_us)
     }
 
     #[inline]
@@ -194,12 +195,12 @@ impl RequestWindow {
             let growth = 1 + self.limit * (target_us - mean_us) / (2 * target_us);
             let is_idle = 4 * mean_us <= target_us || self.is_path_delay(mean_us);
             let needed_count = (round.total_response_us / duration_us).max(self.outstanding_count);
-            // Requests that stall in a server send no packets, so their timely pongs show no capacity.
-            let max_growth = if was_full {
-                round.sent_count.max((self.limit < MIN_LIMIT).into())
-            } else {
-                u64::MAX
-            };
+            // Requests that wait in a server send no packets, so their timely pongs show no capacity.
+            let mean_response_us = round.total_response_us / round.commit_count.max(1);
+            let timely_count =
+                round.sent_count / (mean_response_us / (ROUND_TRIP_COUNT * target_us)).max(1);
+            let max_growth =
+                if was_full { timely_count.max((self.limit < MIN_LIMIT).into()) } else { u64::MAX };
             self.limit += if is_idle { self.limit } else { growth }.min(max_growth);
             // Removing a limit that defers requests would send the whole backlog at once.
             if !was_full && self.limit > SLACK_FACTOR * needed_count.max(MIN_LIMIT) {

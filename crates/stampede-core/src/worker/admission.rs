@@ -31,11 +31,16 @@ const IDLE_IN_FLIGHT_COUNT: f32 = 256.0;
 /// its time, and those for a failed server would otherwise fill the limit.
 const IDLE_TASK_COUNT: f32 = 4096.0;
 /// A turn starts the requests that complete in this time, because a worker answers no ping during a
-/// turn. Input that has waited longer in a socket is read before more requests start.
+/// turn.
 const TARGET_TURN_TIME: Duration = Duration::from_millis(20);
+/// Input that has waited this long in a socket is read before more requests start. The windows of the
+/// clients keep the delay far below it.
+const MAX_INPUT_DELAY: Duration = Duration::from_millis(200);
 /// The requests that leave the queue at once, so that they execute while they are in the cache. An overload
 /// refuses nothing of a flow within its share of that many.
 const MAX_DEQUEUED_COUNT: usize = 128;
+/// How often all flows are visited, to find the oldest request and to refuse the overdue ones.
+const SCAN_INTERVAL: Duration = Duration::from_millis(4);
 /// Above this cost of all queued requests, a flow may hold only an equal share of it.
 const MAX_QUEUED_COST: usize = 64 << 20;
 /// The cost of a request is its size in bytes plus this.
@@ -46,8 +51,16 @@ const QUANTUM_COST: isize = 512;
 /// The unit of fairness: the requests of one connection and class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct FlowKey {
+    /// Comes first, so the flows that need no room in the limit precede all others.
+    is_limited: bool,
     client: ClientHandle,
     class: Class,
+}
+
+impl FlowKey {
+    fn new(client: ClientHandle, class: Class) -> Self {
+        Self { is_limited: class.is_limited(), client, class }
+    }
 }
 
 #[derive(Default)]
@@ -89,11 +102,13 @@ pub(super) struct RequestScheduler {
     free_count: usize,
     /// How many more requests may start in this turn.
     turn_free_count: usize,
-    /// Whether this turn has read a request that had waited for [`TARGET_TURN_TIME`] in its socket.
+    /// Whether this turn has read a request that had waited for [`MAX_INPUT_DELAY`] in its socket.
     is_input_delayed: bool,
     /// No flow is empty.
     flows: BTreeMap<FlowKey, Flow>,
-    last_served_flow: Option<FlowKey>,
+    /// Indexed by [`FlowKey::is_limited`].
+    last_served_flows: [Option<FlowKey>; 2],
+    next_scan_time: Timestamp,
     queued_cost: usize,
     /// How long the oldest request has waited that needs only room in the limit.
     queue_delay: Duration,
@@ -117,7 +132,8 @@ impl Default for RequestScheduler {
             turn_free_count: 0,
             is_input_delayed: false,
             flows: BTreeMap::new(),
-            last_served_flow: None,
+            last_served_flows: [None; 2],
+            next_scan_time: Timestamp(0),
             queued_cost: 0,
             queue_delay: Duration::ZERO,
             deadline: Timestamp::NEVER,
@@ -164,7 +180,7 @@ impl RequestScheduler {
         frame: Frame<'_>,
         environment: &mut Environment,
     ) -> bool {
-        if environment.turn.now > source.arrival_time + TARGET_TURN_TIME {
+        if environment.turn.now > source.arrival_time + MAX_INPUT_DELAY {
             (self.is_input_delayed, self.free_count) = (true, 0);
         }
         // While there is room, counting every request is cheaper than decoding it.
@@ -185,7 +201,7 @@ impl RequestScheduler {
         let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms };
         self.controller.count_arrival(1);
         self.controller.record_timeout(request.get_timeout().unwrap_or_default());
-        self.enqueue_request(FlowKey { client, class }, request, frame.bytes, environment);
+        self.enqueue_request(FlowKey::new(client, class), request, frame.bytes, environment);
         false
     }
 
@@ -196,7 +212,7 @@ impl RequestScheduler {
         kind: MetadataKind,
         environment: &Environment,
     ) -> bool {
-        let key = FlowKey { client, class: Class::Metadata(kind) };
+        let key = FlowKey::new(client, Class::Metadata(kind));
         let can_start = self.queued_cost == 0 && self.get_ready_time(key) <= environment.turn.now;
         if can_start {
             self.metadata_budgets.charge_request(kind, environment);
@@ -214,7 +230,7 @@ impl RequestScheduler {
     ) {
         let (partition, arrival_time) = (frame.partition, environment.turn.now);
         let request = QueuedRequest { request_id, partition, arrival_time, timeout_ms: None };
-        self.enqueue_request(FlowKey { client, class }, request, frame.bytes, environment);
+        self.enqueue_request(FlowKey::new(client, class), request, frame.bytes, environment);
     }
 
     fn enqueue_request(
@@ -260,10 +276,6 @@ impl RequestScheduler {
     ) {
         let in_flight_count = response_count + task_count;
         let (now, pressure) = (environment.turn.now, &environment.turn.pressure);
-        let waiting_flows = self.flows.iter().filter(|(key, _)| key.class.is_limited());
-        let oldest_requests = waiting_flows.filter_map(|(_, flow)| flow.requests.iterate().next());
-        let delays = oldest_requests.map(|(request, _)| now - request.arrival_time);
-        self.queue_delay = delays.max().unwrap_or_default();
         self.controller.update_state(in_flight_count, self.queue_delay, now);
         // Reading comes first. In a socket, a request cannot be refused in time and a ping looks lost.
         // But a worker that only read would commit nothing, and late pongs make the clients send less.
@@ -271,15 +283,10 @@ impl RequestScheduler {
             MIN_IN_FLIGHT_COUNT
         } else {
             let idle_share = pressure.compute_idle_share();
-            let exempt_count = if self.controller.is_overloaded() {
-                0
-            } else {
-                task_count.min((IDLE_TASK_COUNT * idle_share) as usize)
-            };
-            self.controller
-                .compute_limit(idle_share, pressure.network_delay)
-                .max(MIN_IN_FLIGHT_COUNT)
-                .max((IDLE_IN_FLIGHT_COUNT * idle_share) as usize)
+            let slack = if self.controller.is_overloaded() { 0.0 } else { idle_share };
+            let min_count = MIN_IN_FLIGHT_COUNT.max((IDLE_IN_FLIGHT_COUNT * slack) as usize);
+            let exempt_count = task_count.min((IDLE_TASK_COUNT * slack) as usize);
+            self.controller.compute_limit(idle_share, pressure.network_delay).max(min_count)
                 + exempt_count
         };
         self.free_count = limit.saturating_sub(in_flight_count);
@@ -293,20 +300,28 @@ impl RequestScheduler {
         let mut started = std::mem::take(&mut self.spare_buffer);
         let now = environment.turn.now;
         self.throttle.remove_idle_clients(now);
-        self.refuse_overdue_requests(environment);
-        while started.get_length() < MAX_DEQUEUED_COUNT
-            && let Some(key) = self.find_next_flow(now)
-        {
-            self.last_served_flow = Some(key);
-            self.serve_flow(key, &mut started, environment);
+        if now >= self.next_scan_time {
+            self.next_scan_time = now + SCAN_INTERVAL;
+            self.refuse_overdue_requests(environment);
         }
-        let get_due_time = |&key: &FlowKey| match self.has_room(key.class) {
-            true => self.get_ready_time(key).min(now + TARGET_TURN_TIME),
-            false => now + TARGET_TURN_TIME,
-        };
-        self.deadline = self.flows.keys().map(get_due_time).min().unwrap_or(Timestamp::NEVER);
-        if self.turn_free_count == 0 && self.free_count > 0 {
-            self.deadline = now;
+        for is_limited in [false, true] {
+            let max_length = started.get_length() + MAX_DEQUEUED_COUNT;
+            while started.get_length() < max_length
+                && (!is_limited || self.count_startable_requests() > 0)
+                && let Some(key) = self.find_next_flow(is_limited, now)
+            {
+                self.last_served_flows[usize::from(is_limited)] = Some(key);
+                self.serve_flow(key, &mut started, environment);
+            }
+        }
+        let deferred_flows = self.flows.keys().take_while(|key| !key.is_limited);
+        self.deadline =
+            deferred_flows.map(|&key| self.get_ready_time(key)).min().unwrap_or(Timestamp::NEVER);
+        if self.flows.last_key_value().is_some_and(|(key, _)| key.is_limited) {
+            self.deadline =
+                if self.free_count > 0 { now } else { self.deadline.min(self.next_scan_time) };
+        } else {
+            self.queue_delay = Duration::ZERO;
         }
         started
     }
@@ -320,6 +335,7 @@ impl RequestScheduler {
     fn refuse_overdue_requests(&mut self, environment: &mut Environment) {
         let (now, shed_count) = (environment.turn.now, self.shed_count);
         let flow_count = self.flows.len();
+        self.queue_delay = Duration::ZERO;
         self.flows.retain(|key, flow| {
             let is_sheddable = flow.requests.get_length() * flow_count > MAX_DEQUEUED_COUNT;
             flow.requests.drain_while(
@@ -330,6 +346,9 @@ impl RequestScheduler {
                     send_refusal(&mut self.refusal, key.client, request, environment);
                 },
             );
+            if let Some((oldest, _)) = flow.requests.iterate().next().filter(|_| key.is_limited) {
+                self.queue_delay = self.queue_delay.max(now - oldest.arrival_time);
+            }
             !flow.requests.is_empty()
         });
         if self.shed_count > shed_count {
@@ -338,11 +357,15 @@ impl RequestScheduler {
     }
 
     /// Returns the first flow after the last served one that can start a request.
-    fn find_next_flow(&self, now: Timestamp) -> Option<FlowKey> {
-        let start = self.last_served_flow.map_or(Bound::Unbounded, Bound::Excluded);
-        let rotation = self.flows.range((start, Bound::Unbounded)).chain(&self.flows);
-        (rotation.map(|(&key, _)| key))
-            .find(|&key| self.has_room(key.class) && self.get_ready_time(key) <= now)
+    fn find_next_flow(&self, is_limited: bool, now: Timestamp) -> Option<FlowKey> {
+        let find_from = |start| {
+            let keys = self.flows.range((start, Bound::Unbounded)).map(|(&key, _)| key);
+            let mut keys = keys.take_while(|key| is_limited || !key.is_limited);
+            keys.find(|&key| key.is_limited == is_limited && self.get_ready_time(key) <= now)
+        };
+        (self.last_served_flows[usize::from(is_limited)])
+            .and_then(|key| find_from(Bound::Excluded(key)))
+            .or_else(|| find_from(Bound::Unbounded))
     }
 
     /// Moves one quantum of the flow `key` to `started`.
@@ -383,7 +406,7 @@ impl RequestScheduler {
     }
 
     /// Returns the time from which the budgets of its connection and class permit a request of `key`.
-    fn get_ready_time(&self, FlowKey { client, class }: FlowKey) -> Timestamp {
+    fn get_ready_time(&self, FlowKey { client, class, .. }: FlowKey) -> Timestamp {
         match class {
             Class::Throttled => self.throttle.get_resume_time(client),
             Class::Metadata(kind) => self
@@ -392,10 +415,6 @@ impl RequestScheduler {
                 .max(self.metadata_budgets.get_ready_time(kind)),
             _ => Timestamp(0),
         }
-    }
-
-    fn has_room(&self, class: Class) -> bool {
-        !class.is_limited() || self.count_startable_requests() > 0
     }
 
     #[inline]

@@ -83,6 +83,13 @@ fn goodput_holds_when_the_network_is_overloaded() {
 }
 
 #[test]
+fn clients_refuse_the_excess_of_an_overloaded_network_early() {
+    let sale = SaleExperiment { rate: 6500.0, duration_ms: 1000, ..BANDWIDTH_LIMITED_SALE };
+    let result = measure_sale(sale, |_| {});
+    assert!(result.failed_count > 5000 && result.p50 < Duration::from_millis(500), "{result:?}");
+}
+
+#[test]
 fn goodput_holds_after_a_sudden_load_of_ten_times_the_network_capacity() {
     check_goodput_under_overload(1, 20_000.0);
 }

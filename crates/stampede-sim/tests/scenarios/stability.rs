@@ -82,9 +82,8 @@ fn triple_load_of_contended_transactions_keeps_the_goodput_and_a_short_queue() {
         100 * overloaded.total.commit_count >= 85 * saturated.total.commit_count,
         "{overloaded}"
     );
-    for period in &overloaded.timeline[7..] {
-        assert!(period.failed_count > 0 && period.p50 < Duration::from_millis(500), "{overloaded}");
-    }
+    assert!(overloaded.timeline[2..].iter().all(|period| period.failed_count > 0), "{overloaded}");
+    assert!(overloaded.after.p50 < Duration::from_millis(500), "{overloaded}");
 }
 
 #[test]

@@ -12,9 +12,6 @@ use super::Executor;
 use crate::machine::links::LinkIndex;
 use crate::machine::requests::{RequestId, Slot, State};
 
-/// A transaction waits for the window of a participant if that of its home is this many times larger.
-const BOTTLENECK_FACTOR: u64 = 4;
-
 /// The requests that wait for one window, each with its arrival time.
 pub(super) type Backlog = VecDeque<(RequestId, Timestamp)>;
 
@@ -26,8 +23,10 @@ impl<C> Executor<C> {
         let bottleneck =
             if self.backlogs.is_empty() { None } else { self.find_bottleneck(slot, home_link) };
         let (link, links) = (bottleneck.unwrap_or(home_link), &mut self.router.links);
+        let oldest = bottleneck.and_then(|link| self.backlogs[&link].front());
+        let queue_delay = oldest.map_or(Duration::ZERO, |&(_, time)| self.now - time);
         links
-            .update_controller(link, Duration::ZERO, self.now)
+            .update_controller(link, queue_delay, self.now)
             .count_arrival(usize::from(link == home_link));
         let is_admitted = links.has_capacity(home_link) && bottleneck.is_none();
         if !is_admitted {
@@ -37,7 +36,7 @@ impl<C> Executor<C> {
         is_admitted
     }
 
-    /// Returns the link with the smallest window among those of the transaction's servers that have a
+    /// Returns the most congested link among those of the transaction's servers that have a
     /// backlog. A transaction loads its participants as well as its home.
     #[cold]
     fn find_bottleneck(&mut self, slot: Slot, home_link: LinkIndex) -> Option<LinkIndex> {
@@ -47,12 +46,12 @@ impl<C> Executor<C> {
         let links = Vec::from_iter(
             partitions.filter_map(|partition| self.router.find_primary(partition, self.now)),
         );
-        let mut get_limit = |link| self.router.links.pacer.get_window(link).get_limit();
+        let mut get_delay_us =
+            |link| self.router.links.pacer.get_window(link).get_excess_delay_us();
+        // Of equal links, the last one wins.
         (links.into_iter().chain([home_link]))
             .filter(|link| self.backlogs.contains_key(link))
-            .min_by_key(|&link| {
-                get_limit(link) / if link == home_link { BOTTLENECK_FACTOR } else { 1 }
-            })
+            .max_by_key(|&link| get_delay_us(link))
     }
 
     /// Refuses the transactions that have waited too long, and sends as many others as fit.
