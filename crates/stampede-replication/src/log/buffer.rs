@@ -136,6 +136,15 @@ impl EntryBuffer {
         LogPosition { epoch: self.find_segment(index).epoch, index }
     }
 
+    /// Returns the epoch of the entry before the entry `index`, which may have skipped indexes, or else that
+    /// of the base.
+    pub fn get_epoch_before(&self, index: LogIndex) -> Epoch {
+        let has_earlier_entry =
+            |segment: &&Segment| segment.previous_index.max(self.base.index) + 1 < index;
+        let segment = self.sealed.iter().chain([&self.tail]).rfind(has_earlier_entry);
+        segment.map_or(self.base.epoch, |segment| segment.epoch)
+    }
+
     pub fn get_last_position(&self) -> LogPosition {
         self.get_position(self.get_last_index())
     }

@@ -144,8 +144,8 @@ impl<'a> PrimaryHandle<'a> {
     /// Returns the partition's clock, after starting it at `logged_ms` or later if it is new.
     pub fn start_clock(&mut self, logged_ms: u64, now: Timestamp) -> u64 {
         let LocalCopy { log, clock, hard_state, .. } = self.copy;
-        let previous = log.get_position((self.primary.barrier_index - 1).max(log.get_base().index));
-        clock.start_epoch(hard_state.epoch, previous.epoch, logged_ms, now)
+        let previous_epoch = log.get_epoch_before(self.primary.barrier_index);
+        clock.start_epoch(hard_state.epoch, previous_epoch, logged_ms, now)
     }
 
     /// Shares the clock unless that was done recently. Call it after writing an expiry time.

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use stampede_backup::recovery::Remedy;
 use stampede_core::Durability;
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::{Options, Simulation};
+use stampede_sim::operator::recover_partition;
+use stampede_sim::{DiskDamage, Options, Simulation};
 
 use crate::support::{HOME, create_cluster, wait_for_new_primary};
 
@@ -95,6 +97,28 @@ fn second_power_cut_adds_only_its_own_outage() {
     assert_lifetime(Durability::Disk, |simulation| {
         cut_all_power(simulation) + TOLERANCE + cut_all_power(simulation)
     });
+}
+
+#[test]
+fn forced_recovery_adds_only_the_outage() {
+    for remedy in [Remedy::TrustDisks, Remedy::AcceptDataLoss] {
+        assert_lifetime(Durability::Disk, |simulation| {
+            let ([first, second, _], cut_time) =
+                (simulation.get_members(HOME), simulation.get_time());
+            let servers = simulation.list_servers();
+            servers.iter().for_each(|&server| simulation.cut_power(server));
+            if remedy == Remedy::AcceptDataLoss {
+                simulation.damage_disk(first, DiskDamage::Erase);
+            }
+            let (survivors, others): (Vec<_>, Vec<_>) =
+                servers.iter().partition(|server| [first, second].contains(server));
+            survivors.iter().for_each(|&server| simulation.start_server(server));
+            simulation.run_for(Duration::from_secs(1));
+            recover_partition(simulation, HOME, &survivors, remedy);
+            others.iter().for_each(|&server| simulation.start_server(server));
+            simulation.get_time() - cut_time
+        });
+    }
 }
 
 #[test]
