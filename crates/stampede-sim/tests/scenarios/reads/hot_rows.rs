@@ -98,8 +98,13 @@ fn equal_reads_share_only_a_cut_that_closes_after_their_arrival() {
     run_transfers(&mut simulation, Some(Consistency::Strict));
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
     let commit = simulation.execute(0, &read).unwrap();
-    let mut min_balance = decode_balances(&read, &commit)[0];
-    let deposit = create_deposit(&simulation, &[HOME]);
+    let mut min_balance = decode_balances(&read, &commit)[1];
+    let deposit = create_deposit(&simulation, &[PARTICIPANT]);
+    // The participant exposes commits above a cut before the home has certified it.
+    let primaries = [HOME, PARTICIPANT].map(|id| simulation.find_primary(id).unwrap());
+    assert_ne!(primaries[0], primaries[1]);
+    let late_server = simulation.list_servers().into_iter().find(|id| !primaries.contains(id));
+    simulation.delay_link(late_server.unwrap(), primaries[0], Duration::from_micros(1500));
     let (mut deposit_tickets, mut reads) = (Vec::new(), Vec::new());
     let initial_join_count = simulation.count_marks("read joined equal read");
     for _ in 0..2000 {
@@ -110,7 +115,7 @@ fn equal_reads_share_only_a_cut_that_closes_after_their_arrival() {
         simulation.run_for(Duration::from_micros(50));
     }
     for (min_balance, ticket) in reads {
-        let balance = decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap())[0];
+        let balance = decode_balances(&read, &simulation.wait_for_transaction(ticket).unwrap())[1];
         assert!(balance >= min_balance, "read {balance} after {min_balance} was acknowledged");
     }
     let join_count = simulation.count_marks("read joined equal read") - initial_join_count;
