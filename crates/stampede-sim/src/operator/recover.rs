@@ -71,13 +71,26 @@ impl Recovery {
 impl Simulation {
     /// Sends `--trust-disks` once for each partition that has no primary although all of its servers run,
     /// because `damaged_server` alone has no state (R6).
+    ///
+    /// The copy that a joint configuration adds may still be no-state too (R5). That looks like a second lost
+    /// disk, so the remedy may be `--accept-data-loss`. The check of the history still permits no lost commit.
     pub fn trust_remaining_disks(&mut self, damaged_server: ServerId) {
         let servers = self.list_servers();
         for partition in PartitionId::iterate_all(self.get_options().partition_count) {
             let is_blocked = inspect_partition(self, partition, &servers).is_some_and(|plan| {
-                plan.remedy == Remedy::TrustDisks
+                let other_servers =
+                    plan.stateless_servers.iter().filter(|&&id| id != damaged_server);
+                let is_expected_remedy = match Vec::from_iter(other_servers)[..] {
+                    [] => plan.remedy == Remedy::TrustDisks,
+                    [&server] => {
+                        matches!(plan.remedy, Remedy::TrustDisks | Remedy::AcceptDataLoss)
+                            && is_joining_server(self, &plan, server)
+                    }
+                    _ => false,
+                };
+                is_expected_remedy
                     && plan.unreachable_servers.is_empty()
-                    && plan.stateless_servers == [damaged_server]
+                    && plan.stateless_servers.contains(&damaged_server)
             });
             if is_blocked && let Some(recovery) = Recovery::plan(self, partition, &servers) {
                 recovery.start_request(self);
@@ -143,4 +156,15 @@ pub fn recover_partition(
         recovery.start_request(simulation);
         simulation.run_until(RETRY_INTERVAL, |simulation| recovery.is_complete(simulation));
     }
+}
+
+/// Returns whether the configuration that `plan` continues is joint, and adds `server`.
+fn is_joining_server(simulation: &Simulation, plan: &PartitionPlan, server: ServerId) -> bool {
+    let configuration = plan.continuation.as_ref().and_then(|continuation| {
+        simulation.get_replica_status(continuation.server, plan.partition)?.configuration
+    });
+    configuration.is_some_and(|configuration| {
+        configuration.has_server(server)
+            && configuration.voters.iter().all(|member| member.server != server)
+    })
 }
