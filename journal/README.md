@@ -62,6 +62,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [roofline](roofline.md) | The baseline, and the cost of each type of transaction |
 | [prefetching](prefetching.md) | Cache misses of a batch overlap: about 230 ns each become 7 |
 | [cache-misses](cache-misses.md) | The engine's own tables are prefetched too, for 4%. The roofline from what a transaction must do |
+| [write-path](write-path.md) | Why saturated `flash-sale` fell, 3% regained, and five attempts without a gain |
+| [expiry-cost](expiry-cost.md) | Runs of packed keys halve the instructions of a write that expires |
 | [workers-and-connections](workers-and-connections.md), [socket-ownership](socket-ownership.md) | One client connection per server, with forwarding between workers |
 | [flush-policy](flush-policy.md) | When a worker writes. A minimum turn of 250 us took a transaction from 41 to 26 us of CPU |
 | [send-policy](send-policy.md) | One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms |

@@ -27,3 +27,9 @@ election with that estimate. Voters now send their estimates to each candidate, 
 A server without expiring rows sends and writes nothing new. One that has any syncs its log 33 times a second even when idle.
 
 A new primary falls back to the logged clock if neither it nor a voter has an estimate. Each crash of all copies can add 30 ms and a sync.
+
+## A forced recovery lost the estimate
+
+A model tester saw lifetimes grow by 25 to 28 s across `recover --trust-disks`, after an outage of 9 s. The new primary took the epoch of its last entry from the index
+before its barrier. A recovery barrier skips indexes, so it got its own epoch, found no estimate for that, and used the logged clock. It now looks up the entry
+before the gap (`forced_recovery_adds_only_the_outage`, which failed before).

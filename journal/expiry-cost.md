@@ -1,0 +1,45 @@
+# The cost of expiry
+
+## Problem
+
+In `production-sale`, a cart write with its expiry took 33,000 instructions over all copies, against about 11,500 without a lifetime.
+Subtracting a callgrind profile of the mix `--without expiry` from one with it left 5,200 instructions per transaction:
+
+| Part | Instructions |
+|---|--:|
+| The expiry index, on three copies | 3,800 |
+| The sweep, the deletions, their entries and rounds, and the logged clock | 1,400 |
+
+The index was one group of the row store, with a record for each row. That tree's nodes have their exact size, so each insertion and
+removal allocated a record and rebuilt a node. We had suspected the sweep's entries and rounds first.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A timing wheel that leaves the references of renewed or deleted rows in place | Not built: a row with a lifetime of a day that is renewed constantly would take unbounded memory, or need a compaction with a lookup for each reference |
+| No index on backups | Not built: a new primary would read all rows before `on_expire` could return any stock |
+| One record that expires a whole interval | Not built: a locked row outlives its time and backups know no locks, so the record would list exceptions. Deletions add only 2% to the log |
+| A standard B-tree | Not built: its misses cannot be prefetched, and it would need its own incremental release and compaction |
+| Sweeping less often | Not built: `on_expire` and a feed's `expire` would be later |
+| **Sorted runs of packed keys** | Chosen |
+
+A run holds about 1 KiB of index keys. The first and the last run are plain buffers, and the others are records of the same tree as before.
+Rows with equal lifetimes append to one buffer and leave from the other, so the tree changes once for some 27 rows. Any other order, such as a
+renewal or the load of an image, searches one run. The index stays exact, and no format changed.
+
+## Results
+
+The figures are the servers' time in `core_cost --disk --partitions 2048 --mix production --batch 75 --rows 200000 --cart-ttl-ms 800`, in us per
+transaction. Both builds ran at once on each of four CPUs of a busy machine, so only the ratios count.
+
+| Change | Before | After | Gain by itself |
+|---|---|---|--:|
+| Runs (`d636224c`) | 17.7, 16.3, 18.6, 17.8 | 15.7, 14.5, 17.0, 15.6 | 11% |
+| The sweeps of one phase prefetch their index, rows and locks together (`2c093c5a`) | 15.8, 17.6, 15.7, 15.5 | 15.2, 17.1, 15.4, 15.0 | 3% |
+
+The second build also had a cache of rollbacks, which was not committed, and a prefetch in the row history.
+
+A cart write with its expiry now takes 17,400 instructions, and the mix 31,600 against 29,700 without expiry (`scripts/count-instructions --mix production
+--batch 75 --cart-ttl-ms 150`, with other changes of the same day). By time, expiry still adds 8% to the state machines with a lifetime of 2 s. The largest
+part of the index's samples is now the removal of a renewed or deleted row, which takes three misses in turn. Overlapping them gained nothing measurable.
