@@ -11,6 +11,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [transaction-path](transaction-path.md) | One execution, typed records and one lock manager per worker: a checkout went from 72,700 to 50,800 instructions |
 | [direct-attempts](direct-attempts.md) | The client sends the `Prepare`s: the median on 64 machines fell from 41 to between 35 and 38 ms |
 | [commit-by-votes](commit-by-votes.md) | Three hops. The prototype has a 30 to 55% lower median, but no failure handling |
+| [cost-of-a-checkout](cost-of-a-checkout.md) | Cheaper keys and conditions saved 16% of a checkout. One sync, later commits and another home did not pay |
 | [holds](holds.md) | `first_of`, placeholders, `on_expire` and ordered failures: a hold of 20 items is one request, at 3.1 times the instructions of a plain checkout |
 | [data-model](data-model.md) | Operations and rows are encoded once and read in place |
 | [hot-rows](hot-rows.md) | Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms |
