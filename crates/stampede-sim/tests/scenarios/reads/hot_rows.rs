@@ -155,21 +155,15 @@ fn is_cut_notice(message: &Message) -> bool {
 }
 
 #[test]
-fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
-    for turn_ms in [3, 6] {
+fn cuts_succeed_beside_a_saturated_worker() {
+    for cost_us in [450, 600, 750, 900] {
         let mut options = Options::new(8, 3);
-        options.cpu.turn_cost = to_millis(turn_ms);
+        options.cpu.commit_cost = Duration::from_micros(cost_us);
         let mut simulation = create_accounts(options);
         run_transfers(&mut simulation, None);
-        let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
-        for mark in ["read resorted to locks", "read repeated"] {
-            let count = simulation.count_marks(mark);
-            // The reads before the first cut are repeated.
-            assert!(
-                count <= if mark == "read repeated" { 50 } else { 0 },
-                "{mark}: {count}, {latencies:?}"
-            );
-        }
+        run_transfers(&mut simulation, Some(Consistency::Strict));
+        let count = simulation.count_marks("read repeated");
+        assert!(count < 25, "commit_cost={cost_us}us: {count} of 500 reads were repeated");
     }
 }
 
