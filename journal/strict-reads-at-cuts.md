@@ -69,4 +69,17 @@ from 320 clients, thousands of cart views then took locks on the hot rows, which
 | Limit of the wait | Result in the simulator |
 |---|---|
 | Twice the mean latency of a vote | The wait itself lengthens the votes. Beside an uninvolved server with 5 ms of delay, the p99 of transfers rose from 3.3 to 18.5 ms |
-| **Four turns of the slowest server, which each notice reports** | No read takes locks with turns of 3 or 6 ms, and a slow link changes nothing |
+| **Four turns of the slowest server, which each notice reports** | Beside a saturated worker, 4 to 11 of 500 reads are repeated instead of 14 to 74. A slow link changes nothing |
+
+Turns that are always long never were a problem, because the period follows the round trip. A first test with such turns therefore passed without the change.
+
+Reads also took locks merely because they were 50 ms old. That timeout now grows with the reported turns too. These counts are from `production-sale --workers 1 --clients 64 --rate 70000`
+for 4 s on four cores of a loaded machine, whose latencies varied too much to compare:
+
+| | Repeated passes | Reads that took locks |
+|---|---|---|
+| Before | 10,119; 16,448 | 665; 4,265 |
+| The longer wait | 4,397; 4,729; 4,326; 7,319 | 2,238; 1,474; 1,401; 7,810 |
+| And a timeout of up to 480 ms, alternating with the last two runs above | 5,294; 3,059 | 0; 1,303 |
+
+With 480 ms, one simulation of a slow server refused 6 requests. So the timeout ends at 200 ms, which was not measured on real processes.

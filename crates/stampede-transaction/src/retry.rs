@@ -15,7 +15,7 @@ pub(crate) const MIN_VOTE_TIMEOUT: Duration = Duration::from_millis(120);
 /// after another would add up their delays.
 pub(crate) const ISOLATION_DELAY: Duration = Duration::from_secs(1);
 /// The limit of the adaptive interval. A longer one would delay a failover beyond one second.
-const MAX_ADAPTIVE_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const MAX_ADAPTIVE_INTERVAL: Duration = Duration::from_millis(200);
 /// The limit of the interval during a long outage.
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// The retry interval as a multiple of the mean vote latency.

@@ -51,6 +51,8 @@ pub struct CutStatus {
     pub demand_end: Timestamp,
     /// When the oldest cut after `certified` was closed, while cuts run.
     pub uncertified_since: Option<Timestamp>,
+    /// The highest [`CutInput::notice_delay`] of any server at the last seal.
+    pub notice_delay: Duration,
 }
 
 /// What a server has heard of one cut.
@@ -329,6 +331,7 @@ impl CutBarrier {
             *count = count.saturating_add(1);
         }
         (record.is_sealed, self.period) = (true, record.period);
+        self.status.notice_delay = self.notice_delays[0].max(self.notice_delays[1]);
         self.notice_delays = [Duration::ZERO, self.notice_delays[0]];
         self.exposure_limit = round_up(CommitTimestamp(timestamp.0 + 1), self.period);
         let incarnations = record.members.iter().map(|member| member.incarnation.0);

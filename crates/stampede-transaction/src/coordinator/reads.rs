@@ -231,8 +231,7 @@ impl Reads {
             timestamp: CommitTimestamp::ZERO,
             attempt: AttemptId { issuer: 0, number: 0 },
             start_time: context.now,
-            lock_time: context.now
-                + context.policies.timeouts.get_retry_interval().min(timeout / 2),
+            lock_time: context.now + context.get_read_timeout().min(timeout / 2),
             needs_cuts,
             trace,
         };
@@ -582,7 +581,7 @@ fn to_slot(attempt: AttemptId) -> Slot {
 /// Returns whether a cut is likely to be certified soon.
 fn can_await_cut(context: &Context) -> bool {
     let Messenger { turn, view, .. } = &context.messenger;
-    let timeout = context.policies.timeouts.get_retry_interval();
+    let timeout = context.get_read_timeout();
     view.routing.servers.len() <= MAX_CUT_SERVER_COUNT
         && turn.cut_status.uncertified_since.is_none_or(|since| context.now < since + timeout)
 }

@@ -5,6 +5,8 @@ mod deciders;
 mod evaluation;
 mod follower;
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
@@ -27,7 +29,25 @@ use crate::context::Context;
 use crate::execution::Access;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
+use crate::retry::MAX_ADAPTIVE_INTERVAL;
 use crate::slots::{Slot, Slots};
+
+/// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
+/// for a cut, for the commits below it, and for its own round.
+const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
+
+impl Context<'_> {
+    /// Returns the time after which a read takes locks. Those help only against a lost message or an outage.
+    /// If the workers are merely busy, they add work and block the writers.
+    #[inline]
+    pub fn get_read_timeout(&self) -> Duration {
+        let exchange_time = self.messenger.turn.cut_status.notice_delay;
+        self.policies
+            .timeouts
+            .get_retry_interval()
+            .max((EXCHANGES_PER_READ_TIMEOUT * exchange_time).min(MAX_ADAPTIVE_INTERVAL))
+    }
+}
 
 /// What a home asks of this partition, apart from the operations.
 #[derive(Clone, Copy)]
@@ -218,8 +238,7 @@ impl ReadShares {
         let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
         let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
-        let deadline = deadline
-            .unwrap_or_else(|| context.now + context.policies.timeouts.get_retry_interval());
+        let deadline = deadline.unwrap_or_else(|| context.now + context.get_read_timeout());
         context.service.load.add_request(operations.len());
         let share = WaitingShare {
             request,
