@@ -71,12 +71,30 @@ fn overload_of_contended_transactions_is_refused_within_three_seconds() {
     );
 }
 
-#[test]
-fn triple_load_of_contended_transactions_keeps_the_goodput_and_a_short_queue() {
+fn create_lock_bound_experiment(seed: u64) -> Experiment {
     let mut experiment = create_experiment(Disturbance::Migration);
-    experiment.options = Experiment::create_cluster_options(1, Duration::from_millis(8));
+    experiment.options = Experiment::create_cluster_options(seed, Duration::from_millis(8));
     experiment.mix =
         BasketMix { min_size: 2, max_size: 10, interactive_fraction: 0.2, ..experiment.mix };
+    experiment
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the excess was refused late")]
+fn triple_load_of_contended_transactions_is_refused_within_half_a_second() {
+    for seed in 1..=3 {
+        let report = create_lock_bound_experiment(seed).run_at_rate(6000.0);
+        assert!(
+            report.timeline[2..].iter().all(|period| period.p50 < Duration::from_millis(500)),
+            "the excess was refused late:\n{report}"
+        );
+    }
+}
+
+#[test]
+fn triple_load_of_contended_transactions_keeps_the_goodput_and_a_short_queue() {
+    let experiment = create_lock_bound_experiment(1);
     let [saturated, overloaded] = [2000.0, 6000.0].map(|rate| experiment.run_at_rate(rate));
     assert!(
         100 * overloaded.total.commit_count >= 85 * saturated.total.commit_count,
