@@ -7,4 +7,6 @@ On commit 45a6646, they paused for 1.2 to 1.9 s in 5 of 7 runs, without failures
 **Probable cause**, read but not traced. `Pacer::record_pong` passes every pong to the window for all servers, which the slow server's pongs reduce. That server's requests
 then fill the window, because only those on suspected links are exempt. See [client pacing](client-pacing.md).
 
-**Open.** No fix was attempted. The [script](../reproductions/network/slow_server_stalls_other_partitions.py) is intermittent, and there is no simulated scenario.
+**Fix.** A client has [one window for each server](one-scheduler.md), and none for all. The longest gap in five runs of the [script](../reproductions/network/slow_server_stalls_other_partitions.py) was 0.2 s.
+
+**Test.** `slow_server_does_not_limit_the_requests_to_another`.
