@@ -43,3 +43,18 @@ The second build also had a cache of rollbacks, which was not committed, and a p
 A cart write with its expiry now takes 17,400 instructions, and the mix 31,600 against 29,700 without expiry (`scripts/count-instructions --mix production
 --batch 75 --cart-ttl-ms 150`, with other changes of the same day). By time, expiry still adds 8% to the state machines with a lifetime of 2 s. The largest
 part of the index's samples is now the removal of a renewed or deleted row, which takes three misses in turn. Overlapping them gained nothing measurable.
+
+## Real servers
+
+Two saturated clusters shared four CPUs of a busy machine, each with `production-sale --workers 1 --partitions 2048 --clients 4 --rate 75000 --duration 6` and
+200,000 stock rows and shoppers. The figures are the servers' CPU us per transaction, and each column is one pair of runs.
+
+| Build | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| `44a1bef5` | 22.0 | 23.7 | 28.6 | 21.9 |
+| The same without these changes and those of [the write path](write-path.md) | 27.0 | 30.7 | 33.8 | 24.5 |
+| `44a1bef5` | 25.1 | 23.3 | 23.8 | 26.5 |
+| The same, `--without expiry` | 23.1 | 22.2 | 24.0 | 24.6 |
+
+So the changes save 11 to 23%, which includes the cost of the slower cluster's additional refusals. Expiry still adds 0 to 9%. Its cost to the rate within
+the latency bound was not measured.

@@ -51,3 +51,6 @@ No instruction has more than 2.5% of the samples. The largest are prefetches tha
 A write on a primary touches about a dozen allocations of its partition, each on its own page. Placing them together is untested.
 The load report visits every partition, and lengthens one turn by 0.5 to 2 ms: once a second, and up to ten times under saturation.
 So local changes do not reach 1.3.
+
+Saturated clusters of `44a1bef5` and `4d95198` that shared four CPUs, with one worker per server, took 7.97 and 8.01, 9.29 and 8.98, 7.24 and 7.01,
+and 7.87 and 7.77 us per transaction of `flash-sale`. Neither build was profile-guided.
