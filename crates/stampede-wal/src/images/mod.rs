@@ -58,6 +58,8 @@ pub(crate) struct ImageStore<F> {
     pub(crate) synced_bytes: u64,
     /// The finished images whose switches are not yet durable.
     unsynced_switch_count: usize,
+    /// Whether an image has not fitted even alone since the last switch.
+    pub(crate) is_out_of_space: bool,
     /// See [`LogPressure::exclusive_image`](crate::LogPressure::exclusive_image).
     pub(crate) exclusive_partition: Option<PartitionId>,
 }
@@ -87,6 +89,7 @@ impl<F: FileSystem> ImageStore<F> {
             live_bytes,
             synced_bytes: 0,
             unsynced_switch_count: 0,
+            is_out_of_space: false,
             exclusive_partition: None,
         }
     }
@@ -121,6 +124,7 @@ impl<F: FileSystem> ImageStore<F> {
     /// Frees `replaced`, which an image of `new_bytes` has durably replaced.
     pub(crate) fn complete_switch(&mut self, new_bytes: u64, replaced: &[Extent]) {
         self.unsynced_switch_count -= 1;
+        self.is_out_of_space = false;
         self.live_bytes += new_bytes;
         self.live_bytes -= replaced.iter().map(|extent| extent.length).sum::<u64>();
         self.allocator.free_extents(replaced.iter().copied());
@@ -208,6 +212,7 @@ impl<F: FileSystem> ImageStore<F> {
         };
         if self.unsynced_switch_count == 0 {
             let has_others = self.unfinished.values().any(|image| image.partition != partition);
+            self.is_out_of_space |= !has_others;
             self.exclusive_partition = Some(if has_others { partition } else { PartitionId::NONE });
         }
     }

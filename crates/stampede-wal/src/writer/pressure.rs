@@ -34,10 +34,18 @@ impl<F: FileSystem> WalWriter<F> {
         }
         let max_backlog_bytes = u64::from(self.options.max_backlog_bytes);
         let credit_bytes = max_backlog_bytes.saturating_sub(backlog_bytes).min(space_credit_bytes);
+        // An image that does not fit shrinks once its partition's entries commit, so followers may use the margin.
+        let log_bytes =
+            (self.count_files() - self.images.count_files()) * self.options.segment_bytes;
+        let can_use_margin = self.images.is_out_of_space
+            && self.is_checkpointing()
+            && self.segments.count_used_bytes() + unsynced_bytes + self.options.segment_bytes / 2
+                < log_bytes;
         LogPressure {
             credit_bytes: credit_bytes as u32,
             // Followers stop first, because their partitions commit without them.
-            is_congested: credit_bytes == 0 || backlog_bytes > max_backlog_bytes / 2,
+            is_congested: credit_bytes == 0 && !can_use_margin
+                || backlog_bytes > max_backlog_bytes / 2,
             is_space_exhausted: self.is_checkpointing() && free_bytes == 0,
             // Only the driver has a clock.
             is_blocked: false,

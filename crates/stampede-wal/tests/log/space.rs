@@ -144,6 +144,29 @@ fn pool_without_a_spare_file_completes_a_cycle_on_a_full_file_system() {
 }
 
 #[test]
+fn followers_use_the_margin_only_while_a_checkpoint_does_not_fit() {
+    let (mut model, _) = create_full_disk(50);
+    while !model.log.is_checkpointing() {
+        run_steps(&mut model, 1, 50, 4, 0);
+    }
+    model.log.append_batch(
+        1,
+        EncodedBatch::new(DiskBatch { unstable_bytes: AMPLE_BYTES, ..DiskBatch::default() }),
+    );
+    let get_limits = |model: &Model| {
+        let pressure = model.log.compute_pressure(0);
+        (pressure.credit_bytes, pressure.is_congested)
+    };
+    assert_eq!(get_limits(&model), (0, true));
+    let image = model.append_image(0, 5000);
+    model.flush_log();
+    model.cancel_image(image);
+    assert_eq!(get_limits(&model), (0, false));
+    model.write_checkpoint(0, 50);
+    assert_eq!(get_limits(&model), (0, true));
+}
+
+#[test]
 fn oldest_image_continues_alone_if_several_do_not_fit_and_none_if_it_does_not() {
     let (mut model, _) = create_full_disk(50);
     let [first, second] = [3, 1].map(|index| model.append_image(index, 2000));
