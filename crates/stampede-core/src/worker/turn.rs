@@ -57,12 +57,6 @@ pub trait TurnIo {
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
 
-    /// Experiment.
-    fn mark(&mut self, _stage: usize) {}
-    /// Experiment.
-    fn variant(&self) -> u32 { 0 }
-    /// Experiment.
-    fn repoll(&mut self) {}
     /// Sends `output`.
     fn transmit_output(&mut self, output: Output<'_>);
 }
@@ -71,56 +65,29 @@ impl Worker {
     /// Runs one turn that starts at `now`. Returns when the next one is due if no input arrives.
     pub fn run_turn(&mut self, now: Timestamp, io: &mut impl TurnIo) -> Timestamp {
         self.begin_turn(now, io.measure_pressure());
-        let variant = io.variant();
-        if variant & 1 != 0 {
-            io.receive_local_input(self);
-            io.mark(1);
-            self.admit_client_requests(io);
-            self.transmit_local_frames(io);
-            io.mark(4);
-            self.admit_forwarded_requests();
-            self.execute_received_frames();
-            self.transmit_local_frames(io);
-            io.mark(5);
-            io.repoll();
-            io.mark(0);
-        }
         io.receive_local_input(self);
-        io.mark(1);
         io.receive_from_peers(self);
         self.follow_cuts();
-        io.mark(2);
         // The sync of what the backups have accepted overlaps the rest of the turn.
         self.persist_records(io);
         self.transmit_local_frames(io);
-        io.mark(3);
-        if variant & 1 == 0 {
-            self.admit_client_requests(io);
-            self.transmit_local_frames(io);
-            io.mark(4);
-        }
+        self.admit_client_requests(io);
+        self.transmit_local_frames(io);
         self.execute_received_frames();
         self.transmit_local_frames(io);
-        io.mark(5);
         // Other workers have run meanwhile, and their output would otherwise wait for a whole turn.
         io.receive_local_input(self);
-        io.mark(1);
         self.admit_forwarded_requests();
         self.handle_inbox();
-        io.mark(5);
         let timer_deadline = self.expire_timers();
         self.follow_cuts();
-        io.mark(6);
         self.replicate_writes();
-        io.mark(7);
         let maintenance_deadline = self.run_maintenance();
         let Environment { turn, peers, outbox, replication, .. } = &mut self.environment;
         self.engine.request_clock_floors(turn, outbox);
         let receipt_deadline = replication.finish_turn(turn, peers, outbox);
         let cut_deadline = self.cuts.finish_turn(&mut self.environment);
-        io.mark(8);
         self.persist_records(io);
-        io.mark(3);
         let output_deadline = self.transmit_output(io).min(receipt_deadline).min(cut_deadline);
         self.get_work_deadline().min(timer_deadline).min(maintenance_deadline).min(output_deadline)
     }
@@ -296,10 +263,8 @@ impl Worker {
             append_test_frame(written_version, frames);
             io.transmit_output(Output::Server(id, frames));
         });
-        io.mark(9);
         let client_deadline = outbox
             .drain_clients(turn.now, |id, frames| io.transmit_output(Output::Client(id, frames)));
-        io.mark(10);
         server_deadline.min(client_deadline)
     }
 

@@ -31,7 +31,6 @@ pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
 pub(crate) use self::space::{StoredBytesCounter, monitor_disk_space, read_free_bytes};
 
-pub static SYNCS: [AtomicU64; 6] = [const { AtomicU64::new(0) }; 6];
 /// The backlog may take this part of the memory limit, within the bounds below.
 const BACKLOG_DIVISOR: u64 = 8;
 const MIN_BACKLOG_LIMIT_BYTES: u64 = 256 << 20;
@@ -335,9 +334,6 @@ impl<F: FileSystem> DiskQueue<F> {
     ) {
         let mut log = self.lock_log();
         let duration = log.write_start.elapsed();
-        SYNCS[2 + ((duration.as_micros() / 500).max(1).ilog2() as usize).min(3)].fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
-        SYNCS[0].fetch_add(1, Ordering::Relaxed);
-        SYNCS[1].fetch_add(duration.as_micros() as u64, Ordering::Relaxed);
         let result = log.writer.handle_completion(request, result);
         if result.is_err() {
             log.delegate_next_write();

@@ -71,10 +71,9 @@ impl DiskRing {
         let Some(mut request) = queue.poll_write() else { return };
         let descriptor = types::Fd(request.get_file().as_raw_fd());
         let blocks = request.assemble_blocks();
-        static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("XV").map_or(0, |v| v.parse().unwrap()));
         let entry = opcode::Write::new(descriptor, blocks.as_ptr(), blocks.len() as u32)
-            .offset(if *V & 16 != 0 { request.get_offset() % (1 << 19) } else { request.get_offset() })
-            .rw_flags(if *V & 32 != 0 { libc::RWF_DSYNC | libc::RWF_NOWAIT } else { WRITE_FLAGS })
+            .offset(request.get_offset())
+            .rw_flags(WRITE_FLAGS)
             .build();
         // SAFETY: `self.write` holds the request, which owns the buffer and the file, and nothing
         // uses it until the completion has been read. `Drop` leaks it otherwise.

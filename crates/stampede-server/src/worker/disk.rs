@@ -52,8 +52,7 @@ impl WorkerDisk {
 
     /// Queues the batch of a turn, and starts a sync unless one is in progress.
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| super::io::read_switch("XV") & 4 != 0);
-        let must_compress = !*OFF && batch.records.len() >= MIN_COMPRESSED_BYTES
+        let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
             && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use mio::Registry;
 use stampede_core::{Output, Pressure, TurnIo, Worker};
 use stampede_protocol::time::Timestamp;
 use stampede_wal::DiskBatch;
@@ -39,25 +40,16 @@ pub(super) struct WorkerIo {
     is_queue_full: bool,
     pub must_publish_status: bool,
     pub must_exit: bool,
-    pub variant: u32,
-    pub last_mark: std::time::Instant,
-    pub stages: [u64; 12],
-    pub counts: [u64; 4],
-    pub poll: mio::Poll,
-    events: mio::Events,
-    pub deferred: std::collections::VecDeque<(u32, Vec<u8>)>,
-    pub slice: usize,
 }
 
 impl WorkerIo {
     pub fn new(
         index: u16,
         state: Arc<ServerState>,
-        poll: mio::Poll,
+        registry: &Registry,
         mailbox: Mailbox<Message>,
     ) -> std::io::Result<Self> {
         let now = state.read_clock();
-        let registry = poll.registry();
         Ok(Self {
             now,
             mailbox,
@@ -69,14 +61,6 @@ impl WorkerIo {
             is_queue_full: false,
             must_publish_status: false,
             must_exit: false,
-            variant: read_switch("XV") as u32,
-            last_mark: std::time::Instant::now(),
-            stages: [0; 12],
-            counts: [0; 4],
-            poll,
-            events: mio::Events::with_capacity(1024),
-            deferred: Default::default(),
-            slice: read_switch("XS") as usize,
         })
     }
 
@@ -94,12 +78,6 @@ impl WorkerIo {
         self.network.connections.counters.turn_count += 1;
         self.network.connections.counters.network_delay = core.get_network_delay();
         self.disk.start_sync();
-        self.mark(3);
-        for _ in 0..self.slice.max(self.deferred.len() / 3) {
-            let Some((id, frames)) = self.deferred.pop_front() else { break };
-            self.network.connections.send(id, &frames);
-        }
-        self.mark(10);
         self.stored_bytes.update_count(core, &self.state, self.state.read_clock());
     }
 
@@ -148,25 +126,9 @@ impl WorkerIo {
     }
 }
 
-pub fn read_switch(name: &str) -> u64 {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
 impl TurnIo for WorkerIo {
-    fn mark(&mut self, stage: usize) {
-        let now = std::time::Instant::now();
-        self.stages[stage] += (now - std::mem::replace(&mut self.last_mark, now)).as_nanos() as u64;
-    }
-    fn variant(&self) -> u32 { self.variant }
-    fn repoll(&mut self) {
-        self.poll.poll(&mut self.events, Some(Duration::ZERO)).ok();
-        for event in self.events.iter().filter(|event| event.token() != crate::mailbox::WAKER_TOKEN) {
-            self.network.connections.handle_event(event, self.now);
-        }
-    }
     fn receive_local_input(&mut self, core: &mut Worker) {
         self.disk.poll_sync(core);
-        if self.variant & 2 != 0 { self.disk.start_sync(); }
         self.handle_mailbox(core);
         self.network.report_closed(core);
     }
@@ -185,7 +147,6 @@ impl TurnIo for WorkerIo {
     }
 
     fn receive_from_client(&mut self, core: &mut Worker) -> usize {
-        self.counts[1] += 1;
         self.read_connection(ReadQueue::Clients, CLIENT_READ_BYTES, core)
     }
 
@@ -220,9 +181,8 @@ impl TurnIo for WorkerIo {
     fn transmit_output(&mut self, output: Output<'_>) {
         match output {
             Output::Worker(index, batch) => self.state.send_message(index, Message::Local(batch)),
-            Output::Server(server, frames) => { self.counts[3] += 1; self.network.send_to_peer(server, frames) }
-            Output::Client(id, frames) if self.slice > 0 => { self.counts[2] += 1; self.deferred.push_back((id, frames.clone())) }
-            Output::Client(id, frames) => { self.counts[2] += 1; self.network.connections.send(id, frames) }
+            Output::Server(server, frames) => self.network.send_to_peer(server, frames),
+            Output::Client(id, frames) => self.network.connections.send(id, frames),
         }
     }
 }

@@ -75,9 +75,7 @@ pub(crate) struct WorkerLoop {
     index: u16,
     core: Worker,
     state: Arc<ServerState>,
-    next_dump: Timestamp,
-    long_turns: String,
-    histogram: [u64; 6],
+    poll: Poll,
     events: Events,
     gateway: EventLoopHost,
     io: WorkerIo,
@@ -104,10 +102,9 @@ impl WorkerLoop {
             index,
             core,
             batching: TurnBatching::new(state.options.min_turn_duration, now),
-            io: WorkerIo::new(index, Arc::clone(&state), poll, mailbox)?,
+            io: WorkerIo::new(index, Arc::clone(&state), poll.registry(), mailbox)?,
             state,
-            next_dump: now,
- long_turns: String::new(), histogram: [0; 6],
+            poll,
             events: Events::with_capacity(EVENT_CAPACITY),
             gateway,
             deadline: now,
@@ -145,14 +142,13 @@ impl WorkerLoop {
     fn wait_for_input(&mut self, deadline: Timestamp) -> Timestamp {
         let mut start = self.state.read_clock();
         let may_sleep = deadline > start
-            && self.io.deferred.is_empty() && !self.io.network.has_pending_work()
+            && !self.io.network.has_pending_work()
             && self.io.mailbox.prepare_to_sleep();
         let mut timeout = if may_sleep { deadline - start } else { Duration::ZERO };
         loop {
             let has_own_thread = self.shared_turn_end.is_none();
             let remaining = if has_own_thread { self.gateway.run_tasks(timeout) } else { timeout };
-            let result = self.io.poll.poll(&mut self.events, Some(remaining));
-            let slept = self.io.last_mark.elapsed().as_micros() > 30; stampede_core::TurnIo::mark(&mut self.io, if slept {11} else {0});
+            let result = self.poll.poll(&mut self.events, Some(remaining));
             self.io.mailbox.finish_sleep();
             let now = self.state.read_clock();
             self.io.load.record_idle_time((now - start).min(timeout + MAX_TIMER_OVERSHOOT));
@@ -176,7 +172,7 @@ impl WorkerLoop {
     fn wait_for_batching(&mut self, start: Timestamp) {
         let min_duration = self.batching.get_min_turn_duration();
         if min_duration < MIN_SLEEP_DURATION
-            || !self.io.deferred.is_empty() || self.io.network.has_pending_work()
+            || self.io.network.has_pending_work()
             || self.core.get_forwarded_bytes() > 0
         {
             return;
@@ -184,7 +180,6 @@ impl WorkerLoop {
         let now = self.state.read_clock();
         if now + MIN_SLEEP_DURATION < start + min_duration {
             std::thread::sleep(start + min_duration - now);
- stampede_core::TurnIo::mark(&mut self.io, 11);
             self.io.load.record_idle_time(self.state.read_clock() - now);
         }
     }
@@ -201,38 +196,10 @@ impl WorkerLoop {
         }
         self.io.now = now;
         self.core.set_unix_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
-        let mono = || Duration::try_from(rustix::time::clock_gettime(rustix::time::ClockId::Monotonic)).unwrap();
-        let begin = mono();
         let deadline = self.core.run_turn(now, &mut self.io);
         self.io.finish_turn(&self.core);
-        let end = mono();
-        let us = (end - begin).as_micros() as u64;
-        self.io.counts[0] += 1;
-        self.histogram[((us / 125).max(1).ilog2() as usize).min(5)] += us;
-        if us > 1000 { self.long_turns += &format!("{} {} {}\n", rustix::thread::gettid().as_raw_nonzero(), begin.as_secs_f64(), end.as_secs_f64()); }
         while let Some((requester, id)) = self.core.pop_callback_request() {
             self.state.runtime.spawn(dial_callback(Arc::clone(&self.state), requester, id));
-        }
-        if now >= self.next_dump {
-            use std::io::Write;
-            use std::sync::atomic::Ordering::Relaxed;
-            self.next_dump = now + Duration::from_secs(1);
-            let mut line = format!("{}.{}", self.state.info.id.0, self.index);
-            for count in std::mem::take(&mut self.io.counts) { line += &format!(" {count}"); }
-            line += " |";
-            for time in std::mem::take(&mut self.io.stages) { line += &format!(" {}", time / 1_000_000); }
-            line += " |";
-            for time in std::mem::take(&mut self.histogram) { line += &format!(" {}", time / 1000); }
-            if self.index == 0 {
-                let count = crate::disk::SYNCS[0].swap(0, Relaxed);
-                line += &format!(" | {count} {}", crate::disk::SYNCS[1].swap(0, Relaxed) / count.max(1));
-                for time in &crate::disk::SYNCS[2..] { line += &format!(" {}", time.swap(0, Relaxed) / 1000); }
-            }
-            line += "\n";
-            if let Ok(path) = std::env::var("XLOG") {
-                std::fs::File::options().append(true).create(true).open(path.clone() + ".long").unwrap().write_all(std::mem::take(&mut self.long_turns).as_bytes()).unwrap();
-                std::fs::File::options().append(true).create(true).open(path).unwrap().write_all(line.as_bytes()).unwrap();
-            }
         }
         if now >= self.next_load_period {
             self.finish_load_period(now);

@@ -121,7 +121,7 @@ fn host_guests(
 
 fn register_worker(poll: &Poll, worker: &WorkerLoop) -> io::Result<()> {
     let token = Token(worker.index.into());
-    poll.registry().register(&mut SourceFd(&worker.io.poll.as_raw_fd()), token, Interest::READABLE)
+    poll.registry().register(&mut SourceFd(&worker.poll.as_raw_fd()), token, Interest::READABLE)
 }
 
 /// Waits until any of `workers` has input or a deadline, and runs one turn of each that has.
