@@ -227,6 +227,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 | A client connection per worker | 8a571f7 | 6bfd6b0 | [Forwarding](socket-ownership.md) was kept |
 | A write pacer | f7c17ef | 96829e2 | It saved packets, but never improved the tail |
 | Reads confirmed by one backup | 0d5860c | the next commit | See [prefetching](prefetching.md) |
+| Other orders and slices of a turn's stages | 2c7b9b45 | the next commit | See [long-turns](long-turns.md) |
 | The standby backup | the parent of its removal | 053cd4a | Beside the send policy it saved 2% of the writes and no latency |
 | Variants of the disk policy | 53cf1e0 | 0f63d86 | They existed to be measured in one build |
 | Variants of the sync's timing; of compression and admission | fb6c2c5; 8e2e22c | ce55c70; e3ae0a6 | The same |

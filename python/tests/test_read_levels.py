@@ -48,7 +48,7 @@ def test_unknown_level_is_refused(client, table):
 
 
 def test_stale_read_sees_a_write_or_the_state_before_it(client, table):
-    client.put(table, "a", row={"n": 1})
+    client.execute(Transaction().put(table, "a", row={"n": 1}))
     deadline = time.monotonic() + 30
     while (row := client.get(table, "a", consistency="stale")) is None:
         assert time.monotonic() < deadline
