@@ -18,8 +18,9 @@ import pytest
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PAGES = "".join((ROOT_DIRECTORY / path).read_text() for path in ["README.md", "docs/storage.md"])
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
-# These bugs are fixed, but their tests need a real file system that is full.
+# These bugs are fixed, but their tests need a full file system or a slow link.
 FIXED_SCRIPTS = [
+    "reproductions/network/slow_server_stalls_other_partitions.py",
     "reproductions/recovery/large_transactions_exhaust_log_reserve.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
 ]

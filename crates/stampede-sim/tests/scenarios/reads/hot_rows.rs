@@ -232,3 +232,22 @@ fn scans_find_a_moving_row_exactly_once() {
         assert_eq!(simulation.count_marks("read resorted to locks"), 0);
     }
 }
+
+#[test]
+fn reads_take_no_locks_while_turns_are_longer_than_half_a_period() {
+    for turn_ms in [3, 6] {
+        let mut options = Options::new(8, 3);
+        options.cpu.turn_cost = to_millis(turn_ms);
+        let mut simulation = create_accounts(options);
+        run_transfers(&mut simulation, None);
+        let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
+        for mark in ["read resorted to locks", "read repeated"] {
+            let count = simulation.count_marks(mark);
+            // The reads before the first cut are repeated.
+            assert!(
+                count <= if mark == "read repeated" { 50 } else { 0 },
+                "{mark}: {count}, {latencies:?}"
+            );
+        }
+    }
+}
