@@ -9,6 +9,7 @@ import argparse
 import os
 import re
 import shlex
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable
@@ -111,6 +112,7 @@ class Checkout:
             if not path.exists() or path.read_bytes() != content:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 path.write_bytes(content)
+                shutil.copymode(REPOSITORY / name, path)
 
     def _run_test(self, mutation: Mutation) -> subprocess.CompletedProcess[str]:
         arguments = shlex.split(mutation.test_arguments)
