@@ -30,7 +30,7 @@ use crate::cluster::{
     REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
     fetch_client_generation, inspect_replica, query_primary, record_key_loss, wait_for_generation,
 };
-use crate::versions::{compute_version_clock_offset, fetch_median_time};
+use crate::versions::{compute_version_clock_offset, fetch_median_time, wait_for_next_era};
 use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
@@ -120,6 +120,7 @@ pub async fn restore_backup(
         .await?;
 
     let unix_time = fetch_median_time(client).await?;
+    wait_for_next_era().await;
     let source = Arc::clone(backup);
     let restorations = backup.map_snapshots(&[], move |partition, snapshot| {
         Ok(encode_image(&snapshot, source.get_position(partition), info, unix_time))

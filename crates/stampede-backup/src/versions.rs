@@ -37,6 +37,16 @@ const MAX_CLOCK_US: u64 = 1 << 52;
 const MAX_BACKUP_AGE_US: u64 = 1 << 48;
 /// The age does not wrap at 0 if the clock of the backup was ahead by at most this.
 const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
+/// Commands whose times differ by this choose indexes at least `MIN_DATA_LOSS_INDEX_GAP` apart. The earlier
+/// index can include the jitter of both a restore and a recovery.
+const DATA_LOSS_INTERVAL: Duration =
+    Duration::from_micros(MIN_DATA_LOSS_INDEX_GAP + 2 * MAX_CLOCK_JITTER_US);
+
+/// A restore or a lossy recovery calls this after it has chosen its Unix time, and before any partition
+/// continues. So once a consumer can see one of its feed positions, every new command gets a higher era.
+pub(crate) async fn wait_for_next_era() {
+    tokio::time::sleep(DATA_LOSS_INTERVAL).await;
+}
 
 /// Returns the first index after a recovery by `quorum`, whose highest known index is `known_index`.
 pub(crate) fn choose_recovery_index(
@@ -172,6 +182,29 @@ mod tests {
                 known_indexes.extend([first_index, last_index]);
                 backups.push((last_index, offset, now));
             }
+        }
+    }
+
+    #[test]
+    fn data_loss_interval_separates_the_indexes_of_consecutive_commands() {
+        let [_, quorum] = &list_quorums();
+        let times = [1, 2, 3, 4].map(|count| BACKUP_TIME + count * DATA_LOSS_INTERVAL);
+        for seed in 0..200 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let first_index = choose_first_index(50, 0, BACKUP_TIME, times[0], rng);
+            let offset = Some(compute_version_clock_offset(first_index, times[0]));
+            let indexes = [
+                choose_recovery_index(50, None, quorum, times[0], rng),
+                choose_recovery_index(50, None, quorum, times[1], rng),
+                first_index,
+                choose_recovery_index(first_index, offset, quorum, times[1], rng),
+                choose_recovery_index(first_index, offset, quorum, times[2], rng),
+                choose_first_index(50, 0, BACKUP_TIME, times[3], rng),
+            ];
+            assert!(
+                indexes.is_sorted_by(|earlier, later| earlier + MIN_DATA_LOSS_INDEX_GAP <= *later),
+                "seed {seed}, indexes {indexes:?}"
+            );
         }
     }
 

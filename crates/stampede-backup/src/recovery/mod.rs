@@ -25,7 +25,7 @@ use crate::cluster::{
     inspect_replica, wait_until,
 };
 use crate::error::create_unavailable_error;
-use crate::versions::{compute_lossy_recovery_delay, fetch_median_time};
+use crate::versions::{compute_lossy_recovery_delay, fetch_median_time, wait_for_next_era};
 use crate::{BackupError, ReportProgress};
 
 /// The number of partitions that are inspected at once.
@@ -155,6 +155,10 @@ pub async fn force_recovery(
         skip_lost_generations(client).await?;
     }
     let unix_time = wait_for_version_clocks(plans, fetch_median_time(client).await?).await;
+    // The system partition has no feed positions.
+    if is_lossy && plans.iter().any(|plan| plan.partition != PartitionId::SYSTEM) {
+        wait_for_next_era().await;
+    }
     let mut recoveries = stream::iter(plans)
         .map(|&plan| async move {
             let result = recover_partition(client, plan, unix_time).await;

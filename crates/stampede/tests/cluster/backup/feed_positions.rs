@@ -1,15 +1,18 @@
 //! The feeds of a restored cluster.
 
 use std::collections::BTreeMap;
+use std::time::Instant;
 
 use serde_json::{Value, json};
 use stampede_client::{ErrorCode, Segment};
+use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
 
-use super::{CheckoutLoad, get_path};
+use super::{CheckoutLoad, get_path, increment_and_read_version};
 use crate::harness::{
-    TestCluster, assert_command_fails, create_increment, run_on_cluster, wait_until,
+    TEST_TIMEOUT, TestCluster, assert_command_fails, create_increment, run_on_cluster, wait_until,
 };
 use crate::http::HttpClient;
+use crate::recover::wait_for_plan;
 
 /// Returns the changes of the feed `orders` by their row, each of which is written once.
 async fn read_changes(cluster: &TestCluster) -> BTreeMap<String, Value> {
@@ -38,6 +41,52 @@ async fn restored_feed_repeats_changes_with_their_positions_and_versions() {
         assert_eq!(change, source_changes[&row_name]);
     }
     assert!(read_changes(&target).await.is_empty());
+}
+
+/// Commits a change, and returns the bits of its position above the timestamp. Only those order the
+/// positions of two clusters if a server's clock is ahead in the first.
+async fn commit_and_read_era(cluster: &TestCluster) -> u128 {
+    run_on_cluster(cluster, &["feed", "resume", "orders"]).await;
+    cluster.connect().await.execute(&create_increment("lamp")).await.unwrap();
+    let (_, change) = read_changes(cluster).await.pop_last().unwrap();
+    let digits = change["position"].as_str().unwrap().replace('-', "");
+    u128::from_str_radix(&digits, 16).unwrap() >> 96
+}
+
+#[tokio::test]
+async fn consecutive_restores_and_lossy_recoveries_get_increasing_eras() {
+    let (source, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = get_path(directory.path(), "backup");
+    run_on_cluster(&source, &["feed", "create", "orders", "--table", "counters"]).await;
+    run_on_cluster(&source, &["backup", "--output", &path]).await;
+    drop(source);
+
+    let mut targets = futures_util::future::join_all((0..4).map(|_| TestCluster::start())).await;
+    let mut eras = Vec::new();
+    for (target_index, target) in targets.iter_mut().enumerate() {
+        let start_time = Instant::now();
+        run_on_cluster(target, &["restore", "--input", &path]).await;
+        eras.push(commit_and_read_era(target).await);
+        if target_index == 0 {
+            let restored_version =
+                increment_and_read_version(&target.connect().await, "lamp").await;
+            target.wait_until_ready(TEST_TIMEOUT).await.unwrap();
+            target.shut_down().await;
+            std::fs::remove_dir_all(&target.get_servers()[1].data_dir).unwrap();
+            (0..2).for_each(|index| target.restart_server(index).unwrap());
+            wait_for_plan(target, "accept_data_loss", 1).await;
+            run_on_cluster(target, &["recover", "--accept-data-loss", "--yes"]).await;
+            // However fast the next restore is, the version clock must already be in a later era.
+            let max_clock_index = restored_version + start_time.elapsed().as_micros() as u64;
+            let version = increment_and_read_version(&target.connect().await, "lamp").await;
+            assert!(
+                version + MIN_DATA_LOSS_INDEX_GAP <= max_clock_index,
+                "version {version}, max_clock_index {max_clock_index}"
+            );
+            eras.push(commit_and_read_era(target).await);
+        }
+    }
+    assert!(eras.is_sorted_by(|earlier, later| earlier < later), "eras {eras:?}");
 }
 
 #[tokio::test]
