@@ -68,3 +68,17 @@ The size of a skip no longer shows a loss of data, so the barrier of a lossy rec
 `recover --accept-data-loss` waits until 4.5 s after the last restore or recovery.
 
 Tests: `versions_rise_through_any_sequence_of_restores_and_recoveries`, and `restore_continues_above_an_earlier_restore_that_was_recovered` on real processes.
+
+## Two restores in one era
+
+A feed position holds the first index of the last data loss without its low 22 bits (the era), and then the commit timestamp. A model tester restored one backup twice within 4.2 s, with one server's clock
+100 s ahead in the first cluster. Both got the same era, so the second issued lower positions, which a consumer drops as repeats.
+
+| Option, compared on paper | Result |
+|---|---|
+| A finer era | All 128 bits of a position are assigned, and a shorter window remains |
+| Only the second command waits | It cannot know of the first |
+| **Each command waits 2^22 µs plus twice the jitter, after it reads the clocks** | The era has ended before any of its positions is visible, also if the command is interrupted |
+
+This adds 4.7 s to each restore and lossy recovery. It still needs a correct median clock, and does not order two commands that run concurrently.
+The test is `consecutive_restores_and_lossy_recoveries_get_increasing_eras`.
