@@ -30,6 +30,9 @@ use crate::slots::Slot;
 const MIN_LIMIT: usize = 512;
 /// The same for the parts of reads without locks, which need no log record and no second phase.
 const MIN_READ_PART_LIMIT: usize = 4 * MIN_LIMIT;
+/// On a saturated worker, the window is the controller's limit divided by this. That limit suits whole requests.
+/// A `Prepare` holds locks, and one that waits for as long causes inquiries and wounds.
+const SATURATED_LIMIT_DIVISOR: usize = 4;
 /// A wound counts as this many messages, because it can repeat a `Prepare` and its replication.
 const WOUND_WEIGHT: isize = 8;
 /// How long a partition counts as contended after it has queued a `Prepare`.
@@ -79,7 +82,10 @@ impl PrepareWindow {
         self.is_saturated = pressure.compute_idle_share() == 0.0;
         // Additions and reads share their locks in groups, so with time to spare more of them commit faster.
         self.limit = if self.is_saturated {
-            limit.min(self.controller.compute_limit(0.0, pressure.network_delay))
+            limit.min(
+                self.controller.compute_limit(0.0, pressure.network_delay)
+                    / SATURATED_LIMIT_DIVISOR,
+            )
         } else {
             limit
         };
