@@ -50,6 +50,8 @@ impl Pressure {
 pub struct LogPressure {
     /// The bytes that the primaries of all workers together may log now.
     pub credit_bytes: u32,
+    /// The most that the followers of a worker may log in one turn. Unlike `credit_bytes`, no entry may exceed it.
+    pub follower_credit_bytes: u32,
     /// Whether followers must drop new entries, because of the backlog or a lack of space.
     pub is_congested: bool,
     /// Whether the log has no space for entries until the running checkpoint cycle frees some.
@@ -65,11 +67,17 @@ pub struct LogPressure {
 
 impl Default for LogPressure {
     fn default() -> Self {
-        Self::from_bits([u32::MAX.into(), 0])
+        Self {
+            follower_credit_bytes: Self::MAX_FOLLOWER_CREDIT_BYTES,
+            ..Self::from_bits([u32::MAX.into(), 0])
+        }
     }
 }
 
 impl LogPressure {
+    /// The largest `follower_credit_bytes` that [`Self::to_bits`] can encode.
+    pub const MAX_FOLLOWER_CREDIT_BYTES: u32 = u32::MAX >> 3;
+
     /// Returns whether the disk has space to start or continue an image of `partition`.
     pub fn has_image_space(&self, partition: PartitionId) -> bool {
         self.exclusive_image.is_none_or(|exclusive| exclusive == partition)
@@ -81,7 +89,8 @@ impl LogPressure {
             u64::from(self.credit_bytes)
                 | u64::from(self.is_congested) << 32
                 | u64::from(self.is_space_exhausted) << 33
-                | u64::from(self.is_blocked) << 34,
+                | u64::from(self.is_blocked) << 34
+                | u64::from(self.follower_credit_bytes) << 35,
             u64::from(self.due_cycle_fraction.to_bits())
                 | self.exclusive_image.map_or(0, |partition| u64::from(partition.0) + 1) << 32,
         ]
@@ -93,6 +102,7 @@ impl LogPressure {
         let is_set = |index: u32| log_bits >> index & 1 == 1;
         Self {
             credit_bytes: log_bits as u32,
+            follower_credit_bytes: (log_bits >> 35) as u32,
             is_congested: is_set(32),
             is_space_exhausted: is_set(33),
             is_blocked: is_set(34),

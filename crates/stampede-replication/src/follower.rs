@@ -34,6 +34,16 @@ pub struct Follower {
     apply_deadline: Timestamp,
 }
 
+impl Context<'_> {
+    /// Returns whether the write-ahead log can take `entries` from a follower in this turn.
+    #[inline]
+    pub(crate) fn can_log_entries(&self, entries: &[u8]) -> bool {
+        let pressure = &self.turn.pressure.log;
+        let batch_bytes = self.shared.disk.batch.records.len() + entries.len();
+        !pressure.is_congested && batch_bytes <= pressure.follower_credit_bytes as usize
+    }
+}
+
 impl Follower {
     pub fn new(primary: Member) -> Self {
         Self { primary: Some(primary), ..Self::default() }
@@ -55,7 +65,7 @@ impl Follower {
         let is_acceptable = copy.log.has_copy()
             && previous_index >= copy.log.get_commit_index()
             && copy.log.has_position(append.previous)
-            && (append.entries.is_empty() || !context.turn.pressure.log.is_congested);
+            && (append.entries.is_empty() || context.can_log_entries(append.entries));
         if !is_acceptable {
             return false;
         }

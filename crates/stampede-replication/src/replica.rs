@@ -306,7 +306,7 @@ impl Replica {
             return AppendOutcome::Accepted { disk_batch, has_work };
         }
         // The primary would resend the entries at once. Without an answer it repeats the round later.
-        if !context.turn.pressure.log.is_congested || append.epoch != copy.get_epoch() {
+        if context.can_log_entries(append.entries) || append.epoch != copy.get_epoch() {
             send_rejection(sender.server, append.round, copy, context);
         }
         AppendOutcome::Rejected

@@ -132,7 +132,7 @@ impl<F: FileSystem> WalWriter<F> {
     }
 
     /// Returns how many more files the images are entitled to.
-    fn count_image_spares(&self) -> u64 {
+    pub(super) fn count_image_spares(&self) -> u64 {
         self.get_space_budget().compute_image_file_count() - self.images.count_files()
     }
 

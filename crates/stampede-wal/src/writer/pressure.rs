@@ -41,17 +41,40 @@ impl<F: FileSystem> WalWriter<F> {
             && self.is_checkpointing()
             && self.segments.count_used_bytes() + unsynced_bytes + self.options.segment_bytes / 2
                 < log_bytes;
+        let is_space_exhausted = self.is_checkpointing() && free_bytes == 0;
+        // Between cycles a bound would last forever, because only further entries start the next one.
+        let follower_credit_bytes =
+            if is_space_exhausted { self.compute_margin_credit(unsynced_bytes) } else { u64::MAX };
         LogPressure {
             credit_bytes: credit_bytes as u32,
+            follower_credit_bytes: follower_credit_bytes
+                .min(LogPressure::MAX_FOLLOWER_CREDIT_BYTES.into())
+                as u32,
             // Followers stop first, because their partitions commit without them.
             is_congested: credit_bytes == 0 && !can_use_margin
                 || backlog_bytes > max_backlog_bytes / 2,
-            is_space_exhausted: self.is_checkpointing() && free_bytes == 0,
+            is_space_exhausted,
             // Only the driver has a clock.
             is_blocked: false,
             due_cycle_fraction,
             exclusive_image: self.images.exclusive_partition,
         }
+    }
+
+    /// Returns the size of the entries that fit in the log's margin after `unsynced_bytes`, and leave space
+    /// for the switches of a cycle. A group that does not fit would block those switches forever.
+    fn compute_margin_credit(&self, unsynced_bytes: u64) -> u64 {
+        let segment_bytes = self.options.segment_bytes;
+        let unused_count = (self.sample.available_bytes / segment_bytes)
+            .saturating_sub(self.count_files())
+            + self.segments.spares.count_files();
+        let file_count = self.segments.count_live_segments()
+            + unused_count.saturating_sub(self.count_image_spares());
+        // A group that starts the next segment leaves up to its own size unused.
+        let remaining_bytes = (file_count * segment_bytes)
+            .saturating_sub(self.segments.count_used_bytes() + 2 * unsynced_bytes);
+        let usable_bytes = remaining_bytes.min(segment_bytes).max(remaining_bytes / 2);
+        usable_bytes.saturating_sub(segment_bytes / MIN_CREDIT_DIVISOR)
     }
 
     /// Without a sample, the images stand for the data.

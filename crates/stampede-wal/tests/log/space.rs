@@ -167,6 +167,26 @@ fn followers_use_the_margin_only_while_a_checkpoint_does_not_fit() {
 }
 
 #[test]
+fn entries_within_the_follower_credit_leave_space_for_a_cycle() {
+    for batch_length in 1..45 {
+        let (mut model, _) = create_full_disk(50);
+        while !model.log.is_checkpointing() {
+            run_steps(&mut model, 1, 50, 4, 0);
+        }
+        let batch_bytes = batch_length as u64 * RECORD_BYTES;
+        while batch_bytes <= model.log.compute_pressure(0).follower_credit_bytes.into() {
+            model.append_records(0, batch_length);
+            model.flush_log();
+            assert_eq!(model.log.get_metrics().pending_bytes, 0, "batch_length={batch_length}");
+        }
+        assert!(model.log.compute_pressure(0).is_space_exhausted);
+        let checkpoint_count = model.log.get_metrics().checkpoint_count;
+        (0..PARTITION_COUNT).for_each(|index| model.write_checkpoint(index, 50));
+        assert!(model.log.get_metrics().checkpoint_count > checkpoint_count);
+    }
+}
+
+#[test]
 fn oldest_image_continues_alone_if_several_do_not_fit_and_none_if_it_does_not() {
     let (mut model, _) = create_full_disk(50);
     let [first, second] = [3, 1].map(|index| model.append_image(index, 2000));
