@@ -73,6 +73,19 @@ Passing a worker's overload to the backlogs of its clients was not tried.
 
 With the final version, `bench failover` failed no request at 350,000 a second of the flash mix. At 75,000 of the production mix, a kill failed none and a pause 0.01%. One of those four runs was back within the bound, after 1.9 s.
 
+## The window of a saturated worker
+
+The target of 80 ms also applied to contended `Prepare`s, which hold locks. In the simulator, one second of a long overload had 3,737 commits, and a burst took 1.1 s to drain.
+Each row has the six seeds of `goodput_of_contended_transactions_is_level_during_a_long_overload`, and one burst.
+
+| Change | Worst second | Burst |
+|---|--:|---|
+| **A quarter of the controller's limit** | 6,158 | Recovered in time |
+| The earlier, shorter timeout of reads without locks | 6,151 | Recovered in time, with 164 refusals |
+| A longer timeout of those reads, and four times their parts | 3,144 | Recovered late |
+
+The effect on real servers is unmeasured.
+
 ## What failed
 
 | Attempt | Result |
