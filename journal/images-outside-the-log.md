@@ -46,7 +46,7 @@ not tested. Nor is it known whether the shared disk or the workers limit the res
   the cycle did not end, the followers dropped entries, and so the transaction never committed. A larger reserve made that rarer: 3 of 6 runs on 300 MiB still stalled. Now followers may use
   the log's margin while an image does not fit, and 6 of 6 passed. A switch still needs a little log space, so this is a margin and not a proof.
 - **Half a free segment leaves space for the switches.** One turn can accept several entries of 14 MB. In 2 of 14 runs on a busy machine a group found no segment, and a server never became ready again. During a cycle,
-  a follower now accepts only entries that fit, and 1 of 16 runs still failed. With that bound between cycles too, 24 of 24 passed, but a pool of under two files never started a cycle. So the bound between cycles is at least half a segment.
+  a follower now accepts only entries that fit, and 1 of 12 runs still failed. With that bound between cycles too, 24 of 24 passed, but a pool of under two files never started a cycle.
 - **Each partition can rejoin once it is loaded.** Its later records are spread over the shared log, so all partitions finish in the last segment. That would take a log in memory, or several passes, and was not built.
 - **Any progress may postpone a repair.** A server that is always killed during its load would postpone it forever, so only a new maximum counts.
 - **Random runs catch a switch that omits its unsynced chunks.** Twenty with constant cycles did not. A directed power cut does.

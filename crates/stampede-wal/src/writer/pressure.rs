@@ -42,15 +42,9 @@ impl<F: FileSystem> WalWriter<F> {
             && self.segments.count_used_bytes() + unsynced_bytes + self.options.segment_bytes / 2
                 < log_bytes;
         let is_space_exhausted = self.is_checkpointing() && free_bytes == 0;
-        let follower_credit_bytes = if free_bytes > 0 {
-            u64::MAX
-        } else if is_space_exhausted {
-            self.compute_margin_credit(unsynced_bytes)
-        } else {
-            // Only further entries start the next cycle. The primaries get the other half of the freed segment.
-            let min_bytes = (self.options.segment_bytes / 2).saturating_sub(unsynced_bytes);
-            self.compute_margin_credit(unsynced_bytes).max(min_bytes)
-        };
+        // Between cycles a bound would last forever, because only further entries start the next one.
+        let follower_credit_bytes =
+            if is_space_exhausted { self.compute_margin_credit(unsynced_bytes) } else { u64::MAX };
         LogPressure {
             credit_bytes: credit_bytes as u32,
             follower_credit_bytes: follower_credit_bytes
