@@ -132,8 +132,34 @@ These are three runs each at `76d177bd`, after a change to admission. The satura
 
 | Load | Result |
 |---|---|
-| `flash-sale`, 1,000,000 offered | 752 (void), 705 and 758 thousand committed, against 848, 910 and 881. The mix has 5.5% more instructions, which explains only part. The longer admission queue is an untested suspect |
+| `flash-sale`, 1,000,000 offered | 752 (void), 705 and 758 thousand committed, against 848, 910 and 881. The mix has 5.5% more instructions, which explains only part. [Profiles](write-path.md) later explained about 7% |
 | `production-sale --round-trip-us 1000`, 30,000 tx/s | Checkout p99 8.6, 10.7 and 7.9 ms. The round trip had a median of 1.25 ms and a p99 of 2.1 to 3.5 |
 | Valkey 9.1.0, six shards, the production mix at 20,000 tx/s | Checkout p99 16.2, 14.9 and 16.8 ms, so its rate within the bound is still unknown |
 | `rolling-restart --mix production`, 25,000 tx/s | All void, as the generator lagged. No request failed, and the longest gaps were 23 to 24 ms |
 | `failover --fault pause`, 300,000 tx/s | No request failed. Gaps of 276, 295 and 302 ms; back within the bound after 800, 1,600 and 500 ms |
+
+## A third series
+
+`48e1b711` has the [profile-guided build](profile-guided-builds.md), [cheaper expiry](expiry-cost.md), [cheaper checkouts](cost-of-a-checkout.md), [shorter turns](long-turns.md) and
+[one scheduler](one-scheduler.md). Its runs alternated with the baseline. Those of `59f44ce9`, which narrows a saturated worker's window of contended Prepares, did not.
+No request of the production sale failed. The number of checkpoints in the long runs was not recorded.
+
+| Commit | Clients | tx/s | Seconds | Checkout p99, ms | CPU, us |
+|---|--:|--:|--:|---|---|
+| Baseline | 320 | 65,000 | 10 | 28.4, 12.2, 15.0 | 85, 83, 83 |
+| `59f44ce9` | 320 | 110,000 | 60 | 6.4, 6.0, 5.8 | 49, 48, 47 |
+| `48e1b711` | 320 | 125,000 | 4 | 6.8, 6.2, 6.2 | 42, 43, 42 |
+| | | | 60 | 13.6, 6.1, 6.7 | 42, 41, 42 |
+| | | 150,000 | 4 | 10.2, 10.0, 7.8 | 37, 38, 37 |
+| | | | 60 | 19.1, 11.2, 15.0 | 37, 37, 36 |
+| | 8 | 220,000 | 60 | 25.1, 7.0, 7.7 | 24, 23, 23 |
+| | | 250,000 | 4 | 7.9, 7.4, 11.1 | 22, 21, 21 |
+| | | 300,000 | 4 | 10.9, 56.8, 9.3 | 18, 19, 18 |
+| `59f44ce9` | 8 | 250,000 | 3 | 8.9, 9.6, 8.0 | 23, 22, 21 |
+
+At 150,000 the long runs have a higher p99 than the short ones at the same CPU time. The cause is not traced; the image thread, which shares a worker's core, is a suspect.
+
+Saturated `flash-sale` committed 864, 772 and 926 thousand tx/s at `48e1b711`, against 827, 856 and 883 of the baseline, which has no profile.
+
+Valkey had a checkout p99 of 7.6 ms at 8,000 tx/s and 10.4 at 15,000 with three shards, and 9.0 and 17.2 with six (one run of 4 s each). With one shard the comparison program
+failed, for a reason that is not traced. Two shards were not tried.

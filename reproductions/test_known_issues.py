@@ -21,7 +21,6 @@ SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
 # These bugs are fixed, but their tests need a full file system or a slow link.
 FIXED_SCRIPTS = [
     "reproductions/network/slow_server_stalls_other_partitions.py",
-    "reproductions/recovery/large_transactions_exhaust_log_reserve.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
 ]
 CORES_PER_SCRIPT = 4
