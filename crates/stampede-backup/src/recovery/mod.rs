@@ -78,6 +78,39 @@ impl RecoveryPlan {
             .map(PartitionId::from_index)
             .filter(move |partition| !blocked.contains(partition))
     }
+
+    /// Returns the servers that a loss of data in any of `recovered` leaves out. Every unreachable one may be
+    /// a member of a later configuration than the surviving copy has. The result omits the servers that may
+    /// hold needed copies: those of `resumed`, and all while a partition cannot be recovered.
+    pub fn list_servers_to_empty(
+        &self,
+        recovered: &[PartitionPlan],
+        resumed: &[PartitionPlan],
+    ) -> Vec<ServerId> {
+        let is_lossy = recovered.iter().any(|plan| plan.remedy == Remedy::AcceptDataLoss);
+        let is_complete = self.partitions.iter().all(|plan| plan.remedy <= Remedy::AcceptDataLoss);
+        let is_needed =
+            |server| resumed.iter().any(|plan| plan.unreachable_servers.contains(server));
+        let servers = self.unreachable_servers.iter();
+        servers.filter(|&server| is_lossy && is_complete && !is_needed(server)).copied().collect()
+    }
+}
+
+/// What [`force_recovery`] has done with its plans.
+#[derive(Debug, Default)]
+pub struct RecoveryOutcome {
+    /// The partitions that were recovered.
+    pub recovered: Vec<PartitionPlan>,
+    /// The partitions that have lost no data despite their plan, because their servers returned first.
+    pub resumed: Vec<PartitionPlan>,
+}
+
+impl RecoveryOutcome {
+    /// Adds the partitions of `other`.
+    pub fn add_partitions(&mut self, other: Self) {
+        self.recovered.extend(other.recovered);
+        self.resumed.extend(other.resumed);
+    }
 }
 
 /// Inspects the replicas of all partitions, on every server that can be found from the addresses of
@@ -149,7 +182,7 @@ pub async fn force_recovery(
     client: &Client,
     plans: &[&PartitionPlan],
     report: ReportProgress<'_>,
-) -> Result<(), BackupError> {
+) -> Result<RecoveryOutcome, BackupError> {
     let is_lossy = plans.iter().any(|plan| plan.remedy == Remedy::AcceptDataLoss);
     if is_lossy {
         skip_lost_generations(client).await?;
@@ -162,13 +195,16 @@ pub async fn force_recovery(
     let mut recoveries = stream::iter(plans)
         .map(|&plan| async move {
             let result = recover_partition(client, plan, unix_time).await;
+            let result = result.map(|has_resumed| (plan, has_resumed));
             result.map_err(|source| BackupError::Partition { partition: plan.partition, source })
         })
         .buffer_unordered(REQUEST_CONCURRENCY);
-    let mut recovered_count = 0;
-    while recoveries.try_next().await?.is_some() {
-        recovered_count += 1;
-        report("recovering", recovered_count, plans.len() as u64);
+    let (mut outcome, mut finished_count) = (RecoveryOutcome::default(), 0);
+    while let Some((plan, has_resumed)) = recoveries.try_next().await? {
+        let partitions = if has_resumed { &mut outcome.resumed } else { &mut outcome.recovered };
+        partitions.push(plan.clone());
+        finished_count += 1;
+        report("recovering", finished_count, plans.len() as u64);
     }
     if is_lossy {
         // Without the planner, the uncertain generations end by themselves once it is back.
@@ -182,7 +218,7 @@ pub async fn force_recovery(
         );
         crate::record_key_loss(client, recovered.into_iter()).await.ok();
     }
-    Ok(())
+    Ok(outcome)
 }
 
 /// Moves the reachable servers past every client generation that the lost copies may have seen. The
@@ -208,12 +244,15 @@ async fn wait_for_version_clocks(plans: &[&PartitionPlan], unix_time: Duration) 
     unix_time + delay
 }
 
+/// Returns whether `plan` accepts data loss, but the partition has resumed in its old lineage.
 async fn recover_partition(
     client: &Client,
     plan: &PartitionPlan,
     unix_time: Duration,
-) -> Result<(), Error> {
-    let Some(Continuation { server, last, .. }) = plan.continuation else { return Ok(()) };
+) -> Result<bool, Error> {
+    let Some(Continuation { server, last, max_lineage, .. }) = plan.continuation else {
+        return Ok(false);
+    };
     let election = plan.create_election(unix_time, &mut rand::rng()).ok_or_else(|| {
         create_unavailable_error("no lineage is left; restore a backup into a new cluster")
     })?;
@@ -232,9 +271,10 @@ async fn recover_partition(
         }
     })
     .await?;
-    let mut last_primary_time = Instant::now();
+    let (mut last_primary_time, mut lineage) = (Instant::now(), max_lineage);
     wait_until("a second copy had the recovered log", REPLICATION_TIMEOUT, async || {
         let status = inspect_replica(client, target).await?;
+        lineage = status.last.epoch.get_lineage();
         if is_removed_by_new_primary(&status) {
             return Ok(true);
         }
@@ -245,5 +285,6 @@ async fn recover_partition(
         }
         Ok(status.committed.epoch == status.epoch)
     })
-    .await
+    .await?;
+    Ok(plan.remedy == Remedy::AcceptDataLoss && lineage <= max_lineage)
 }

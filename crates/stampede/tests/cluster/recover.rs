@@ -2,6 +2,7 @@
 
 mod changed_addresses;
 mod moved_copies;
+mod returned_servers;
 mod superseded_copies;
 
 use std::time::Instant;

@@ -9,7 +9,7 @@ use clap::Args;
 use serde_json::json;
 use stampede_backup::record_key_loss;
 use stampede_backup::recovery::{
-    PartitionPlan, RecoveryPlan, Remedy, force_recovery, plan_recovery,
+    PartitionPlan, RecoveryOutcome, RecoveryPlan, Remedy, force_recovery, plan_recovery,
 };
 use stampede_client::ClientOptions;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -58,20 +58,20 @@ impl Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = arguments.cluster.to_client_options()?;
     // The second pass has a planner from its start.
-    let mut recovered = Vec::new();
-    if !run_pass(&arguments, options.clone(), &mut recovered).await? {
-        let is_complete = run_pass(&arguments, options, &mut recovered).await?;
+    let mut outcome = RecoveryOutcome::default();
+    if !run_pass(&arguments, options.clone(), &mut outcome).await? {
+        let is_complete = run_pass(&arguments, options, &mut outcome).await?;
         ensure!(is_complete, "the cluster has changed since the plan was shown; run recover again");
     }
     Ok(())
 }
 
-/// Plans and recovers once, and adds to `recovered`. Returns false if it has recovered only the
+/// Plans and recovers once, and adds to `outcome`. Returns false if it has recovered only the
 /// system partition, whose records have made the plan outdated.
 async fn run_pass(
     arguments: &Arguments,
     options: ClientOptions,
-    recovered: &mut Vec<PartitionPlan>,
+    outcome: &mut RecoveryOutcome,
 ) -> anyhow::Result<bool> {
     let plan = plan_recovery(&options, &create_progress_reporter()).await?;
     if !arguments.json {
@@ -92,8 +92,9 @@ async fn run_pass(
         let (system, data): (Vec<_>, Vec<_>) =
             forced.iter().partition(|plan| plan.partition == PartitionId::SYSTEM);
         if !system.is_empty() {
-            force_recovery(&client, &system, &create_progress_reporter()).await?;
-            recovered.extend(system.into_iter().cloned());
+            outcome.add_partitions(
+                force_recovery(&client, &system, &create_progress_reporter()).await?,
+            );
             if wait_for_superseded_copies(&client, &data).await? {
                 eprintln!(
                     "The recovered system partition knows of an earlier recovery. Planning again."
@@ -101,11 +102,17 @@ async fn run_pass(
                 return Ok(false);
             }
         }
-        force_recovery(&client, &data, &create_progress_reporter()).await?;
-        recovered.extend(data.into_iter().cloned());
+        outcome.add_partitions(force_recovery(&client, &data, &create_progress_reporter()).await?);
     }
-    let recovered_count = recovered.len();
-    let servers_to_empty = list_servers_to_empty(&plan, recovered);
+    let recovered_count = outcome.recovered.len();
+    let servers_to_empty = plan.list_servers_to_empty(&outcome.recovered, &outcome.resumed);
+    if !outcome.resumed.is_empty() {
+        eprintln!(
+            "{} partitions have resumed without a loss, because servers have returned since the plan. \
+             Do not empty those servers.",
+            outcome.resumed.len()
+        );
+    }
     if arguments.json {
         print_json(
             &json!({"plan": plan, "recovered_count": recovered_count, "servers_to_empty": servers_to_empty}),
@@ -116,28 +123,16 @@ async fn run_pass(
             print_line(format!(
                 "Stop these servers, and empty their data directories before they run again: {}.\n\
                  The recovery has left them out, so together they could serve old rows.",
-                format_servers(servers_to_empty)
+                format_servers(&servers_to_empty)
             ))?;
         }
-    } else if !plan.partitions.is_empty() {
+    } else if !plan.partitions.is_empty() && outcome.resumed.is_empty() {
         print_line("Nothing was changed.")?;
     }
     let blocked_count =
         remaining.iter().filter(|partition| partition.remedy != Remedy::Wait).count();
     ensure!(!is_acting || blocked_count == 0, "{blocked_count} partitions are still unavailable");
     Ok(true)
-}
-
-/// Returns the servers that a loss of data in any of `partitions` leaves out. Every unreachable one may be
-/// a member of a later configuration than the surviving copy has. The result is empty while a
-/// partition of `plan` cannot be recovered, because those servers may hold its only copies.
-fn list_servers_to_empty<'a>(
-    plan: &'a RecoveryPlan,
-    partitions: &[PartitionPlan],
-) -> &'a [ServerId] {
-    let is_lossy = partitions.iter().any(|partition| partition.remedy == Remedy::AcceptDataLoss);
-    let is_complete = plan.partitions.iter().all(|other| other.remedy <= Remedy::AcceptDataLoss);
-    if is_lossy && is_complete { &plan.unreachable_servers } else { &[] }
 }
 
 async fn confirm_plan(
@@ -195,7 +190,7 @@ fn format_plan(plan: &RecoveryPlan) -> String {
                 .to_owned(),
         );
     }
-    if let servers @ [_, ..] = list_servers_to_empty(plan, &plan.partitions) {
+    if let servers @ [_, ..] = &plan.list_servers_to_empty(&plan.partitions, &[])[..] {
         let servers = format_servers(servers);
         lines.push(format!("After --accept-data-loss, these servers must be emptied: {servers}."));
     }
