@@ -5,17 +5,19 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Instant;
 
+use futures_util::FutureExt;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::types::PyString;
 use stampede_client::{
-    AttemptEnd, ClientOptions, Commit, Failure, OperationResult, PreparedTransaction, ScanPace,
-    Segment, StatusQuery, TableQuery, Transaction, TransactionHandle,
+    Attempt, CallStep, ClientOptions, Commit, ErrorCode, Failure, FunctionError, OperationResult,
+    PreparedTransaction, ScanPace, Segment, StatusQuery, TableQuery, Transaction,
 };
 
 use crate::feed::export_feed_page;
 use crate::operations::{Operations, create_ended_error};
-use crate::options::{KeyArgument, Options, ResendPolicy};
+use crate::options::{KeyArgument, Options};
 use crate::outcome::{create_exception, export_commit, export_results, export_status};
 use crate::request::{Request, Runtime, create_closed_failure, lock_mutex};
 use crate::table_scan::TableScan;
@@ -93,12 +95,11 @@ impl Client {
         options: &Options,
         retain_results: bool,
     ) -> PyResult<Request> {
-        let (client, mut transaction) = (self.client.clone(), operations.copy_transaction()?);
+        let (mut call, mut transaction) =
+            (options.start_call(&self.client), operations.copy_transaction()?);
         transaction.set_retain_results(retain_results);
-        let (options, started_at) = (options.0.clone(), options.1);
         Ok(create_commit_request(&self.runtime, async move {
-            let request = client.execute_since(&transaction, &options, started_at);
-            decode_commit(request.await?, &transaction)
+            decode_commit(call.execute(&transaction).await?, &transaction)
         }))
     }
 
@@ -110,10 +111,6 @@ impl Client {
             Ok(name) => name.into_bound_py_any(py),
             Err(_) => key.get_name().into_bound_py_any(py),
         }))
-    }
-
-    fn create_resend_policy(&self, options: &Options) -> ResendPolicy {
-        ResendPolicy(self.client.create_resend_policy(options.0.clone()))
     }
 
     fn prepare(&self, operations: &Operations) -> PyResult<Request> {
@@ -191,12 +188,16 @@ impl Client {
         self.runtime.create_request(future, |py, ()| Ok(py.None().into_bound(py)))
     }
 
-    fn begin(&self, py: Python, options: &Options) -> PyResult<Handle> {
-        Handle::new(
-            py,
-            self.runtime.clone(),
-            self.client.begin_transaction_at(options.0.clone(), options.1),
-        )
+    /// Returns the `Handle` of the first attempt, or a request for it if the call must generate a key.
+    fn begin<'py>(&self, py: Python<'py>, options: &Options) -> PyResult<Bound<'py, PyAny>> {
+        let call = options.start_call(&self.client);
+        if call.needs_key() {
+            let future = call.begin_attempt().map(|attempt| attempt.map(CallStep::Run));
+            return create_step_request(&self.runtime, future).into_bound_py_any(py);
+        }
+        let attempt = call.begin_attempt().now_or_never().expect("only a new key needs a request");
+        Handle::new(py, self.runtime.clone(), attempt.map_err(create_exception)?)?
+            .into_bound_py_any(py)
     }
 }
 
@@ -241,8 +242,10 @@ pub struct Handle {
     /// The writes since the last read.
     #[pyo3(get)]
     writes: Py<Operations>,
+    #[pyo3(get)]
+    attempt_count: u32,
     /// `None` once the attempt has ended. No Python code runs under this lock.
-    attempt: Mutex<Option<Attempt>>,
+    attempt: Mutex<Option<Box<Attempt>>>,
 }
 
 #[pymethods]
@@ -251,8 +254,8 @@ impl Handle {
         self.runtime.get_open_runtime()?;
         let reads = reads.copy_transaction()?;
         let future = match lock_mutex(&self.attempt).as_mut() {
-            Some(attempt) => (attempt.buffer_writes(self.writes.get().take_transaction()))
-                .map(|handle| handle.start_read(reads)),
+            Some(attempt) => (attempt.buffer_writes(Ok(self.writes.get().take_transaction())))
+                .and_then(|()| attempt.start_read(reads)),
             None => Err(create_ended_error().into()),
         };
         let future = future.map_err(create_exception)?;
@@ -261,25 +264,24 @@ impl Handle {
 
     /// The result is a `Commit`, or the `Handle` of the next attempt.
     fn commit(&self) -> PyResult<Request> {
-        let (mut attempt, writes) = self.end_attempt()?;
-        Ok(self.create_end_request(async move {
-            let end = match attempt.buffer_writes(writes) {
-                Ok(handle) => handle.commit().await?,
-                Err(failure) => match attempt.abort().await? {
-                    AttemptEnd::Aborted => return Err(failure),
-                    end => end,
-                },
-            };
-            Ok((attempt, end))
-        }))
+        self.end_attempt(|mut attempt, writes| {
+            // The commit reports an invalid write, once it has validated the reads.
+            drop(attempt.buffer_writes(Ok(writes)));
+            attempt.commit()
+        })
     }
 
-    /// The result is `"aborted"`, `"aborted_with_open_key"`, the `Commit` of a replay, or the `Handle`
-    /// of the next attempt.
-    fn abort(&self, keeps_key_open: bool) -> PyResult<Request> {
-        let (mut attempt, _) = self.end_attempt()?;
-        attempt.keeps_key_open = keeps_key_open;
-        Ok(self.create_end_request(async move { attempt.abort().await.map(|end| (attempt, end)) }))
+    /// The result is `None` if the caller is to raise the exception of its function, the `Commit` of a
+    /// replay, or the `Handle` of the next attempt.
+    fn abort(
+        &self,
+        is_transient: bool,
+        code: Option<&str>,
+        message: &Bound<PyString>,
+    ) -> PyResult<Request> {
+        let code = code.map(|code| code.parse().unwrap_or(ErrorCode::FunctionFailed));
+        let error = FunctionError { is_transient, code, message: message.to_string_lossy().into() };
+        self.end_attempt(|attempt, _| attempt.abort(error))
     }
 
     /// Ends the attempt without a request, unless it has ended.
@@ -290,65 +292,42 @@ impl Handle {
 }
 
 impl Handle {
-    fn new(py: Python, runtime: Arc<Runtime>, handle: TransactionHandle) -> PyResult<Self> {
-        let attempt = Some(Attempt { handle, invalid_write: None, keeps_key_open: false }).into();
-        Ok(Self { runtime, writes: Py::new(py, Operations::new())?, attempt })
+    fn new(py: Python, runtime: Arc<Runtime>, attempt: Box<Attempt>) -> PyResult<Self> {
+        let (writes, attempt_count) =
+            (Py::new(py, Operations::new())?, attempt.get_attempt_count());
+        Ok(Self { runtime, writes, attempt_count, attempt: Some(attempt).into() })
     }
 
-    /// Returns the attempt and its last writes.
-    fn end_attempt(&self) -> PyResult<(Attempt, Transaction)> {
+    /// Passes the attempt and its last writes to `start_step`.
+    fn end_attempt<F: Future<Output = Result<CallStep, Failure>> + Send + 'static>(
+        &self,
+        start_step: impl FnOnce(Box<Attempt>, Transaction) -> F,
+    ) -> PyResult<Request> {
         let attempt = lock_mutex(&self.attempt).take();
         let attempt = attempt.ok_or_else(|| create_exception(create_ended_error()))?;
-        Ok((attempt, self.writes.get().close_transaction()))
+        let closed_failure = attempt.find_unsettled_failure(create_closed_failure);
+        let future = start_step(attempt, self.writes.get().close_transaction());
+        Ok(create_step_request(&self.runtime, future).with_closed_failure(closed_failure))
     }
+}
 
-    fn create_end_request(
-        &self,
-        future: impl Future<Output = Result<(Attempt, AttemptEnd), Failure>> + Send + 'static,
-    ) -> Request {
-        let runtime = Arc::downgrade(&self.runtime);
-        let request = self.runtime.create_request(future, move |py, (attempt, end)| match end {
-            AttemptEnd::Committed(commit) => export_commit(py, &commit, &[]),
-            AttemptEnd::Restart => {
-                Self::new(py, upgrade_runtime(&runtime)?, attempt.handle)?.into_bound_py_any(py)
-            }
-            AttemptEnd::Aborted if attempt.keeps_key_open => {
-                "aborted_with_open_key".into_bound_py_any(py)
-            }
-            AttemptEnd::Aborted => "aborted".into_bound_py_any(py),
-        });
-        request.into_transaction_request()
-    }
+fn create_step_request(
+    runtime: &Arc<Runtime>,
+    future: impl Future<Output = Result<CallStep, Failure>> + Send + 'static,
+) -> Request {
+    let weak_runtime = Arc::downgrade(runtime);
+    let request = runtime.create_request(future, move |py, step| match step {
+        CallStep::Committed(commit) => export_commit(py, &commit, &[]),
+        CallStep::Run(attempt) => {
+            Handle::new(py, upgrade_runtime(&weak_runtime)?, attempt)?.into_bound_py_any(py)
+        }
+        CallStep::FunctionFailed => Ok(py.None().into_bound(py)),
+    });
+    request.into_transaction_request()
 }
 
 fn upgrade_runtime(runtime: &Weak<Runtime>) -> PyResult<Arc<Runtime>> {
     runtime.upgrade().ok_or_else(|| PyRuntimeError::new_err("the client is closed"))
-}
-
-/// The current attempt of an interactive transaction.
-struct Attempt {
-    handle: TransactionHandle,
-    /// An invalid write fails the attempt, so that the others cannot commit without it.
-    invalid_write: Option<Failure>,
-    keeps_key_open: bool,
-}
-
-impl Attempt {
-    fn buffer_writes(&mut self, writes: Transaction) -> Result<&TransactionHandle, Failure> {
-        if self.invalid_write.is_none() && writes.get_operation_count() > 0 {
-            self.invalid_write = self.handle.write(|output| *output = writes).err();
-        }
-        self.invalid_write.clone().map_or(Ok(&self.handle), Err)
-    }
-
-    async fn abort(&mut self) -> Result<AttemptEnd, Failure> {
-        // Like an invalid one-shot transaction, an invalid write leaves its key unused.
-        self.keeps_key_open |= self.invalid_write.is_some();
-        if self.keeps_key_open {
-            self.handle.keep_key_open().await;
-        }
-        self.handle.abort().await
-    }
 }
 
 type DecodedCommit = Result<(Vec<OperationResult>, Commit), Failure>;

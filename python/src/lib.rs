@@ -21,7 +21,7 @@ mod _native {
     #[pymodule_export]
     use crate::operations::Operations;
     #[pymodule_export]
-    use crate::options::{Options, ResendPolicy};
+    use crate::options::Options;
     #[pymodule_export]
     use crate::process::get_process_identity;
     #[pymodule_export]

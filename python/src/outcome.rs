@@ -24,8 +24,7 @@ pub fn call_constructor<'py>(
 }
 
 fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
-    let Failure { error, attempt_count, transaction_id, label, idempotency_key, is_key_closed } =
-        failure;
+    let Failure { error, attempt_count, transaction_id, label, idempotency_key, .. } = failure;
     let id = transaction_id.map(|id| id.to_string());
     let rows = error.rows.iter().flat_map(|rows| &rows.0);
     let rows = rows.map(|row| row.as_ref().map(|row| export_row(py, row.to_ref())).transpose());
@@ -40,7 +39,6 @@ fn export_failure(py: Python<'_>, failure: Failure) -> PyResult<Object<'_>> {
             let retention = key.get_retention().map(|retention| retention.as_secs_f64());
             (key.get_name(), key.get_scope(), retention)
         }),
-        is_key_closed,
         rows.collect::<PyResult<Vec<_>>>()?,
     );
     py.import("stampede._errors")?.call_method1("create_error", arguments)

@@ -97,6 +97,7 @@ impl Runtime {
             future: Mutex::new(Some(Box::pin(future))),
             task: OnceLock::new(),
             is_transaction: false,
+            closed_failure: None,
         }
     }
 }
@@ -105,6 +106,15 @@ impl Runtime {
 fn release_runtime(runtime: Arc<tokio::runtime::Runtime>) {
     if let Some(runtime) = Arc::into_inner(runtime) {
         runtime.shutdown_background();
+    }
+}
+
+/// Keeps a runtime alive until one of its tasks has ended or was aborted.
+struct RetainedRuntime(Option<Arc<tokio::runtime::Runtime>>);
+
+impl Drop for RetainedRuntime {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(release_runtime);
     }
 }
 
@@ -151,12 +161,23 @@ pub struct Request {
     future: Mutex<Option<PendingOutcome>>,
     task: OnceLock<AbortHandle>,
     is_transaction: bool,
+    /// Replaces the error of a closed client, if an earlier request of the call may have committed.
+    closed_failure: Option<Failure>,
 }
 
 impl Request {
     /// Lets the request outlast [`Runtime::close`], so that its failure has the transaction id.
     pub fn into_transaction_request(self) -> Self {
         Self { is_transaction: true, ..self }
+    }
+
+    pub fn with_closed_failure(self, closed_failure: Option<Failure>) -> Self {
+        Self { closed_failure, ..self }
+    }
+
+    fn get_open_runtime(&self) -> PyResult<Arc<tokio::runtime::Runtime>> {
+        (self.runtime.get_open_runtime())
+            .map_err(|error| self.closed_failure.clone().map_or(error, create_exception))
     }
 
     fn take_future(&self) -> PyResult<PendingOutcome> {
@@ -166,11 +187,11 @@ impl Request {
 
     fn start(&self, deliver: impl FnOnce(Outcome) + Send + 'static) -> PyResult<()> {
         let (future, mut delivery) = (self.take_future()?, Delivery(Some(deliver)));
-        let runtime = self.runtime.get_open_runtime()?;
-        let retained_runtime = self.is_transaction.then(|| runtime.clone());
+        let runtime = self.get_open_runtime()?;
+        let retained_runtime = self.is_transaction.then(|| RetainedRuntime(Some(runtime.clone())));
         let task = runtime.spawn(async move {
             delivery.deliver_outcome(future.await);
-            retained_runtime.into_iter().for_each(release_runtime);
+            drop(retained_runtime);
         });
         self.task.get_or_init(|| task.abort_handle());
         Ok(())
@@ -186,7 +207,7 @@ impl Request {
 
     /// Sends the request and blocks the calling thread until it ends.
     fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        let (runtime, mut future) = (self.runtime.get_open_runtime()?, self.take_future()?);
+        let (runtime, mut future) = (self.get_open_runtime()?, self.take_future()?);
         lock_mutex(&self.runtime.idle_thread).iter().for_each(|thread| thread.yield_runtime());
         loop {
             let wait = async { tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut future).await };

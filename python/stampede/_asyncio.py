@@ -1,15 +1,13 @@
 """The asyncio interface."""
 
 import asyncio
-import contextlib
 import itertools
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import Any, Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
-from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
-from stampede._errors import StampedeError
+from stampede._base import BaseClient, BaseInteractiveTransaction
 from stampede._operations import (
     Condition,
     Consistency,
@@ -66,6 +64,10 @@ async def _run_request(request: "_native.Request[T]") -> T:
     try:
         dispatcher.queue.start(request, request_id)
         return await future
+    except asyncio.CancelledError:
+        # Otherwise the resends of a call would go on, and a commit would wait for a read.
+        request.abort_task()
+        raise
     finally:
         dispatcher.futures.pop(request_id, None)
 
@@ -87,13 +89,7 @@ class AsyncInteractiveTransaction(BaseInteractiveTransaction):
 
     async def read(self, reads: Transaction) -> Results:
         """Run any number of `get` and `scan` operations in one request."""
-        request = self._handle.read(reads._operations)
-        try:
-            return await _run_request(request)
-        except asyncio.CancelledError:
-            # Otherwise the later reads and the commit would wait for this read.
-            request.abort_task()
-            raise
+        return await _run_request(self._handle.read(reads._operations))
 
     async def get(self, table: str, key: Key, sort_key: Key = b"") -> Row | None:
         """Read a row, or None if it is absent."""
@@ -139,12 +135,9 @@ class AsyncClient(BaseClient):
         retain_results: bool = False,
     ) -> Commit:
         """Run a one-shot transaction: see `Client.execute`."""
-        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
-        return await self._send_request(
-            lambda options: _run_request(
-                self._client.execute(transaction._operations, options, retain_results)
-            ),
-            call,
+        options = _native.Options(idempotency_key, timeout, until_settled)
+        return await _run_request(
+            self._client.execute(transaction._operations, options, retain_results)
         )
 
     async def get(
@@ -253,50 +246,19 @@ class AsyncClient(BaseClient):
         until_settled: bool = False,
     ) -> T | None:
         """Run `logic` as an interactive transaction: see `Client.transact`."""
-        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
-        return await self._send_request(
-            lambda options: self._run_attempts(logic, self._client.begin(options), call),
-            call,
-        )
-
-    @staticmethod
-    async def _send_request(send: Callable[[_native.Options], Awaitable[T]], call: CallState) -> T:
+        start = self._client.begin(_native.Options(idempotency_key, timeout, until_settled))
+        handle = start if isinstance(start, _native.Handle) else await _run_request(start)
         while True:
-            try:
-                if key_request := call.create_key_request():
-                    call.set_key(await _run_request(key_request))
-                return await send(call.start_request())
-            except Exception as error:
-                with contextlib.suppress(StampedeError, RuntimeError):
-                    while query := call.create_status_query():
-                        call.record_status(await _run_request(query))
-                delay = call.compute_resend_delay(error)
-                if delay is None:
-                    raise
-            await asyncio.sleep(delay)
-
-    @staticmethod
-    async def _run_attempts(
-        logic: Callable[[AsyncInteractiveTransaction], Awaitable[T]],
-        handle: _native.Handle,
-        call: CallState,
-    ) -> T | None:
-        attempt_counts = itertools.count(1)
-        while True:
-            attempt = AsyncInteractiveTransaction(handle, next(attempt_counts))
-            value = None
+            attempt, value = AsyncInteractiveTransaction(handle), None
             try:
                 value = await logic(attempt)
             except Exception as error:
-                is_transient = attempt._is_transient(error)
-                end = await _run_request(handle.abort(is_transient))
-                if isinstance(end, str):
-                    call.record_abort(is_transient=is_transient, is_key_closed=end == "aborted")
+                if (step := await _run_request(attempt._abort_attempt(error))) is None:
                     raise
             else:
-                end = await _run_request(handle.commit())
+                step = await _run_request(handle.commit())
             finally:
                 handle.close()
-            if isinstance(end, Commit):
-                return None if end.is_replay else value
-            handle = end
+            if isinstance(step, Commit):
+                return None if step.is_replay else value
+            handle = step

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from stampede import _native
 from stampede._errors import OutcomeUnknownError, RetryableError, StampedeError
-from stampede._operations import Key, WriteBuffer
-from stampede._results import Status
+from stampede._operations import WriteBuffer
+from stampede._results import Commit
 
 _TRANSIENT_ERRORS = (RetryableError, OutcomeUnknownError, ConnectionError, TimeoutError)
 
@@ -94,82 +94,6 @@ def _resolve_file(path: str | os.PathLike[str] | None) -> Path | None:
     return Path(path).absolute()
 
 
-class CallState:
-    """Decides whether the error of a request ends its call of `execute` or `transact`."""
-
-    def __init__(
-        self, client: _native.Client, options: _native.Options, until_settled: bool
-    ) -> None:
-        self._client = client
-        self._options = options
-        self._policy = client.create_resend_policy(options) if until_settled else None
-        # Whether the function's exception is transient, and whether it has closed the key.
-        self._abort: tuple[bool, bool] | None = None
-        # The requests whose outcome is unknown, and the statuses of those that were queried.
-        self._unsettled_ids: list[str] = []
-        self._statuses: set[str] = set()
-
-    def create_key_request(self) -> "_native.Request[Key] | None":
-        """Return the generation of a key that must precede the next request."""
-        if not (self._policy and self._policy.needs_key()):
-            return None
-        self._abort = None
-        return self._client.generate_key("", self._policy.get_request_timeout())
-
-    def set_key(self, key: Key) -> None:
-        """Take the result of `create_key_request`."""
-        if self._policy:
-            self._policy.set_key(key)
-
-    def start_request(self) -> _native.Options:
-        """Return the options of the next request."""
-        self._abort = None
-        return self._policy.get_options() if self._policy else self._options
-
-    def record_abort(self, *, is_transient: bool, is_key_closed: bool) -> None:
-        """Record that the request ends with an exception of its function."""
-        self._abort = is_transient, is_key_closed
-
-    def create_status_query(self) -> "_native.Request[Status] | None":
-        """Return the next query that must precede raising a transient exception of the function."""
-        if not (self._policy and self._unsettled_ids and self._abort and self._abort[0]):
-            return None
-        timeout = self._policy.get_request_timeout()
-        return self._client.get_status(self._unsettled_ids[-1], None, None, timeout)
-
-    def record_status(self, status: Status) -> None:
-        """Take the answer to the last query of `create_status_query`."""
-        self._unsettled_ids.pop()
-        self._statuses.add(status.status)
-        if self._policy and not self._unsettled_ids and self._statuses == {"aborted"}:
-            self._policy.clear_doubt()
-
-    def compute_resend_delay(self, error: Exception) -> float | None:
-        """Return the seconds to wait before a resend, or None if the call ends with `error`.
-
-        Raise `OutcomeUnknownError` if the call ends while one of its requests may have committed.
-        """
-        policy = self._policy
-        if policy is None:
-            return None
-        if isinstance(error, StampedeError) and self._abort is None:
-            if isinstance(error, OutcomeUnknownError) and error.transaction_id:
-                self._unsettled_ids.append(error.transaction_id)
-            elif isinstance(error, OutcomeUnknownError):
-                self._statuses.add("unknown")
-            return policy.handle_error(
-                error.code, error.message, error.transaction_id, error._is_key_closed
-            )
-        is_transient, is_key_closed = self._abort or (False, False)
-        if policy.is_in_doubt():
-            can_settle = bool(self._unsettled_ids) or "committed" in self._statuses
-            code = "unavailable" if is_transient and can_settle else "function_failed"
-            return policy.handle_error(code, repr(error), None, is_key_closed)
-        if isinstance(error, StampedeError):
-            return policy.handle_error(error.code, error.message, None, is_key_closed)
-        return None
-
-
 class BaseInteractiveTransaction(WriteBuffer):
     """One attempt of an interactive transaction. Writes are buffered, and reads see them.
 
@@ -177,10 +101,10 @@ class BaseInteractiveTransaction(WriteBuffer):
         attempt_count: The number of this attempt, from 1.
     """
 
-    def __init__(self, handle: _native.Handle, attempt_count: int) -> None:
+    def __init__(self, handle: _native.Handle) -> None:
         self._operations = handle.writes
         self._handle = handle
-        self.attempt_count = attempt_count
+        self.attempt_count = handle.attempt_count
         self._keeps_key_open = False
 
     def keep_key_open(self) -> None:
@@ -192,8 +116,11 @@ class BaseInteractiveTransaction(WriteBuffer):
         """
         self._keeps_key_open = True
 
-    def _is_transient(self, error: Exception) -> bool:
-        return self._keeps_key_open or _wraps_transient_error(error)
+    def _abort_attempt(self, error: Exception) -> "_native.Request[Commit | _native.Handle | None]":
+        is_transient = self._keeps_key_open or _wraps_transient_error(error)
+        if isinstance(error, StampedeError):
+            return self._handle.abort(is_transient, error.code, error.message)
+        return self._handle.abort(is_transient, None, repr(error))
 
 
 def _wraps_transient_error(error: BaseException) -> bool:

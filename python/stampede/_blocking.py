@@ -1,14 +1,10 @@
 """The blocking interface."""
 
-import contextlib
-import itertools
-import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Literal, Self, TypeVar, Unpack, cast, overload
 
 from stampede import _native
-from stampede._base import BaseClient, BaseInteractiveTransaction, CallState
-from stampede._errors import StampedeError
+from stampede._base import BaseClient, BaseInteractiveTransaction
 from stampede._operations import (
     Condition,
     Consistency,
@@ -96,13 +92,8 @@ class Client(BaseClient):
         `idempotency_key` or a new key, for up to `timeout` or else half of the key's retention.
         `retain_results` stores the results with the key, so that a replay returns them too.
         """
-        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
-        return self._send_request(
-            lambda options: self._client.execute(
-                transaction._operations, options, retain_results
-            ).wait(),
-            call,
-        )
+        options = _native.Options(idempotency_key, timeout, until_settled)
+        return self._client.execute(transaction._operations, options, retain_results).wait()
 
     def get(
         self, table: str, key: Key, sort_key: Key = b"", *, consistency: Consistency = "strict"
@@ -224,52 +215,23 @@ class Client(BaseClient):
         effects. Its exception propagates only if its reads were consistent. The value is None if
         an earlier request committed under the idempotency key. For `until_settled`, see `execute`.
         """
-        call = CallState(self._client, _native.Options(idempotency_key, timeout), until_settled)
-        return self._send_request(
-            lambda options: self._run_attempts(logic, self._client.begin(options), call),
-            call,
-        )
-
-    @staticmethod
-    def _send_request(send: Callable[[_native.Options], T], call: CallState) -> T:
+        start = self._client.begin(_native.Options(idempotency_key, timeout, until_settled))
+        handle = start if isinstance(start, _native.Handle) else start.wait()
         while True:
-            try:
-                if key_request := call.create_key_request():
-                    call.set_key(key_request.wait())
-                return send(call.start_request())
-            except Exception as error:
-                with contextlib.suppress(StampedeError, RuntimeError):
-                    while query := call.create_status_query():
-                        call.record_status(query.wait())
-                delay = call.compute_resend_delay(error)
-                if delay is None:
-                    raise
-            time.sleep(delay)
-
-    @staticmethod
-    def _run_attempts(
-        logic: Callable[[InteractiveTransaction], T], handle: _native.Handle, call: CallState
-    ) -> T | None:
-        attempt_counts = itertools.count(1)
-        while True:
-            attempt = InteractiveTransaction(handle, next(attempt_counts))
-            value = None
+            attempt, value = InteractiveTransaction(handle), None
             try:
                 value = logic(attempt)
             except Exception as error:
-                is_transient = attempt._is_transient(error)
-                end = handle.abort(is_transient).wait()
-                if isinstance(end, str):
-                    call.record_abort(is_transient=is_transient, is_key_closed=end == "aborted")
+                if (step := attempt._abort_attempt(error).wait()) is None:
                     raise
             else:
                 _reject_awaitable(value)
-                end = handle.commit().wait()
+                step = handle.commit().wait()
             finally:
                 handle.close()
-            if isinstance(end, Commit):
-                return None if end.is_replay else value
-            handle = end
+            if isinstance(step, Commit):
+                return None if step.is_replay else value
+            handle = step
 
 
 def _reject_awaitable(value: object) -> None:

@@ -26,7 +26,6 @@ class StampedeError(Exception):
     idempotency_key: Key | IdempotencyKey | None = None
     row: dict[str, Any] | None = None
     rows: Sequence[dict[str, Any] | None] = ()
-    _is_key_closed = False
 
     def __init__(
         self,
@@ -126,14 +125,12 @@ def create_error(
     transaction_id: str | None,
     label: str | None,
     key: tuple[bytes, bytes | None, float | None] | None,
-    is_key_closed: bool,
     rows: list[dict[str, Any] | None],
 ) -> StampedeError:
     """Return the exception for `code`. The native module calls this."""
     error_class = _ERROR_CLASSES.get(code, StampedeError)
     error = error_class(code, message, operation_index, attempt_count, transaction_id, label)
     error.idempotency_key = key and _create_key(*key)
-    error._is_key_closed = is_key_closed
     error.rows, error.row = rows, rows[0] if rows else None
     return error
 

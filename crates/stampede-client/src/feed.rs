@@ -10,6 +10,7 @@ mod poll_round;
 
 use std::collections::BTreeMap;
 
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
@@ -25,7 +26,6 @@ use stampede_protocol::{Row, RowRef};
 
 use self::page_cursor::PageCursor;
 use self::page_reader::PageReader;
-use crate::admin::run_bounded;
 use crate::handshake::create_transport_error;
 use crate::{Client, Segment};
 
@@ -33,6 +33,8 @@ use crate::{Client, Segment};
 const FIRST_PARTITION: PartitionId = PartitionId(0);
 /// How often a creation starts while concurrent requests supersede it.
 const MAX_CREATION_ATTEMPT_COUNT: usize = 32;
+/// The number of partitions that one call changes at a time.
+const MAX_CONCURRENCY: usize = 128;
 
 /// One committed change of a row.
 #[derive(Clone, Debug, PartialEq)]
@@ -237,8 +239,13 @@ impl Client {
             }
         };
         // Of two concurrent definitions, only the one that the first partition accepts goes on.
-        let id = create_in_partition(self.clone(), FIRST_PARTITION, FeedId(rand::random()), false)
-            .await?;
+        let id = create_in_partition(
+            self.clone(),
+            FIRST_PARTITION,
+            FeedId(self.get_runtime().draw_random()),
+            false,
+        )
+        .await?;
         self.run_on_partitions(|client, partition| create_in_partition(client, partition, id, true))
             .await
             .map(drop)
@@ -272,6 +279,15 @@ impl Client {
         encode(&mut bytes, request);
         self.call_partition(partition, TransactionRequest::Feed(&bytes)).await
     }
+}
+
+/// Runs one request for each of `inputs`, all to their end, and returns the first error or all results.
+async fn run_bounded<I, V, F: Future<Output = Result<V, Error>>>(
+    inputs: impl Iterator<Item = I>,
+    send_request: impl Fn(I) -> F,
+) -> Result<Vec<V>, Error> {
+    let results = stream::iter(inputs).map(send_request).buffer_unordered(MAX_CONCURRENCY);
+    results.collect::<Vec<_>>().await.into_iter().collect()
 }
 
 /// Gives the `error` of a [`FeedRequest::Advance`] its final code.

@@ -27,7 +27,8 @@
 //!
 //! All routing and retry logic is in [`machine::ClientMachine`], which performs no I/O.
 //! [`PollClient`] runs it on sockets in the caller's thread, and [`Client`] runs a [`PollClient`] in
-//! a tokio task. [`Connection`] talks to a single server.
+//! a tokio task. Its [`Call`]s, scans and feeds perform no I/O either: see [`embedding`]. [`Connection`] talks
+//! to a single server.
 
 pub mod admin;
 mod asynchronous;
@@ -42,11 +43,19 @@ pub mod machine;
 mod options;
 mod outcome;
 mod poll;
+mod runtime;
 pub mod socket;
 mod table_scan;
 
+/// Runs a [`Client`] on another clock and network, as the simulator does: see [`Client::with_runtime`].
+pub mod embedding {
+    pub use crate::asynchronous::{Command, ReplySender};
+    pub use crate::runtime::Runtime;
+}
+
 pub use asynchronous::{
-    AttemptEnd, Client, InteractiveCommit, PreparedTransaction, ResendPolicy, TransactionHandle,
+    Attempt, AttemptEnd, Call, CallStep, Client, FunctionError, InteractiveCommit,
+    PreparedTransaction, ResendPolicy, TransactionHandle,
 };
 pub use connection::Connection;
 pub use feed::{Change, FeedConsumer, FeedPage};

@@ -4,10 +4,12 @@
 //! row is committed, and at least as new as every commit that was acknowledged before the scan began.
 //! The rows are read at different times, so they are no snapshot.
 
-use std::collections::BTreeMap;
 use std::num::{NonZeroU16, NonZeroU32};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::future::try_join_all;
+use futures_util::stream::FuturesUnordered;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, decode_next};
@@ -18,11 +20,10 @@ use stampede_protocol::table_scan::{
 };
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_protocol::{Condition, Row, RowRef, Transaction};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::sync::oneshot;
 
-use crate::admin::run_bounded;
 use crate::handshake::create_transport_error;
+use crate::runtime::Runtime;
 use crate::{Client, Target};
 
 /// A page ends at this size or after this time, whichever comes first.
@@ -136,7 +137,7 @@ impl Default for ScanPace {
 pub struct TableScan {
     client: Client,
     query: TableQuery,
-    requests: JoinSet<(Segment, Result<TablePage, Error>)>,
+    requests: FuturesUnordered<oneshot::Receiver<(Segment, Result<TablePage, Error>)>>,
     max_rows_per_s: Option<NonZeroU32>,
     next_page_time: Instant,
     failure: Option<Error>,
@@ -150,10 +151,11 @@ impl TableScan {
     /// Returns the next rows, which are at least one, or `None` at the end. An error is final.
     pub async fn read_rows(&mut self) -> Result<Option<Vec<TableRow>>, Error> {
         if self.max_rows_per_s.is_some() {
-            sleep_until(self.next_page_time).await;
+            let runtime = self.client.get_runtime();
+            runtime.start_timer(self.next_page_time - runtime.read_clock()).await;
         }
         while self.failure.is_none()
-            && let Some(result) = self.requests.join_next().await
+            && let Some(result) = self.requests.next().await
         {
             match result.map_err(create_transport_error)? {
                 (segment, Ok(TablePage { rows, cursor })) => {
@@ -191,14 +193,23 @@ impl TableScan {
 
     fn request_page(&mut self, segment: Segment, cursor: Option<Vec<u8>>) {
         let (client, query) = (self.client.clone(), self.query.clone());
-        self.requests.spawn(async move {
-            (segment, client.read_segment_page(&query, segment, cursor.as_deref(), 1).await)
-        });
+        let (mut sender, receiver) = oneshot::channel();
+        self.requests.push(receiver);
+        self.client.get_runtime().spawn_task(Box::pin(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                page = client.read_segment_page(&query, segment, cursor.as_deref(), 1) => {
+                    drop(sender.send((segment, page)));
+                }
+            }
+        }));
     }
 
     fn delay_next_page(&mut self, row_count: usize) {
         if let Some(rate) = self.max_rows_per_s {
-            let start_time = self.next_page_time.max(Instant::now() - PAGE_DURATION);
+            let start_time =
+                self.next_page_time.max(self.client.get_runtime().read_clock() - PAGE_DURATION);
             self.next_page_time = start_time + Duration::from_secs(row_count as u64) / rate.get();
         }
     }
@@ -237,9 +248,9 @@ impl Client {
         let mut scan = TableScan {
             client: self.clone(),
             query,
-            requests: JoinSet::new(),
+            requests: FuturesUnordered::new(),
             max_rows_per_s: pace.max_rows_per_s,
-            next_page_time: Instant::now(),
+            next_page_time: self.get_runtime().read_clock(),
             failure: None,
             queued_segments: segments,
             skipped_count: None,
@@ -280,18 +291,23 @@ impl Client {
                 return Err(Error::new(ErrorCode::InvalidRequest, message));
             }
         };
-        let (deadline, mut rows, mut byte_count) = (Instant::now() + PAGE_DURATION, Vec::new(), 0);
+        let runtime = self.get_runtime();
+        let (deadline, mut rows, mut byte_count) =
+            (runtime.read_clock() + PAGE_DURATION, Vec::new(), 0);
         // Each request has a copy of the conditions.
         max_concurrency = (PAGE_BYTES / query.check.as_bytes().len()).clamp(1, max_concurrency);
         let (mut request_count, mut concurrency) = (0, 1);
-        while partition < partition_count && byte_count < PAGE_BYTES && Instant::now() < deadline {
+        while partition < partition_count
+            && byte_count < PAGE_BYTES
+            && runtime.read_clock() < deadline
+        {
             let partitions = (partition..partition_count).step_by(segment.count.into());
-            let reads = run_bounded(partitions.take(concurrency).map(PartitionId), |id| {
-                let (client, query) = (self.clone(), query.clone());
-                let cursor = if id.0 == partition { partition_cursor.clone() } else { Vec::new() };
-                async move { Ok((id, client.read_partition_page(&query, id, cursor).await?)) }
+            let reads = partitions.take(concurrency).map(|number| {
+                let cursor =
+                    if number == partition { partition_cursor.clone() } else { Vec::new() };
+                self.read_partition_page(query, PartitionId(number), cursor)
             });
-            for results in BTreeMap::from_iter(reads.await?).into_values() {
+            for results in try_join_all(reads).await? {
                 let page: PartitionPage = decode(&results).map_err(create_transport_error)?;
                 decode_rows(&page, &mut rows)?;
                 (request_count, byte_count) = (request_count + 1, byte_count + page.rows.len());
@@ -321,7 +337,7 @@ impl Client {
         partition: PartitionId,
         mut cursor: Vec<u8>,
     ) -> Result<Vec<u8>, Error> {
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::new(self.get_runtime());
         loop {
             let request = TableScanRequest { check: query.check.as_bytes(), cursor: &cursor };
             let results =
@@ -343,7 +359,8 @@ impl Client {
         partition: PartitionId,
         request: TransactionRequest<'_>,
     ) -> Result<Vec<u8>, Error> {
-        let (body, mut backoff) = (RequestBody::Transaction(request), Backoff::new());
+        let (body, mut backoff) =
+            (RequestBody::Transaction(request), Backoff::new(self.get_runtime()));
         loop {
             match self.call_partition_once(partition, &body, None).await {
                 Ok(answer) => return answer,
@@ -364,7 +381,9 @@ impl Client {
             None => self.download_response(partition, body).await,
         };
         let response = result.map_err(|error| match error.code {
-            ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
+            ErrorCode::OutcomeUnknown if !self.is_closed() => {
+                Error::new(ErrorCode::Unavailable, error.message)
+            }
             _ => error,
         })?;
         Ok(match response.decode() {
@@ -399,25 +418,26 @@ fn decode_rows(page: &PartitionPage, rows: &mut Vec<TableRow>) -> Result<(), Err
 }
 
 /// The growing delays between the attempts on one partition.
-struct Backoff {
+struct Backoff<'a> {
+    runtime: &'a dyn Runtime,
     deadline: Instant,
     delay: Duration,
 }
 
-impl Backoff {
-    fn new() -> Self {
-        Self { deadline: Instant::now() + PARTITION_TIMEOUT, delay: MIN_RETRY_DELAY }
+impl<'a> Backoff<'a> {
+    fn new(runtime: &'a dyn Runtime) -> Self {
+        Self { runtime, deadline: runtime.read_clock() + PARTITION_TIMEOUT, delay: MIN_RETRY_DELAY }
     }
 
     /// Waits for the next attempt. Returns `error` if it is final or the deadline has passed.
     async fn wait_or_fail(&mut self, error: Error) -> Result<(), Error> {
         if self.delay == MIN_RETRY_DELAY {
-            self.deadline = self.deadline.max(Instant::now() + MIN_RETRY_PERIOD);
+            self.deadline = self.deadline.max(self.runtime.read_clock() + MIN_RETRY_PERIOD);
         }
-        if !error.code.is_retryable() || Instant::now() >= self.deadline {
+        if !error.code.is_retryable() || self.runtime.read_clock() >= self.deadline {
             return Err(error);
         }
-        sleep(self.delay).await;
+        self.runtime.start_timer(self.delay).await;
         self.delay = MAX_RETRY_DELAY.min(2 * self.delay);
         Ok(())
     }
@@ -429,7 +449,8 @@ mod tests {
 
     #[tokio::test]
     async fn first_failure_is_retried_after_a_pause_of_any_length() {
-        let mut backoff = Backoff { deadline: Instant::now(), ..Backoff::new() };
+        let runtime = tokio::runtime::Handle::current();
+        let mut backoff = Backoff { deadline: Instant::now(), ..Backoff::new(&runtime) };
         let error = Error::new(ErrorCode::Timeout, "injected");
         assert_eq!(backoff.wait_or_fail(error.clone()).await, Ok(()));
         backoff.deadline = Instant::now();

@@ -12,6 +12,7 @@ use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 use stampede_workload::history::TransactionIndex;
 
+use crate::calls::CallExecutor;
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
 use crate::scheduler::{Event, Timer};
@@ -49,6 +50,7 @@ pub(crate) struct Client {
     /// Differs from that of every other client, and of this one before its restart.
     pub process_id: u64,
     machine: ClientMachine<u64>,
+    pub calls: CallExecutor,
     timer: Timer,
     connections: BTreeMap<ConnectionId, Connection>,
     /// The unfinished requests, by token.
@@ -75,6 +77,7 @@ impl Client {
         Self {
             index,
             process_id: options.seed,
+            calls: CallExecutor::new(&options, now),
             machine: ClientMachine::new(options, now),
             timer: Timer::new(Event::ClientTurn(index)),
             connections: BTreeMap::new(),
@@ -140,6 +143,7 @@ impl Client {
             return Vec::new();
         }
         self.machine.begin_turn(scheduler.now);
+        self.calls.run_tasks(&mut self.machine, &mut self.next_token, scheduler.now);
         let deadline = self.machine.finish_turn();
         if deadline != Timestamp::NEVER {
             self.timer.set_deadline(deadline.max(scheduler.now + TURN_DELAY), scheduler);
@@ -163,10 +167,17 @@ impl Client {
                 }
             }
         });
-        let completions = std::iter::from_fn(|| self.machine.poll_completion());
-        let find_requester = |(token, reply)| {
-            (self.requesters.remove(&token).expect("a request has exactly one reply"), reply)
-        };
-        completions.map(find_requester).collect()
+        let mut replies = Vec::new();
+        while let Some((token, reply)) = self.machine.poll_completion() {
+            match self.requesters.remove(&token) {
+                Some(requester) => replies.push((requester, reply)),
+                None => self.calls.deliver_reply(token, reply),
+            }
+        }
+        if self.calls.get_deadline() != Timestamp::NEVER {
+            self.timer
+                .set_deadline(self.calls.get_deadline().max(scheduler.now + TURN_DELAY), scheduler);
+        }
+        replies
     }
 }

@@ -18,6 +18,7 @@
 //! simulation.audit();
 //! ```
 
+mod calls;
 mod client;
 mod message;
 mod network;
@@ -30,6 +31,7 @@ mod simulation;
 pub mod stability;
 mod workload;
 
+pub use calls::CallTicket;
 pub use message::{Body, Message, Node, Verdict};
 pub use network::NetworkOptions;
 pub use options::{CpuOptions, Options};

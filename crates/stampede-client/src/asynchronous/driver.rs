@@ -3,6 +3,7 @@
 use std::io;
 use std::time::Duration;
 
+use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{mpsc, oneshot};
@@ -20,9 +21,12 @@ const MAX_BATCH_SIZE: usize = 4096;
 /// client looks for that first, because a request on a closed connection would be in doubt.
 const MAX_UNPOLLED_TIME: Duration = Duration::from_millis(10);
 
-pub(super) type ReplySender = oneshot::Sender<Reply>;
-pub(super) type Machine = ClientMachine<ReplySender>;
-pub(super) type Command = Box<dyn FnOnce(&mut Machine) + Send>;
+/// Takes the reply to the request of a [`Command`].
+pub type ReplySender = oneshot::Sender<Reply>;
+pub(super) type Machine = ClientMachine<u64>;
+/// An action of a [`Client`] on its machine. The second argument stores a sender, and returns the token
+/// whose reply that is to get.
+pub type Command = Box<dyn FnOnce(&mut Machine, &mut dyn FnMut(ReplySender) -> u64) + Send>;
 
 impl Client {
     /// Makes the client continue the last one that used `binding`: it accepts only that client's cluster,
@@ -51,10 +55,10 @@ pub(super) fn spawn_driver(options: ClientOptions) -> io::Result<mpsc::Unbounded
 }
 
 async fn run_driver(
-    mut client: AsyncFd<PollClient<ReplySender>>,
+    mut client: AsyncFd<PollClient<u64>>,
     mut receiver: mpsc::UnboundedReceiver<Command>,
 ) -> io::Result<()> {
-    let mut commands = Vec::new();
+    let (mut commands, mut senders) = (Vec::new(), Slab::new());
     let mut timer = std::pin::pin!(sleep_until(Instant::now()));
     let mut is_timer_set = false;
     let mut last_turn = Instant::now();
@@ -75,7 +79,9 @@ async fn run_driver(
                 client.poll(Some(Duration::ZERO))?;
             }
             let machine = client.get_machine();
-            commands.drain(..).for_each(|command| command(machine));
+            for command in commands.drain(..) {
+                command(machine, &mut |sender| senders.insert(sender) as u64);
+            }
             client.flush_requests();
         }
         last_turn = Instant::now();
@@ -84,9 +90,9 @@ async fn run_driver(
         {
             client.poll(Some(Duration::ZERO))?;
         }
-        while let Some((sender, reply)) = client.poll_completion() {
+        while let Some((token, reply)) = client.poll_completion() {
             // The caller may have dropped its future.
-            let _ = sender.send(reply);
+            let _ = senders.remove(token as usize).send(reply);
         }
         // An early wake-up is harmless, so a timer that is set is never postponed.
         if let Some(deadline) = client.get_deadline().map(Instant::from_std)

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
+use futures_util::FutureExt;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
 use tokio::sync::{mpsc, oneshot};
 
 use super::transient::{record_failure, run_logic};
-use super::{Client, create_stopped_error};
+use super::{CallStep, Client, FunctionError, create_stopped_error};
 use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure};
@@ -61,20 +62,22 @@ impl Client {
         // An `AsyncFnMut(&mut _)` that borrows variables cannot be proved `Send` by the compiler, so
         // `logic` gets a clone of the handle instead.
         let key = options.idempotency_key.clone();
-        let handle = self.begin(options);
+        let mut attempt = self.start_call(options, false).begin_attempt().await?;
         loop {
+            let handle = attempt.handle.clone();
             let (result, is_transient) = run_logic(logic(handle.clone())).await;
-            if is_transient {
-                handle.keep_key_open().await;
-            }
-            let end = if result.is_ok() { handle.commit().await } else { handle.abort().await };
-            match (end.inspect_err(record_failure)?, result) {
-                (AttemptEnd::Committed(commit), result) => {
+            let step = match result {
+                Ok(_) => attempt.commit().await,
+                Err(_) => attempt.abort(FunctionError { is_transient, ..Default::default() }).await,
+            };
+            match (step.inspect_err(record_failure)?, result) {
+                (CallStep::Run(next_attempt), _) => attempt = next_attempt,
+                (CallStep::Committed(commit), result) => {
                     let value = result.ok().filter(|_| !commit.is_replay);
                     return Ok(InteractiveCommit { value, commit });
                 }
-                (AttemptEnd::Aborted, Err(mut error)) => {
-                    if let Some(key) = key.filter(|_| !handle.lock_state().keeps_key_open)
+                (CallStep::FunctionFailed, Err(mut error)) => {
+                    if let Some(key) = key.filter(|_| !handle.is_key_kept_open())
                         && let Some(failure) = <dyn Any>::downcast_mut::<Failure>(&mut error)
                     {
                         (failure.idempotency_key, failure.is_key_closed) =
@@ -82,25 +85,27 @@ impl Client {
                     }
                     return Err(error);
                 }
-                _ => {}
+                (CallStep::FunctionFailed, Ok(_)) => {
+                    unreachable!("only an abort reports the function's error")
+                }
             }
         }
     }
 
     /// Starts an interactive transaction whose attempts the caller runs itself.
     pub fn begin(&self, options: TransactionOptions) -> TransactionHandle {
-        self.begin_transaction_at(options, Instant::now())
+        self.begin_transaction_at(options, self.get_runtime().read_clock())
     }
 
     /// Like [`Self::begin`], for a call that began at `started_at`.
-    #[doc(hidden)]
-    pub fn begin_transaction_at(
+    pub(super) fn begin_transaction_at(
         &self,
         options: TransactionOptions,
         started_at: Instant,
     ) -> TransactionHandle {
         let (steps, receiver) = mpsc::unbounded_channel();
-        self.runtime.spawn(run_steps(self.clone(), options, started_at, receiver));
+        let task = run_steps(self.clone(), options, started_at, receiver);
+        self.get_runtime().spawn_task(Box::pin(task.map(drop)));
         let state = SharedState {
             steps,
             open_attempt: Some(1),
@@ -176,12 +181,13 @@ async fn run_steps(
         if reply.is_closed() && is_read {
             continue;
         }
-        let request = client.run_command(move |machine, sender| {
-            state.set_start_delay(started_at.elapsed());
+        let runtime = client.shared.runtime.clone();
+        let request = client.send_request(move |machine, token| {
+            state.set_start_delay(runtime.measure_elapsed(started_at));
             match kind {
-                StepKind::Read(reads) => machine.read(state, &reads, sender),
-                StepKind::Commit => machine.commit(state, sender),
-                StepKind::Abort => machine.abort(state, sender),
+                StepKind::Read(reads) => machine.read(state, &reads, token),
+                StepKind::Commit => machine.commit(state, token),
+                StepKind::Abort => machine.abort(state, token),
             }
         });
         let mut request = std::pin::pin!(request);
@@ -235,8 +241,21 @@ impl TransactionHandle {
     pub fn write(&self, build: impl FnOnce(&mut Transaction)) -> Result<(), Failure> {
         let mut writes = Transaction::new();
         build(&mut writes);
+        self.append_writes(Ok(writes))
+    }
+
+    pub(super) fn get_attempt_count(&self) -> u32 {
+        self.attempt.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn is_key_kept_open(&self) -> bool {
+        self.lock_state().keeps_key_open
+    }
+
+    pub(super) fn append_writes(&self, writes: Result<Transaction, Error>) -> Result<(), Failure> {
         let mut state = self.lock_open_attempt()?;
-        InteractiveTransaction::validate_writes(&writes).map_err(|error| {
+        let validate = |writes| InteractiveTransaction::validate_writes(&writes).map(|()| writes);
+        let writes = writes.and_then(validate).map_err(|error| {
             let operation_index = error.operation_index.map(|index| state.write_count + index);
             Error { operation_index, ..error }
         })?;

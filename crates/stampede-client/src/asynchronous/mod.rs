@@ -1,5 +1,6 @@
 //! The async client.
 
+mod call;
 mod driver;
 mod interactive;
 mod reads;
@@ -17,9 +18,11 @@ use stampede_protocol::id::{ClusterId, TransactionId};
 use stampede_protocol::idempotency::GeneratedKey;
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_REQUEST_FRAME_BYTES};
 use stampede_protocol::routing::RoutingTable;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{SetOnce, mpsc, oneshot};
 
-use self::driver::{Command, Machine, spawn_driver};
+pub use self::call::{Attempt, Call, CallStep, FunctionError};
+pub use self::driver::{Command, ReplySender};
+use self::driver::{Machine, spawn_driver};
 pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
 pub use self::resend::ResendPolicy;
 use crate::handshake::create_transport_error;
@@ -27,21 +30,29 @@ use crate::key::IdempotencyKey;
 use crate::machine::{PreparedId, Reply};
 use crate::options::{ClientOptions, Settings, TransactionOptions};
 use crate::outcome::{CallResponse, Commit, Failure, Status, StatusQuery, Target};
+use crate::runtime::Runtime;
 
 /// A connection to a cluster. Clones share their sockets, and concurrent requests are pipelined.
 ///
 /// Dropping the future of a request does not cancel it: the transaction may still commit.
 #[derive(Clone, Debug)]
 pub struct Client {
+    shared: Arc<SharedClient>,
+}
+
+#[derive(Debug)]
+struct SharedClient {
     commands: mpsc::UnboundedSender<Command>,
-    settings: Arc<Settings>,
-    runtime: tokio::runtime::Handle,
+    settings: Settings,
+    runtime: Arc<dyn Runtime>,
+    /// The error of [`Client::reject_requests`].
+    rejection: SetOnce<Error>,
 }
 
 /// Awaits the reply to a request, which is always of the variant that belongs to the request.
 macro_rules! await_reply {
     ($client:expr, $variant:ident, $submit:expr) => {
-        match $client.run_command($submit).await? {
+        match $client.send_request($submit).await? {
             Reply::$variant(result) => result.inspect_err(transient::record_failure),
             reply => unreachable!("expected Reply::{}, got {reply:?}", stringify!($variant)),
         }
@@ -55,14 +66,30 @@ impl Client {
     ///
     /// Panics outside a tokio runtime.
     pub fn new(options: ClientOptions) -> Result<Self, Error> {
-        let settings = Arc::new(options.settings);
+        let settings = options.settings;
         let commands = spawn_driver(options).map_err(|error| match error.kind() {
             std::io::ErrorKind::InvalidInput => {
                 Error::new(ErrorCode::InvalidRequest, error.to_string())
             }
             _ => create_transport_error(error),
         })?;
-        Ok(Self { commands, settings, runtime: tokio::runtime::Handle::current() })
+        Ok(Self::with_runtime(settings, Arc::new(tokio::runtime::Handle::current()), commands))
+    }
+
+    /// Creates a client without sockets. The receiver of `commands` applies them to a machine with `settings`.
+    pub fn with_runtime(
+        settings: Settings,
+        runtime: Arc<dyn Runtime>,
+        commands: mpsc::UnboundedSender<Command>,
+    ) -> Self {
+        Self {
+            shared: Arc::new(SharedClient {
+                commands,
+                settings,
+                runtime,
+                rejection: SetOnce::new(),
+            }),
+        }
     }
 
     /// Creates a client and waits, up to the default timeout, until it has reached the cluster. The
@@ -96,7 +123,7 @@ impl Client {
         transaction: &Transaction,
         options: &TransactionOptions,
     ) -> Result<Commit, Failure> {
-        self.execute_since(transaction, options, Instant::now()).await
+        self.execute_since(transaction, options, self.get_runtime().read_clock()).await
     }
 
     /// Like [`Self::execute_with`], for a call that began at `started_at`.
@@ -108,8 +135,14 @@ impl Client {
         started_at: Instant,
     ) -> Result<Commit, Failure> {
         let (transaction, options) = (transaction.clone(), options.clone());
+        let runtime = self.shared.runtime.clone();
         await_reply!(self, Transaction, move |machine, reply| {
-            machine.execute_delayed(&transaction, &options, started_at.elapsed(), reply);
+            machine.execute_delayed(
+                &transaction,
+                &options,
+                runtime.measure_elapsed(started_at),
+                reply,
+            );
         })
     }
 
@@ -177,7 +210,7 @@ impl Client {
         query: StatusQuery,
         timeout: Option<Duration>,
     ) -> Result<Status, Error> {
-        self.get_status_since(query, timeout, Instant::now()).await
+        self.get_status_since(query, timeout, self.get_runtime().read_clock()).await
     }
 
     /// Like [`Self::get_status_with`], for a call that began at `started_at`.
@@ -188,9 +221,10 @@ impl Client {
         timeout: Option<Duration>,
         started_at: Instant,
     ) -> Result<Status, Error> {
+        let runtime = self.shared.runtime.clone();
         let submit_query = move |machine: &mut Machine, reply| {
             if let StatusQuery::Key { age: Some(age), .. } = &mut query {
-                *age = age.saturating_add(started_at.elapsed());
+                *age = age.saturating_add(runtime.measure_elapsed(started_at));
             }
             machine.query_status(&query, timeout, reply);
         };
@@ -264,6 +298,7 @@ impl Client {
     /// Fails the running and all later requests with `error`. A write that was sent keeps its id.
     #[doc(hidden)]
     pub fn reject_requests(&self, error: Error) {
+        drop(self.shared.rejection.set(error.clone()));
         self.send_command(|machine| machine.reject_requests(error));
     }
 
@@ -271,21 +306,35 @@ impl Client {
         &self,
         access: impl FnOnce(&mut Machine) -> R + Send + 'static,
     ) -> Result<R, Error> {
-        self.run_command(|machine, sender| drop(sender.send(access(machine)))).await
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(|machine| drop(sender.send(access(machine))));
+        receiver.await.map_err(|_| create_stopped_error())
     }
 
-    async fn run_command<R: Send + 'static>(
+    /// Returns whether [`Self::reject_requests`] was called.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.shared.rejection.initialized()
+    }
+
+    pub(crate) fn get_runtime(&self) -> &dyn Runtime {
+        &*self.shared.runtime
+    }
+
+    /// Calls `submit` with the machine and a token, and returns the reply for that token.
+    async fn send_request(
         &self,
-        command: impl FnOnce(&mut Machine, oneshot::Sender<R>) + Send + 'static,
-    ) -> Result<R, Error> {
+        submit: impl FnOnce(&mut Machine, u64) + Send + 'static,
+    ) -> Result<Reply, Error> {
         let (sender, receiver) = oneshot::channel();
-        self.send_command(move |machine| command(machine, sender));
+        let command: Command =
+            Box::new(|machine, store_sender| submit(machine, store_sender(sender)));
+        drop(self.shared.commands.send(command));
         receiver.await.map_err(|_| create_stopped_error())
     }
 
     /// If the task has stopped, the command is dropped with any sender that it holds.
     fn send_command(&self, command: impl FnOnce(&mut Machine) + Send + 'static) {
-        drop(self.commands.send(Box::new(command)));
+        drop(self.shared.commands.send(Box::new(|machine, _| command(machine))));
     }
 }
 

@@ -1,5 +1,6 @@
 //! Resends a request under one idempotency key until its outcome is definite.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use stampede_protocol::error::{Error, ErrorCode};
@@ -9,7 +10,8 @@ use stampede_protocol::{Transaction, quote_bytes};
 use super::Client;
 use crate::key::IdempotencyKey;
 use crate::options::TransactionOptions;
-use crate::outcome::{Commit, Failure};
+use crate::outcome::{Commit, Failure, Status};
+use crate::runtime::Runtime;
 
 const MIN_DELAY: Duration = Duration::from_millis(50);
 const MAX_DELAY: Duration = Duration::from_secs(2);
@@ -26,6 +28,7 @@ enum KeySource {
 /// Decides whether and when a keyed request is sent again.
 #[derive(Debug)]
 pub struct ResendPolicy {
+    runtime: Arc<dyn Runtime>,
     key: IdempotencyKey,
     key_source: KeySource,
     request_timeout: Duration,
@@ -37,6 +40,12 @@ pub struct ResendPolicy {
     is_in_doubt: bool,
     /// The id of that request, if it is the only one.
     unsettled_id: Option<TransactionId>,
+    /// The requests of unknown outcome for which no status query has been answered.
+    unqueried_ids: Vec<TransactionId>,
+    /// Whether a status query has answered `committed`.
+    has_committed: bool,
+    /// Whether a request of unknown outcome has no id, or its status has expired.
+    has_lost_outcome: bool,
 }
 
 impl ResendPolicy {
@@ -67,6 +76,25 @@ impl ResendPolicy {
         (self.is_in_doubt, self.unsettled_id) = (false, None);
     }
 
+    pub(super) fn get_unqueried_id(&self) -> Option<TransactionId> {
+        self.unqueried_ids.last().copied()
+    }
+
+    /// Takes the `status` of [`Self::get_unqueried_id`].
+    pub(super) fn record_status(&mut self, status: &Status) {
+        self.unqueried_ids.pop();
+        self.has_committed |= *status == Status::Committed;
+        self.has_lost_outcome |= matches!(status, Status::Expired { .. });
+        if !self.can_settle() && !self.has_lost_outcome {
+            self.clear_doubt();
+        }
+    }
+
+    /// Returns whether a further query, or the replay of a resend, can end the doubt.
+    pub(super) fn can_settle(&self) -> bool {
+        self.has_committed || !self.unqueried_ids.is_empty()
+    }
+
     /// Returns the delay before the next request, or the failure to report in place of `failure`.
     ///
     /// Once a request may have committed, only a failure that has closed the key is definite.
@@ -79,6 +107,8 @@ impl ResendPolicy {
             self.unsettled_id =
                 failure.transaction_id.filter(|_| has_same_key && !self.is_in_doubt);
             self.is_in_doubt = true;
+            self.unqueried_ids.extend(failure.transaction_id);
+            self.has_lost_outcome |= failure.transaction_id.is_none();
         }
         // Only this call knows its key, so one that no request has used can be replaced after a restore.
         let is_key_replaced = has_same_key
@@ -90,20 +120,26 @@ impl ResendPolicy {
         }
         let is_transient =
             failure.is_outcome_unknown() || failure.is_retryable() || is_key_replaced;
-        let delay = rand::random_range(self.max_delay / 2..=self.max_delay);
+        let delay =
+            self.max_delay.mul_f64(0.5 + 0.5 * self.runtime.draw_random() as f64 / u64::MAX as f64);
         if is_transient && delay + MIN_DELAY < self.get_remaining_time() {
             self.max_delay = MAX_DELAY.min(2 * self.max_delay);
             // A function that outlasts the timeout would otherwise fail every request.
-            let duration = self.request_started_at.elapsed();
+            let duration = self.runtime.measure_elapsed(self.request_started_at);
             if failure.error.code == ErrorCode::Timeout
                 || duration > self.request_timeout.saturating_add(self.request_timeout / 8)
             {
                 self.request_timeout = self.request_timeout.max(2 * duration);
             }
-            self.request_started_at = Instant::now() + delay;
+            self.request_started_at = self.runtime.read_clock() + delay;
             return Ok(delay);
         }
-        Err(if self.is_in_doubt { self.create_unsettled_failure(&failure) } else { failure })
+        Err(self.find_unsettled_failure(&failure).unwrap_or(failure))
+    }
+
+    /// Returns the failure that replaces `last_failure` if a request may have committed.
+    pub(super) fn find_unsettled_failure(&self, last_failure: &Failure) -> Option<Failure> {
+        self.is_in_doubt.then(|| self.create_unsettled_failure(last_failure))
     }
 
     fn create_unsettled_failure(&self, last_failure: &Failure) -> Failure {
@@ -123,7 +159,7 @@ impl ResendPolicy {
     }
 
     fn get_remaining_time(&self) -> Duration {
-        self.total_timeout.saturating_sub(self.started_at.elapsed())
+        self.total_timeout.saturating_sub(self.runtime.measure_elapsed(self.started_at))
     }
 }
 
@@ -135,11 +171,7 @@ impl Client {
         transaction: &Transaction,
         options: TransactionOptions,
     ) -> Result<Commit, Failure> {
-        let started_at = Instant::now();
-        self.run_until_settled(options, |options| async move {
-            self.execute_since(transaction, &options, started_at).await
-        })
-        .await
+        self.start_call(options, true).execute(transaction).await
     }
 
     /// Calls `send_request` again after each retryable failure or unknown outcome. It must pass its
@@ -152,21 +184,7 @@ impl Client {
         options: TransactionOptions,
         mut send_request: impl FnMut(TransactionOptions) -> F,
     ) -> Result<V, Failure> {
-        let mut policy = self.create_resend_policy(options);
-        loop {
-            if policy.needs_key() {
-                match self.generate_key_with("", policy.get_options().timeout).await {
-                    Ok(key) => policy.set_key(key),
-                    Err(error) => tokio::time::sleep(policy.handle_error(error.into())?).await,
-                }
-                continue;
-            }
-            let failure = match send_request(policy.get_options()).await {
-                Ok(value) => return Ok(value),
-                Err(failure) => failure,
-            };
-            tokio::time::sleep(policy.handle_error(failure)?).await;
-        }
+        self.start_call(options, true).run_requests(|options, _| send_request(options)).await
     }
 
     /// Returns the policy of [`Self::run_until_settled`], for a caller that runs the loop itself.
@@ -177,17 +195,22 @@ impl Client {
             KeySource::Provisional
         };
         let key = options.idempotency_key.unwrap_or_else(|| IdempotencyKey::generate_name().into());
-        let max_timeout = key.get_max_timeout(self.settings.key_retention);
+        let max_timeout = key.get_max_timeout(self.shared.settings.key_retention);
+        let now = self.get_runtime().read_clock();
         ResendPolicy {
+            runtime: self.shared.runtime.clone(),
             key,
             key_source,
-            request_timeout: self.settings.timeout,
-            request_started_at: Instant::now(),
-            started_at: Instant::now(),
+            request_timeout: self.shared.settings.timeout,
+            request_started_at: now,
+            started_at: now,
             total_timeout: options.timeout.unwrap_or(Duration::MAX).min(max_timeout),
             max_delay: MIN_DELAY,
             is_in_doubt: false,
             unsettled_id: None,
+            unqueried_ids: Vec::new(),
+            has_committed: false,
+            has_lost_outcome: false,
         }
     }
 }

@@ -208,9 +208,9 @@ impl PageCursor {
     }
 
     /// Removes the backlogs that the next page fetches, and returns their requests.
-    pub fn plan_fetches(&mut self) -> BTreeMap<PartitionId, PartitionRequest> {
-        let is_paced =
-            self.is_paced() && !self.round.compute_delay(MAX_PACED_CALL_INTERVAL).is_zero();
+    pub fn plan_fetches(&mut self, unix_time: Duration) -> BTreeMap<PartitionId, PartitionRequest> {
+        let is_paced = self.is_paced()
+            && !self.round.compute_delay(MAX_PACED_CALL_INTERVAL, unix_time).is_zero();
         let ReadState { backlogs, page_scale, .. } = &mut self.state;
         // Only a page with many backlogs needs to exceed the budgeted size.
         let max_page_bytes = ((MIN_PAGE_BYTES << MAX_PAGE_SCALE) / MAX_FETCH_COUNT as u32
@@ -266,11 +266,11 @@ impl PageCursor {
     ///
     /// An unavailable partition delays its batch by the whole timeout, but a slow one needs a long
     /// timeout. So after a failure each doubling has half the probability, and the same share of the time.
-    pub fn draw_poll_timeout(&self, min_timeout: Duration) -> Duration {
+    pub fn draw_poll_timeout(&self, min_timeout: Duration, random_bits: u16) -> Duration {
         let timeout = if self.failed_partitions.is_empty() {
             HEALTHY_POLL_TIMEOUT
         } else {
-            MIN_POLL_TIMEOUT * (1 << rand::random::<u16>().trailing_zeros())
+            MIN_POLL_TIMEOUT * (1 << random_bits.trailing_zeros())
         };
         timeout
             .max(self.state.poll_latency.saturating_mul(4))
@@ -296,7 +296,7 @@ mod tests {
                 };
                 cursor.state.backlogs = (0..128).map(create_backlog).collect();
                 page_bytes = cursor
-                    .plan_fetches()
+                    .plan_fetches(Duration::ZERO)
                     .values()
                     .map(|request| request.get_max_bytes())
                     .sum::<u32>();

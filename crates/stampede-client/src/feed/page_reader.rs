@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use num_integer::Integer;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -11,8 +13,6 @@ use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
 
 use super::page_cursor::{
     Backlog, POLLED_PARTITION_COUNT, PageCursor, PartitionRequest, RESPONSE_TIMEOUT,
@@ -117,18 +117,22 @@ impl<'a> PageReader<'a> {
     ) -> Result<FeedPage, Error> {
         // A batch counts for at most its timeout, so that a pause of this process does not end the call.
         let (mut stall_duration, mut round_count) = (Duration::ZERO, 0);
+        let runtime = self.client.get_runtime();
         loop {
             let (start_time, unconfirmed_count) =
-                (Instant::now(), self.unconfirmed_partitions.len());
-            let mut requests = self.cursor.plan_fetches();
+                (runtime.read_clock(), self.unconfirmed_partitions.len());
+            let mut requests = self.cursor.plan_fetches(runtime.read_unix_time());
             let fetch_bytes = sum_max_bytes(&requests);
             reserve_bytes(fetch_bytes as usize)?;
-            let delay = self.cursor.round.compute_delay(self.pause * self.cursor.is_paced().into());
+            let delay = self.cursor.round.compute_delay(
+                self.pause * self.cursor.is_paced().into(),
+                runtime.read_unix_time(),
+            );
             let has_polls =
                 requests.is_empty() || delay.is_zero() && self.may_poll_beside_fetches();
             if has_polls {
                 if !delay.is_zero() {
-                    sleep(delay).await;
+                    runtime.start_timer(delay).await;
                 }
                 self.plan_polls(&mut requests, stall_duration);
                 reserve_bytes(sum_max_bytes(&requests) as usize)?;
@@ -149,7 +153,7 @@ impl<'a> PageReader<'a> {
                 encode(&mut self.page.cursor, &self.cursor);
                 return Ok(self.page);
             }
-            stall_duration += start_time.elapsed().min(RESPONSE_TIMEOUT);
+            stall_duration += runtime.measure_elapsed(start_time).min(RESPONSE_TIMEOUT);
             if self.unconfirmed_partitions.len() < unconfirmed_count {
                 stall_duration = Duration::ZERO;
             }
@@ -173,10 +177,12 @@ impl<'a> PageReader<'a> {
         requests: &mut BTreeMap<PartitionId, PartitionRequest>,
         stall_duration: Duration,
     ) {
-        let cursor = &mut self.cursor;
+        let (cursor, runtime) = (&mut self.cursor, self.client.get_runtime());
+        let unix_time = runtime.read_unix_time();
         // A consumer that calls less often polls more partitions at a time.
-        let due_count =
-            self.paced_batch_length.saturating_mul(cursor.round.count_due_batches(self.pause));
+        let due_count = self
+            .paced_batch_length
+            .saturating_mul(cursor.round.count_due_batches(self.pause, unix_time));
         let batch_length = if cursor.is_paced() {
             due_count.min(POLLED_PARTITION_COUNT)
         } else {
@@ -187,7 +193,7 @@ impl<'a> PageReader<'a> {
         let poll_count = next_partitions.len() + self.waiting_partitions.len();
         let max_bytes =
             cursor.compute_poll_bytes(sum_max_bytes(requests)) / poll_count.max(1) as u32;
-        cursor.round.start_batch(cursor.next_index == 0);
+        cursor.round.start_batch(cursor.next_index == 0, unix_time);
         cursor.next_index = cursor.next_index.saturating_add(batch_length);
         let mut min_timeout = Duration::ZERO;
         if cursor.next_index >= self.partitions.len() {
@@ -195,7 +201,7 @@ impl<'a> PageReader<'a> {
             // The longer the other partitions have had no change, the longer a slow one may take.
             min_timeout = stall_duration / 4;
         }
-        let poll_timeout = cursor.draw_poll_timeout(min_timeout);
+        let poll_timeout = cursor.draw_poll_timeout(min_timeout, runtime.draw_random() as u16);
         let revisited_partitions =
             self.waiting_partitions.drain(..).take(REVISITED_PARTITION_COUNT);
         for partition in
@@ -221,7 +227,8 @@ impl<'a> PageReader<'a> {
         {
             requests.entry(partition).or_insert(PartitionRequest::Acknowledge);
         }
-        let (mut tasks, start_time) = (JoinSet::new(), Instant::now());
+        let runtime = self.client.get_runtime();
+        let (responses, start_time) = (FuturesUnordered::new(), runtime.read_clock());
         for (partition, request) in requests {
             let advance = FeedRequest::Advance {
                 name: self.name.to_owned(),
@@ -232,9 +239,9 @@ impl<'a> PageReader<'a> {
                     max_bytes: Some(request.get_max_bytes()),
                 },
             };
-            let (client, mut bytes) = (self.client.clone(), Vec::new());
+            let (client, mut bytes) = (self.client, Vec::new());
             encode(&mut bytes, &advance);
-            tasks.spawn(async move {
+            responses.push(async move {
                 let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
                 let results =
                     client.call_partition_once(partition, &body, Some(request.get_timeout())).await;
@@ -242,11 +249,11 @@ impl<'a> PageReader<'a> {
                     partition,
                     request,
                     results: results.flatten(),
-                    latency: start_time.elapsed(),
+                    latency: runtime.measure_elapsed(start_time),
                 }
             });
         }
-        tasks.join_all().await
+        responses.collect().await
     }
 
     fn handle_responses(&mut self, responses: Vec<PartitionResponse>) -> Result<(), Error> {
@@ -293,7 +300,7 @@ impl<'a> PageReader<'a> {
         // Discarding a receipt would repeat its page, so partitions without one are forgotten first.
         let PageCursor { receipts, failed_partitions, .. } = &mut self.cursor;
         failed_partitions.sort_by_cached_key(|partition| {
-            (!receipts.contains_key(partition), rand::random::<u32>())
+            (!receipts.contains_key(partition), self.client.get_runtime().draw_random())
         });
         for partition in
             failed_partitions.split_off(failed_partitions.len().min(REVISITED_PARTITION_COUNT))
@@ -477,7 +484,7 @@ mod tests {
         };
         reader.handle_page(hot_partition, create_page(50 << 20, 0), false).unwrap();
         let plan_page = |page_index: u16| {
-            let requests = reader.cursor.plan_fetches();
+            let requests = reader.cursor.plan_fetches(Duration::ZERO);
             assert!(reader.cursor.state.backlogs.len() <= REVISITED_PARTITION_COUNT, "polls stop");
             for partition in (1..=64).map(|number| PartitionId(page_index * 64 + number)) {
                 reader.handle_page(partition, create_page(polled_bytes, 0), false).unwrap();

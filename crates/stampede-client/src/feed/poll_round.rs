@@ -1,7 +1,7 @@
 //! The rounds in which a consumer polls its partitions: their pace, and the timestamp that they resolve.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -37,19 +37,19 @@ impl PollRound {
     }
 
     /// Returns the part of `interval` that has not passed since the last batch of polls.
-    pub fn compute_delay(&self, interval: Duration) -> Duration {
-        interval.saturating_sub(read_unix_time().saturating_sub(self.last_poll_time))
+    pub fn compute_delay(&self, interval: Duration, unix_time: Duration) -> Duration {
+        interval.saturating_sub(unix_time.saturating_sub(self.last_poll_time))
     }
 
     /// Returns how often `interval` has passed since the last batch of polls, rounded, and at least 1.
-    pub fn count_due_batches(&self, interval: Duration) -> usize {
-        let elapsed = read_unix_time().saturating_sub(self.last_poll_time);
+    pub fn count_due_batches(&self, interval: Duration, unix_time: Duration) -> usize {
+        let elapsed = unix_time.saturating_sub(self.last_poll_time);
         (elapsed.div_duration_f32(interval).round() as usize).max(1)
     }
 
     /// Notes that a batch of polls is sent now.
-    pub fn start_batch(&mut self, is_first: bool) {
-        (self.last_poll_time, self.has_found_changes) = (read_unix_time(), false);
+    pub fn start_batch(&mut self, is_first: bool, unix_time: Duration) {
+        (self.last_poll_time, self.has_found_changes) = (unix_time, false);
         if is_first {
             self.min_timestamp = CommitTimestamp::MAX;
         }
@@ -85,10 +85,6 @@ impl PollRound {
     }
 }
 
-fn read_unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -106,7 +102,7 @@ mod tests {
             ([Some(48), Some(49)], false, 48),
         ] {
             for (partition, timestamp) in partitions.into_iter().zip(timestamps) {
-                round.start_batch(partition == partitions[0]);
+                round.start_batch(partition == partitions[0], Duration::ZERO);
                 timestamp
                     .inspect(|&value| round.record_response(partition, CommitTimestamp(value)));
                 round.finish_batch(
@@ -117,7 +113,7 @@ mod tests {
             assert_eq!(round.resolved_timestamp, CommitTimestamp(expected));
         }
         for expected in [0, 5] {
-            round.start_batch(true);
+            round.start_batch(true, Duration::ZERO);
             round.record_data_loss(1 << 43);
             partitions
                 .iter()

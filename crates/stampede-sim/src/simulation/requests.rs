@@ -15,6 +15,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Row, RowKey, Transaction};
 
 use super::{LIVENESS_TIMEOUT, Simulation};
+use crate::calls::CallTicket;
 use crate::client::{Client, Requester, WALL_CLOCK_ORIGIN_US};
 
 /// The pause between two rounds of probe writes.
@@ -60,6 +61,24 @@ impl Simulation {
         self.reply_times.push(Timestamp::NEVER);
         self.clients[client_index].start_request(Requester::Script(number), &mut self.io, start);
         Ticket(number)
+    }
+
+    /// Starts the future of `create_call`, which may use any method of the public client that needs no socket
+    /// of its own: transactions, resends, scans and feeds.
+    pub fn start_client_call<F: Future<Output: Send> + Send + 'static>(
+        &mut self,
+        client_index: usize,
+        create_call: impl FnOnce(stampede_client::Client) -> F,
+    ) -> CallTicket<F::Output> {
+        self.clients[client_index].access_machine(&mut self.io);
+        self.clients[client_index].calls.start_call(create_call, self.get_time())
+    }
+
+    /// Runs until a call has ended, and returns its value.
+    #[track_caller]
+    pub fn wait_for_client_call<V>(&mut self, mut ticket: CallTicket<V>) -> V {
+        self.run_until(4 * LIVENESS_TIMEOUT, |_| ticket.is_finished());
+        ticket.0.try_recv().expect("the call ends")
     }
 
     /// Starts a one-shot transaction with the default options.

@@ -1,6 +1,7 @@
 //! Scripted fault scenarios.
 mod backups;
 mod balancing;
+mod calls;
 mod catch_up;
 mod checkpoints;
 mod clocks;

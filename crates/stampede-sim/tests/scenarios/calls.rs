@@ -1,0 +1,232 @@
+//! The calls that every language's client shares: resends, interactive attempts, table scans and feeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use stampede_client::{
+    Attempt, CallStep, Client, ErrorCode, Failure, FeedDefinition, FunctionError, Row, ScanPace,
+    Segment, TableQuery, Transaction, TransactionOptions,
+};
+use stampede_sim::{Node, Options, Simulation, Verdict};
+
+use crate::support::*;
+
+const SHOPPER_COUNT: usize = 6;
+const ORDERS_PER_SHOPPER: usize = 40;
+const ORDER_COUNT: usize = SHOPPER_COUNT * ORDERS_PER_SHOPPER;
+
+/// Silently stops the packets from all servers to a client, or lets them pass again.
+fn set_responses_blocked(simulation: &mut Simulation, client_index: usize, is_blocked: bool) {
+    for server in simulation.list_servers() {
+        simulation.set_link_blocked(server, Node::Client(client_index), is_blocked);
+    }
+}
+
+#[test]
+fn one_shot_call_commits_after_an_outage_of_many_request_timeouts() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let transfer = create_transfer(&simulation);
+    simulation.list_servers().into_iter().for_each(|server| simulation.kill_server(server));
+    let call = simulation.start_client_call(1, |client| async move {
+        client.execute_until_settled(&transfer, TransactionOptions::default()).await
+    });
+    simulation.run_for(Duration::from_secs(30));
+    simulation.repair_all_faults();
+    assert!(simulation.run_until(Duration::from_secs(10), |_| call.is_finished()));
+    simulation.wait_for_client_call(call).unwrap();
+    assert_eq!(read_balances(&mut simulation), [1, 1]);
+}
+
+#[test]
+fn call_without_responses_ends_by_its_timeout_with_its_key() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let (transfer, timeout) = (create_transfer(&simulation), Duration::from_secs(30));
+    intercept(&mut simulation, Verdict::Drop, is_transaction_response);
+    let options = TransactionOptions::default().with_timeout(timeout);
+    let resent_transfer = transfer.clone();
+    let call = simulation.start_client_call(1, |client| async move {
+        client.execute_until_settled(&transfer, options).await
+    });
+    // The timeouts of a client have a resolution of 2 ms.
+    assert!(simulation.run_until(timeout + to_millis(3), |_| call.is_finished()));
+    let failure = simulation.wait_for_client_call(call).unwrap_err();
+    assert_eq!((failure.error.code, failure.transaction_id), (ErrorCode::OutcomeUnknown, None));
+    simulation.clear_filter();
+    let options =
+        TransactionOptions::default().with_idempotency_key(*failure.idempotency_key.unwrap());
+    let resend = simulation.start_client_call(0, |client| async move {
+        client.execute_with(&resent_transfer, &options).await
+    });
+    assert!(simulation.wait_for_client_call(resend).unwrap().is_replay);
+    assert_eq!(read_balances(&mut simulation), [1, 1]);
+}
+
+/// Commits `writes` in the first attempt, and fails each later one with a transient error.
+async fn fail_after_first_attempt(
+    client: Client,
+    writes: Transaction,
+) -> Result<CallStep, Failure> {
+    let mut attempt =
+        client.start_call(TransactionOptions::default(), true).begin_attempt().await?;
+    attempt.buffer_writes(Ok(writes))?;
+    let mut step = attempt.commit().await?;
+    while let CallStep::Run(attempt) = step {
+        step = attempt.abort(FunctionError { is_transient: true, ..Default::default() }).await?;
+    }
+    Ok(step)
+}
+
+#[test]
+fn transient_error_of_a_function_is_reported_only_if_no_request_has_committed() {
+    for is_request_lost in [false, true] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let deposit = create_deposit(&simulation, &[HOME]);
+        intercept(&mut simulation, Verdict::Drop, move |message| {
+            is_transaction_response(message) || is_request_lost && is_execute_request(message)
+        });
+        let call =
+            simulation.start_client_call(1, |client| fail_after_first_attempt(client, deposit));
+        simulation.run_for(Duration::from_secs(40));
+        assert!(!call.is_finished());
+        simulation.clear_filter();
+        match simulation.wait_for_client_call(call).unwrap() {
+            CallStep::FunctionFailed if is_request_lost => {}
+            CallStep::Committed(commit) if !is_request_lost => assert!(commit.is_replay),
+            step => panic!("the call ended with {step:?}"),
+        }
+        assert_eq!(read_balances(&mut simulation), [i64::from(!is_request_lost), 0]);
+    }
+}
+
+async fn buffer_order(attempt: &mut Attempt, shopper: &str, order: &str) -> Result<(), Failure> {
+    let [mut reads, mut writes] = [Transaction::new(), Transaction::new()];
+    reads.get(("shoppers", shopper));
+    let results = attempt.start_read(reads)?.await?;
+    let order_count = results[0].get_row().and_then(|row| row.get_integer("order_count"));
+    writes
+        .put(("shoppers", shopper), &Row::new().with("order_count", order_count.unwrap_or(0) + 1));
+    writes.put(("orders", order), &Row::new());
+    attempt.buffer_writes(Ok(writes))
+}
+
+/// Alternates one-shot and interactive calls. Two shoppers share each row.
+async fn place_orders(client: Client, shopper_index: usize) -> Result<(), Failure> {
+    let shopper = (shopper_index / 2).to_string();
+    for order_index in 0..ORDERS_PER_SHOPPER {
+        let order = format!("{shopper_index}-{order_index}");
+        let mut call = client.start_call(TransactionOptions::default(), true);
+        if order_index % 2 == 0 {
+            let mut checkout = Transaction::new();
+            checkout.update(("shoppers", &shopper)).add("order_count", 1);
+            checkout.put(("orders", &order), &Row::new());
+            call.execute(&checkout).await?;
+            continue;
+        }
+        let mut step = CallStep::Run(call.begin_attempt().await?);
+        while let CallStep::Run(mut attempt) = step {
+            step = match buffer_order(&mut attempt, &shopper, &order).await {
+                Ok(()) => attempt.commit().await?,
+                Err(Failure { error, .. }) => {
+                    let (code, message) = (Some(error.code), error.message);
+                    attempt.abort(FunctionError { is_transient: true, code, message }).await?
+                }
+            };
+        }
+        assert!(matches!(step, CallStep::Committed(_)), "{step:?}");
+    }
+    Ok(())
+}
+
+/// Returns once the feed has delivered every order.
+async fn consume_orders(client: Client) {
+    let mut consumer = client.open_feed("orders", Segment::ALL);
+    let (mut orders, mut positions) = (BTreeSet::new(), BTreeMap::new());
+    while orders.len() < ORDER_COUNT {
+        for change in consumer.read_page().await.unwrap().changes {
+            let is_new = positions.get(&change.partition) < Some(&change.position);
+            assert_eq!(orders.insert(change.key), is_new);
+            if is_new {
+                positions.insert(change.partition, change.position);
+            }
+        }
+    }
+}
+
+/// Scans the orders until it has found all. Each scan returns those of the previous one, and none twice.
+async fn scan_orders(client: Client) {
+    let mut previous_orders = BTreeSet::new();
+    while previous_orders.len() < ORDER_COUNT {
+        let pace = ScanPace { max_rows_per_s: 5000.try_into().ok(), ..ScanPace::default() };
+        let (mut scan, mut orders) =
+            (client.scan_table(TableQuery::new("orders", &[]).unwrap(), pace), BTreeSet::new());
+        while let Some(rows) = scan.read_rows().await.unwrap() {
+            rows.into_iter().for_each(|row| assert!(orders.insert(row.key)));
+        }
+        assert!(orders.is_superset(&previous_orders));
+        previous_orders = orders;
+    }
+}
+
+/// Returns the digest of the run.
+fn run_shop_with_faults(seed: u64) -> u64 {
+    let (mut simulation, mut rng) =
+        (Simulation::new(Options::new(seed, 3)), SmallRng::seed_from_u64(seed));
+    let definition = FeedDefinition {
+        name: "orders".into(),
+        tables: ["orders".into()].into(),
+        max_bytes: 1 << 24,
+    };
+    let creation = simulation
+        .start_client_call(0, |client| async move { client.create_feed(definition).await });
+    simulation.wait_for_client_call(creation).unwrap();
+    let shoppers = Vec::from_iter(
+        (0..SHOPPER_COUNT)
+            .map(|index| simulation.start_client_call(1, |client| place_orders(client, index))),
+    );
+    let readers = [
+        simulation.start_client_call(1, consume_orders),
+        simulation.start_client_call(1, scan_orders),
+    ];
+    for _ in 0..5 {
+        simulation.run_for(Duration::from_micros(rng.random_range(0..10_000)));
+        let server = *simulation.list_servers().choose(&mut rng).unwrap();
+        match rng.random_range(0..3) {
+            0 => simulation.kill_server(server),
+            1 => simulation.cut_power(server),
+            _ => {}
+        }
+        set_responses_blocked(&mut simulation, 1, true);
+        simulation.run_for(to_millis(*[50, 500, 6000].choose(&mut rng).unwrap()));
+        simulation.reset_connections(Node::Client(1), 1.0);
+        simulation.repair_all_faults();
+        let read = simulation
+            .start_client_call(1, |client| async move { client.get(("orders", "")).await });
+        simulation.wait_for_client_call(read).unwrap();
+    }
+    shoppers.into_iter().for_each(|call| simulation.wait_for_client_call(call).unwrap());
+    readers.into_iter().for_each(|call| simulation.wait_for_client_call(call));
+    for row_index in 0..SHOPPER_COUNT / 2 {
+        let row = simulation.read_row(("shoppers", &row_index.to_string())).unwrap();
+        assert_eq!(
+            row.get_integer("order_count"),
+            Some(2 * ORDERS_PER_SHOPPER as i64),
+            "seed {seed}"
+        );
+    }
+    simulation.get_digest()
+}
+
+#[test]
+fn orders_commit_once_and_reach_feeds_and_scans_through_faults() {
+    for seed in 1..=12 {
+        run_shop_with_faults(seed);
+    }
+}
+
+#[test]
+fn calls_depend_on_no_real_clock_or_randomness() {
+    assert_eq!(run_shop_with_faults(13), run_shop_with_faults(13));
+}
