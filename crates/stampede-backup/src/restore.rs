@@ -19,7 +19,7 @@ use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{
-    ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
+    RESTORE_TIME_GROUP, ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
 };
 use stampede_protocol::transaction::TransactionRequest;
 
@@ -304,10 +304,12 @@ fn encode_image(
     let mut sources: Vec<_> =
         decode(snapshot.get_metadata(SOURCE_CLUSTERS_GROUP)).unwrap_or_default();
     sources.push(info.cluster.id);
-    let (space, groups) = (Space::Metadata, [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP]);
-    let mut values = [Vec::new(), Vec::new()];
+    let (space, groups) =
+        (Space::Metadata, [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP, RESTORE_TIME_GROUP]);
+    let mut values = groups.map(|_| Vec::new());
     encode(&mut values[0], &sources);
     encode(&mut values[1], &compute_version_clock_offset(index, unix_time));
+    encode(&mut values[2], &(unix_time.as_millis() as u64));
     (snapshot.iterate_records())
         .filter(|record| record.mutation.space != space || !groups.contains(&record.mutation.group))
         .for_each(&mut add_record);

@@ -16,6 +16,8 @@ use crate::membership::{Configuration, Member};
 
 /// The group of the metadata record in which a restore stores [`ReplicaStatus::version_clock_offset`].
 pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
+/// The group of the metadata record in which a restore stores its Unix time in milliseconds.
+pub const RESTORE_TIME_GROUP: &[u8] = b"restore time";
 
 /// A request to one replica. Each is answered with the resulting [`ReplicaStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

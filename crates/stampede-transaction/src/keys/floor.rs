@@ -6,7 +6,7 @@ use stampede_store::prefetch::prefetch_value;
 /// The group of the metadata record that holds the [`KeyFloor`].
 pub(crate) const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
 /// How far release 0.1 let the time of a UUID be ahead.
-const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
+pub(super) const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
 
 /// One bound for each way in which a key states its age. Each change must join the entry that causes it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

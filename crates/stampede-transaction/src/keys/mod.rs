@@ -18,11 +18,12 @@ use stampede_protocol::idempotency::{
 };
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{iterate_keys, split_group};
+use stampede_protocol::recovery::RESTORE_TIME_GROUP;
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
-use self::floor::{ClockPair, DateFloor, FloorStep};
+use self::floor::{ClockPair, DateFloor, FloorStep, OLD_MAX_CLOCK_SKEW_MS};
 pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
 use self::old_history::{OLD_HISTORY_GROUP, OldHistory};
 use self::status::is_cancelled;
@@ -324,7 +325,13 @@ fn create_floor(context: &Context) -> KeyFloor {
     } else {
         read_old_history(context).get_loss_ms()
     };
+    // Only a backup of release 0.1 has no floor, and its source may have committed UUIDs of the next minute.
+    let mut uuid = DateFloor::default();
+    if let Some(restore_ms) = read_metadata::<u64>(state, RESTORE_TIME_GROUP) {
+        uuid.raise_date(restore_ms.saturating_add(OLD_MAX_CLOCK_SKEW_MS + 1));
+    }
     KeyFloor {
+        uuid,
         history_start: read_metadata(state, OLD_IMPORT_GROUP).or(creation).unwrap_or(present),
         creation: present,
         old_loss_clock_ms,
@@ -419,7 +426,7 @@ pub(crate) fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
             floor.generation.get_final_date() <= MAX_RESTORED_GENERATION.into()
         }),
         SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
-        OLD_CREATION_GROUP => decode::<u64>(value).is_ok(),
+        OLD_CREATION_GROUP | RESTORE_TIME_GROUP => decode::<u64>(value).is_ok(),
         OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
         OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),
         _ => true,
