@@ -288,6 +288,11 @@ impl Client {
         id.ok_or_else(|| create_transport_error("no server has named its cluster"))
     }
 
+    /// Returns the timeouts and limits.
+    pub fn get_settings(&self) -> &Settings {
+        &self.shared.settings
+    }
+
     /// Returns the number of data partitions.
     pub async fn get_partition_count(&self) -> Result<u16, Error> {
         self.wait_until_ready(None).await?;

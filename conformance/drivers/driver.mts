@@ -1,0 +1,261 @@
+/** The scenarios of the conformance suite in TypeScript. `driver.py` describes them. */
+
+import { createInterface } from "node:readline";
+import { setTimeout } from "node:timers/promises";
+
+import * as stampede from "stampede-client";
+import { type InteractiveTransaction, StampedeError, Transaction } from "stampede-client";
+
+const ERROR_KINDS = new Map<unknown, string>([
+  [stampede.AccessDeniedError, "access_denied"],
+  [stampede.ConditionFailedError, "condition_failed"],
+  [stampede.FunctionFailedError, "function_failed"],
+  [stampede.InvalidRequestError, "invalid_request"],
+  [stampede.OutcomeUnknownError, "outcome_unknown"],
+  [stampede.RetryableError, "retryable"],
+  [RangeError, "own_error"],
+]);
+const IN_STOCK = [{ field: "available", gte: 1 }];
+
+const [scenario, table, argument, defaultTimeoutMs] = process.argv.slice(2);
+const client = new stampede.Client({ timeoutMs: Number(defaultTimeoutMs) });
+const input = createInterface(process.stdin);
+const lines = input[Symbol.asyncIterator]();
+
+async function printOutcome(request: Promise<unknown>): Promise<StampedeError | undefined> {
+  try {
+    await request;
+    console.log("ok");
+  } catch (error) {
+    console.log(ERROR_KINDS.get((error as Error).constructor) ?? error);
+    if (error instanceof StampedeError) return error;
+  }
+}
+
+async function synchronizeWithSuite(message: string): Promise<string | undefined> {
+  console.log(message);
+  return (await lines.next()).value;
+}
+
+function debitAccount<T extends stampede.WriteBuffer>(transaction: T): T {
+  return transaction.update(table, "account", { add: { balance: -30 } });
+}
+
+async function bufferDebit(transaction: InteractiveTransaction): Promise<void> {
+  debitAccount(transaction);
+}
+
+async function runTasks(runTask: (index: number) => Promise<unknown>): Promise<void> {
+  await Promise.all(Array.from({ length: Number(argument) }, (_, index) => runTask(index)));
+}
+
+async function openConnections(): Promise<void> {
+  await client.execute(new Transaction().delete(table, "absent"), { untilSettled: true });
+  await client.scanTable(table, { conditions: IN_STOCK }).next();
+}
+
+const scenarios: Record<string, () => Promise<void>> = {
+  async copy_values() {
+    const key = Uint8Array.of(255, 0);
+    const [{ sortKey, row, version }] = (await client.scan(table, key)).rows;
+    const literals = {
+      max: 2n ** 63n - 1n,
+      min: -(2n ** 63n),
+      odd: 2n ** 53n + 1n,
+      float: new stampede.Float(2),
+    };
+    await client.execute(
+      new Transaction()
+        .check(table, key, { sortKey, conditions: [{ version }] })
+        .put(table, "copy", { sortKey, row })
+        .put(table, "literals", { row: literals }),
+    );
+  },
+
+  async check_out() {
+    const chosen = new stampede.Chosen(0);
+    const checkout = new Transaction()
+      .update(table, "lamp", {
+        firstOf: ["east", "north"],
+        add: { available: -1 },
+        conditions: IN_STOCK,
+        label: "sold_out",
+        returnOnFailure: true,
+      })
+      .put(table, "lamp", {
+        sortKey: "hold",
+        row: { warehouse: chosen, time: stampede.COMMIT_TIME },
+        ttlMs: 600_000,
+        onExpire: [{ table, key: "lamp", sortKey: chosen, add: { available: 1 } }],
+      })
+      .update(table, "ada", {
+        set: { name: "Ada" },
+        remove: ["coupon"],
+        append: { items: ["lamp"] },
+        conditions: [{ field: "bought", lte: 1, default: 0 }],
+      })
+      .delete(table, "cart")
+      .get(table, "ada");
+    const idempotencyKey = await client.generateKey("ada");
+    for (let index = 0; index < 2; index++) {
+      const commit = await client.execute(checkout, { idempotencyKey, retainResults: true });
+      console.log(commit.isReplay, commit.getSortKey(0), commit.getRow(4)?.name);
+      const { transactionId } = commit;
+      if (transactionId) console.log((await client.getStatus({ transactionId })).status);
+    }
+    console.log((await client.getStatus({ idempotencyKey })).status);
+    const error = await printOutcome(client.execute(checkout, { untilSettled: true }));
+    console.log(error?.code, error?.label, error?.operationIndex, error?.rows.length);
+    console.log((await client.getStatus({ idempotencyKey: error?.idempotencyKey })).status);
+  },
+
+  async scan_pages() {
+    let cursor: string | undefined;
+    do {
+      const options = { prefix: "order", limit: 2, reverse: true, cursor };
+      const page = await client.scan(table, "ada", { ...options, consistency: "snapshot" });
+      console.log(...page.rows.map((row) => row.sortKey));
+      cursor = page.cursor;
+    } while (cursor);
+  },
+
+  async scan_table() {
+    for await (const { key, row } of client.scanTable(table, { conditions: IN_STOCK })) {
+      console.log(`${key} ${row.available}`);
+    }
+  },
+
+  async read_feed() {
+    let page = await client.readFeed(table);
+    while (page.changes.length > 0) {
+      for (const { partition, position, kind, key, row } of page.changes) {
+        const digits = position.toString(16).padStart(32, "0");
+        console.log(`${partition} ${digits} ${kind} ${key} ${row?.available ?? 0}`);
+      }
+      page = await client.readFeed(table, { cursor: page.cursor });
+    }
+    await client.resumeFeed(table);
+  },
+
+  async put_row() {
+    const row = { blob: new Uint8Array(Number(argument)) };
+    await printOutcome(client.execute(new Transaction().put(table, "key", { row })));
+  },
+
+  async use_ended_attempt() {
+    const attempts: InteractiveTransaction[] = [];
+    await client.transact(async (transaction) => {
+      await transaction.get(table, "coupon");
+      if (attempts.length > 0) {
+        await printOutcome(bufferDebit(attempts[0]));
+        await printOutcome(attempts[0].get(table, "cart"));
+      } else {
+        await client.execute(new Transaction().put(table, "coupon", { row: {} }));
+      }
+      attempts.push(debitAccount(transaction));
+    });
+    console.log(attempts[1].attemptCount);
+    await printOutcome(bufferDebit(attempts[1]));
+  },
+
+  async read_concurrently() {
+    const rewriteAccount = async (transaction: InteractiveTransaction, shopper: string) => {
+      transaction.update(table, shopper, { add: { balance: -30 } });
+      const coupon = transaction.get(table, shopper, { sortKey: "coupon" });
+      const [, account] = await Promise.all([coupon, transaction.get(table, shopper)]);
+      transaction.put(table, shopper, { row: account ?? {} });
+    };
+    await runTasks((index) =>
+      client.transact((attempt) => rewriteAccount(attempt, `${index}`), { untilSettled: true }),
+    );
+  },
+
+  async cancel_read() {
+    const runAttempt = async (transaction: InteractiveTransaction) => {
+      debitAccount(transaction);
+      await synchronizeWithSuite("ready");
+      await transaction
+        .get(table, "recommendation", { signal: AbortSignal.timeout(100) })
+        .catch(() => synchronizeWithSuite("cancelled"));
+      transaction.insert(table, "order", { row: {} });
+    };
+    await printOutcome(client.transact(runAttempt));
+  },
+
+  async fail_function() {
+    const runAttempt = (transaction: InteractiveTransaction) => {
+      debitAccount(transaction);
+      const cause = argument === "transient" && new stampede.RetryableError("timeout", "");
+      throw new RangeError("unpaired \ud800", { cause });
+    };
+    const idempotencyKey = await client.generateKey();
+    await printOutcome(client.transact(runAttempt, { idempotencyKey, untilSettled: true }));
+    await printOutcome(client.transact(bufferDebit, { idempotencyKey }));
+    await printOutcome(client.transact(runAttempt, { idempotencyKey }));
+  },
+
+  async ignore_invalid_write() {
+    const runAttempt = (transaction: InteractiveTransaction) => {
+      try {
+        debitAccount(transaction).delete("$reserved", "key");
+      } catch {
+        return;
+      }
+    };
+    await printOutcome(client.transact(runAttempt));
+  },
+
+  async outlast_timeout() {
+    const runAttempt = async (transaction: InteractiveTransaction) => {
+      await setTimeout(250);
+      debitAccount(transaction);
+    };
+    await printOutcome(client.transact(runAttempt, { timeoutMs: 200 }));
+  },
+
+  async pay_until_settled() {
+    let runCount = 0;
+    const runAttempt = (transaction: InteractiveTransaction) => {
+      if (++runCount > 1 && argument === "failing") {
+        transaction.keepKeyOpen();
+        throw new RangeError();
+      }
+      debitAccount(transaction);
+    };
+    await openConnections();
+    const controller = new AbortController();
+    const timeoutMs = Number(await synchronizeWithSuite("ready"));
+    const options = { timeoutMs, untilSettled: true, signal: controller.signal };
+    const outcome = printOutcome(
+      argument === "one_shot"
+        ? client.execute(debitAccount(new Transaction()), options)
+        : client.transact(runAttempt, options),
+    );
+    const command = await synchronizeWithSuite("started");
+    if (command === "close") client.close();
+    if (command === "cancel") controller.abort();
+    const error = await outcome;
+    if (error) console.log(error.idempotencyKey?.name);
+  },
+
+  async run_checkouts() {
+    let orderCount = 0;
+    const runShopper = async (checkoutCount: number) => {
+      for (let index = 0; index < checkoutCount; index++) {
+        const [shopper, sku] = [`shopper-${++orderCount}`, `sku-${orderCount % 100}`];
+        const checkout = new Transaction()
+          .update(table, sku, { add: { available: -1 }, conditions: IN_STOCK })
+          .update(table, shopper, { add: { balance: -30 } })
+          .insert(table, shopper, { sortKey: "order", row: { sku, price: 30 } });
+        await client.execute(checkout, { untilSettled: true });
+      }
+    };
+    let line: string | undefined;
+    while ((line = await synchronizeWithSuite("ready")))
+      await runTasks(() => runShopper(Number(line)));
+  },
+};
+
+// The client stays open: an idle one must not keep the process alive.
+await scenarios[scenario]();
+input.close();

@@ -1,0 +1,298 @@
+"""The scenarios of the conformance suite in Python. Every other driver has the same ones.
+
+Usage: driver SCENARIO TABLE ARGUMENT TIMEOUT_MS. The last is the default timeout of the client.
+"""
+
+import asyncio
+import contextlib
+import sys
+from collections.abc import Awaitable
+
+import stampede
+from stampede import AsyncInteractiveTransaction, StampedeError, Transaction
+
+ERROR_KINDS = {
+    stampede.AccessDeniedError: "access_denied",
+    stampede.ConditionFailedError: "condition_failed",
+    stampede.FunctionFailedError: "function_failed",
+    stampede.InvalidRequestError: "invalid_request",
+    stampede.OutcomeUnknownError: "outcome_unknown",
+    stampede.RetryableError: "retryable",
+}
+IN_STOCK: list[stampede.Condition] = [{"field": "available", "gte": 1}]
+
+scenario, table, argument, timeout_ms = sys.argv[1:]
+client = stampede.AsyncClient(timeout=int(timeout_ms) / 1000)
+
+
+async def print_outcome(request: Awaitable[object]) -> StampedeError | None:
+    """Print "ok", the kind of the error of `request`, or "own_error". Return that error."""
+    try:
+        await request
+        print("ok")
+    except LookupError:
+        print("own_error")
+    except StampedeError as error:
+        print(ERROR_KINDS[type(error)])
+        return error
+    return None
+
+
+async def synchronize_with_suite(message: str) -> str:
+    """Print `message`, and return the suite's answer."""
+    print(message, flush=True)
+    return await asyncio.to_thread(sys.stdin.readline)
+
+
+def debit_account(transaction: Transaction | AsyncInteractiveTransaction) -> None:
+    """Add a write that must apply exactly once."""
+    transaction.update(table, "account", add={"balance": -30})
+
+
+async def buffer_debit(transaction: AsyncInteractiveTransaction) -> None:
+    """Call `debit_account`."""
+    debit_account(transaction)
+
+
+async def open_connections() -> None:
+    """Connect to every server."""
+    await client.execute(Transaction().delete(table, "absent"), until_settled=True)
+    async for _ in client.scan_table(table):
+        pass
+
+
+async def copy_values() -> None:
+    """Write literals, and a copy of a row with binary keys."""
+    scanned = (await client.scan(table, b"\xff\x00")).rows[0]
+    literals = {"max": 2**63 - 1, "min": -(2**63), "odd": 2**53 + 1, "float": 2.0}
+    await client.execute(
+        Transaction()
+        .check(table, b"\xff\x00", scanned.sort_key, conditions=[{"version": scanned.version}])
+        .put(table, "copy", scanned.sort_key, row=scanned.row)
+        .put(table, "literals", row=literals)
+    )
+
+
+async def check_out() -> None:
+    """Commit a checkout, replay it, and fail another one. Query the status of each."""
+    chosen = stampede.Chosen(0)
+    checkout = Transaction().update(
+        table,
+        "lamp",
+        first_of=["east", "north"],
+        add={"available": -1},
+        conditions=IN_STOCK,
+        label="sold_out",
+        return_on_failure=True,
+    )
+    checkout.put(
+        table,
+        "lamp",
+        "hold",
+        row={"warehouse": chosen, "time": stampede.COMMIT_TIME},
+        ttl=600,
+        on_expire=[stampede.ExpiryUpdate(table, "lamp", chosen, add={"available": 1})],
+    )
+    checkout.update(
+        table,
+        "ada",
+        set={"name": "Ada"},
+        remove=["coupon"],
+        append={"items": ["lamp"]},
+        conditions=[{"field": "bought", "lte": 1, "default": 0}],
+    )
+    checkout.delete(table, "cart").get(table, "ada")
+    key = await client.generate_key("ada")
+    for _ in range(2):
+        commit = await client.execute(checkout, idempotency_key=key, retain_results=True)
+        name = (commit.get_row(4) or {})["name"]
+        print(str(commit.is_replay).lower(), commit.get_sort_key(0).decode(), name)
+        if commit.transaction_id:
+            print((await client.get_status(transaction_id=commit.transaction_id)).status)
+    print((await client.get_status(idempotency_key=key)).status)
+    if error := await print_outcome(client.execute(checkout, until_settled=True)):
+        print(error.code, error.label, error.operation_index, len(error.rows))
+        print((await client.get_status(idempotency_key=error.idempotency_key)).status)
+
+
+async def scan_pages() -> None:
+    """Print the sort keys of each page of a reverse scan."""
+    cursor = None
+    while True:
+        page = await client.scan(
+            table,
+            "ada",
+            prefix="order",
+            limit=2,
+            reverse=True,
+            cursor=cursor,
+            consistency="snapshot",
+        )
+        print(*(row.sort_key.decode() for row in page.rows))
+        if (cursor := page.cursor) is None:
+            return
+
+
+async def scan_table() -> None:
+    """Print the rows that are in stock."""
+    async for row in client.scan_table(table, conditions=IN_STOCK):
+        print(row.key.decode(), row.row["available"])
+
+
+async def read_feed() -> None:
+    """Print and acknowledge the changes of the feed with the name of the table."""
+    page = await client.read_feed(table)
+    while page.changes:
+        for change in page.changes:
+            available = change.row["available"] if change.row else 0
+            print(
+                change.partition,
+                f"{change.position:032x}",
+                change.kind,
+                change.key.decode(),
+                available,
+            )
+        page = await client.read_feed(table, page.cursor)
+    await client.resume_feed(table)
+
+
+async def put_row() -> None:
+    """Write a row with ARGUMENT bytes."""
+    write = Transaction().put(table, "key", row={"blob": bytes(int(argument))})
+    await print_outcome(client.execute(write))
+
+
+async def use_ended_attempt() -> None:
+    """Make the first attempt restart, and write to it during the second one and after the end."""
+    attempts: list[AsyncInteractiveTransaction] = []
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        await transaction.get(table, "coupon")
+        if attempts:
+            await print_outcome(buffer_debit(attempts[0]))
+            await print_outcome(attempts[0].get(table, "cart"))
+        else:
+            await client.execute(Transaction().put(table, "coupon", row={}))
+        attempts.append(transaction)
+        debit_account(transaction)
+
+    await client.transact(run_attempt)
+    print(attempts[1].attempt_count)
+    await print_outcome(buffer_debit(attempts[1]))
+
+
+async def read_concurrently() -> None:
+    """In each of ARGUMENT transactions, rewrite a debited row after concurrent reads."""
+
+    async def rewrite_account(shopper: str) -> None:
+        async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+            transaction.update(table, shopper, add={"balance": -30})
+            _, account = await asyncio.gather(
+                transaction.get(table, shopper, "coupon"), transaction.get(table, shopper)
+            )
+            transaction.put(table, shopper, row=account or {})
+
+        await client.transact(run_attempt, until_settled=True)
+
+    await asyncio.gather(*(rewrite_account(str(index)) for index in range(int(argument))))
+
+
+async def cancel_read() -> None:
+    """Give up a read between two writes."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        debit_account(transaction)
+        await synchronize_with_suite("ready")
+        try:
+            await asyncio.wait_for(transaction.get(table, "recommendation"), 0.1)
+        except TimeoutError:
+            await synchronize_with_suite("cancelled")
+        transaction.insert(table, "order", row={})
+
+    await print_outcome(client.transact(run_attempt))
+
+
+async def fail_function() -> None:
+    """Fail with a wrapped transient error or a permanent one, and resend under the same key."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        debit_account(transaction)
+        cause = stampede.RetryableError("timeout", "") if argument == "transient" else None
+        raise LookupError from cause
+
+    key = await client.generate_key()
+    await print_outcome(client.transact(run_attempt, idempotency_key=key, until_settled=True))
+    await print_outcome(client.transact(buffer_debit, idempotency_key=key))
+    await print_outcome(client.transact(run_attempt, idempotency_key=key))
+
+
+async def ignore_invalid_write() -> None:
+    """Return normally after an invalid write."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        debit_account(transaction)
+        with contextlib.suppress(stampede.InvalidRequestError):
+            await transaction.delete("$reserved", "key").get(table, "cart")
+
+    await print_outcome(client.transact(run_attempt))
+
+
+async def outlast_timeout() -> None:
+    """Run a function for longer than its timeout."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        await asyncio.sleep(0.25)
+        debit_account(transaction)
+
+    await print_outcome(client.transact(run_attempt, timeout=0.2))
+
+
+async def pay_until_settled() -> None:
+    """Debit in the way that ARGUMENT names. "failing" has a transient error in each resend."""
+    run_count = 0
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        nonlocal run_count
+        run_count += 1
+        if argument == "failing" and run_count > 1:
+            transaction.keep_key_open()
+            raise LookupError
+        debit_account(transaction)
+
+    await open_connections()
+    timeout = int(await synchronize_with_suite("ready")) / 1000
+    debit_account(payment := Transaction())
+    call = (
+        client.execute(payment, timeout=timeout, until_settled=True)
+        if argument == "one_shot"
+        else client.transact(run_attempt, timeout=timeout, until_settled=True)
+    )
+    outcome = asyncio.create_task(print_outcome(call))
+    if await synchronize_with_suite("started") == "close\n":
+        client.close()
+    if error := await outcome:
+        print(error.idempotency_key)
+
+
+async def run_checkouts() -> None:
+    """For each number from the suite, run that many checkouts in each of ARGUMENT tasks."""
+    order_count = 0
+
+    async def run_shopper(checkout_count: int) -> None:
+        nonlocal order_count
+        for _ in range(checkout_count):
+            order_count += 1
+            shopper, sku = f"shopper-{order_count}", f"sku-{order_count % 100}"
+            checkout = (
+                Transaction()
+                .update(table, sku, add={"available": -1}, conditions=IN_STOCK)
+                .update(table, shopper, add={"balance": -30})
+                .insert(table, shopper, "order", row={"sku": sku, "price": 30})
+            )
+            await client.execute(checkout, until_settled=True)
+
+    while line := await synchronize_with_suite("ready"):
+        await asyncio.gather(*(run_shopper(int(line)) for _ in range(int(argument))))
+
+
+asyncio.run(globals()[scenario]())

@@ -1,0 +1,319 @@
+// The scenarios of the conformance suite in Go. driver.py describes them.
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"stampede"
+)
+
+var (
+	ctx             = context.Background()
+	table, argument = os.Args[2], os.Args[3]
+	client          = requireValue(stampede.NewClient(stampede.Config{Timeout: parseMilliseconds(os.Args[4])}))
+	input           = bufio.NewScanner(os.Stdin)
+	inStock         = []stampede.Condition{stampede.Gte("available", 1)}
+	untilSettled    = &stampede.Options{UntilSettled: true}
+)
+
+func main() {
+	defer client.Close()
+	map[string]func(){
+		"copy_values":          copyValues,
+		"check_out":            checkOut,
+		"scan_pages":           scanPages,
+		"scan_table":           scanTable,
+		"read_feed":            readFeed,
+		"put_row":              putRow,
+		"use_ended_attempt":    useEndedAttempt,
+		"read_concurrently":    readConcurrently,
+		"cancel_read":          cancelRead,
+		"fail_function":        failFunction,
+		"ignore_invalid_write": ignoreInvalidWrite,
+		"outlast_timeout":      outlastTimeout,
+		"pay_until_settled":    payUntilSettled,
+		"run_checkouts":        runCheckouts,
+	}[os.Args[1]]()
+}
+
+func requireSuccess(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func requireValue[T any](value T, err error) T {
+	requireSuccess(err)
+	return value
+}
+
+func parseMilliseconds(text string) time.Duration {
+	return requireValue(time.ParseDuration(text + "ms"))
+}
+
+func printOutcome(_ any, err error) *stampede.Error {
+	failure, isFailure := err.(*stampede.Error)
+	switch {
+	case err == nil:
+		fmt.Println("ok")
+	case isFailure && errors.Is(err, failure.Kind):
+		fmt.Println(failure.Kind)
+	default:
+		fmt.Println("own_error")
+	}
+	return failure
+}
+
+func printStatus(query stampede.StatusQuery) {
+	fmt.Println(requireValue(client.GetStatus(ctx, query)).Outcome)
+}
+
+func synchronizeWithSuite(message string) string {
+	fmt.Println(message)
+	input.Scan()
+	return input.Text()
+}
+
+func createDebit(key string) stampede.Update {
+	return stampede.Update{Table: table, Key: key, Add: map[string]int64{"balance": -30}}
+}
+
+func bufferDebit(transaction *stampede.Transaction) error {
+	return transaction.Write(createDebit("account"))
+}
+
+func runTasks(taskCount int, runTask func(index int)) {
+	var group sync.WaitGroup
+	for index := 0; index < taskCount; index++ {
+		group.Add(1)
+		go func(index int) {
+			defer group.Done()
+			runTask(index)
+		}(index)
+	}
+	group.Wait()
+}
+
+func copyValues() {
+	const key = "\xff\x00"
+	scanned := requireValue(client.Execute(ctx, nil, stampede.Scan{Table: table, Key: key})).Results[0].Rows[0]
+	isUnchanged := []stampede.Condition{stampede.HasVersion(scanned.Version)}
+	literals := stampede.Row{"max": math.MaxInt64, "min": math.MinInt64, "odd": 1<<53 + 1, "float": 2.0}
+	requireValue(client.Execute(ctx, nil,
+		stampede.Check{Table: table, Key: key, SortKey: scanned.SortKey, If: isUnchanged},
+		stampede.Put{Table: table, Key: "copy", SortKey: scanned.SortKey, Row: scanned.Row},
+		stampede.Put{Table: table, Key: "literals", Row: literals},
+	))
+}
+
+func checkOut() {
+	chosen := stampede.ChosenBy(0)
+	checkout := []stampede.Operation{
+		stampede.Update{
+			Table: table, Key: "lamp", FirstOf: []string{"east", "north"},
+			Add: map[string]int64{"available": -1}, If: inStock, Label: "sold_out", ReturnOnFailure: true,
+		},
+		stampede.Put{
+			Table: table, Key: "lamp", SortKey: "hold", TTL: 10 * time.Minute,
+			Row:      stampede.Row{"warehouse": chosen, "time": stampede.CommitTime},
+			OnExpire: []stampede.ExpiryUpdate{{Table: table, SortKey: chosen, Add: map[string]int64{"available": 1}}},
+		},
+		stampede.Update{
+			Table: table, Key: "ada", Set: stampede.Row{"name": "Ada"}, Remove: []string{"coupon"},
+			Append: map[string][]any{"items": {"lamp"}},
+			If:     []stampede.Condition{stampede.Lte("bought", 1).WithDefault(0)},
+		},
+		stampede.Delete{Table: table, Key: "cart"},
+		stampede.Get{Table: table, Key: "ada"},
+	}
+	key := requireValue(client.GenerateKey(ctx, "ada"))
+	for index := 0; index < 2; index++ {
+		options := &stampede.Options{IdempotencyKey: key, RetainResults: true}
+		commit := requireValue(client.Execute(ctx, options, checkout...))
+		fmt.Println(commit.IsReplay, commit.Results[0].SortKey, commit.Results[4].Row["name"])
+		if commit.TransactionID != "" {
+			printStatus(stampede.StatusQuery{TransactionID: commit.TransactionID})
+		}
+	}
+	printStatus(stampede.StatusQuery{IdempotencyKey: key})
+	failure := printOutcome(client.Execute(ctx, untilSettled, checkout...))
+	fmt.Println(failure.Code, failure.Label, *failure.OperationIndex, len(failure.Rows))
+	printStatus(stampede.StatusQuery{IdempotencyKey: failure.IdempotencyKey})
+}
+
+func scanPages() {
+	scan := stampede.Scan{Table: table, Key: "ada", Prefix: "order", Limit: 2, Reverse: true}
+	for {
+		page := requireValue(client.Execute(ctx, &stampede.Options{Consistency: stampede.Snapshot}, scan)).Results[0]
+		var sortKeys []any
+		for _, row := range page.Rows {
+			sortKeys = append(sortKeys, row.SortKey)
+		}
+		fmt.Println(sortKeys...)
+		if scan.Cursor = page.Cursor; scan.Cursor == "" {
+			return
+		}
+	}
+}
+
+func scanTable() {
+	printRow := func(row stampede.TableRow) error {
+		_, err := fmt.Println(row.Key, row.Row["available"])
+		return err
+	}
+	requireSuccess(client.ScanTable(ctx, stampede.TableScan{Table: table, If: inStock}, printRow))
+}
+
+func readFeed() {
+	feed := stampede.Feed{Name: table}
+	page := requireValue(client.ReadFeed(ctx, feed, ""))
+	for len(page.Changes) > 0 {
+		for _, change := range page.Changes {
+			available, _ := change.Row["available"].(int64)
+			fmt.Println(change.Partition, change.Position, change.Kind, change.Key, available)
+		}
+		page = requireValue(client.ReadFeed(ctx, feed, page.Cursor))
+	}
+	requireSuccess(client.ResumeFeed(ctx, feed))
+}
+
+func putRow() {
+	row := stampede.Row{"blob": make([]byte, requireValue(strconv.Atoi(argument)))}
+	printOutcome(client.Execute(ctx, nil, stampede.Put{Table: table, Key: "key", Row: row}))
+}
+
+func useEndedAttempt() {
+	var attempts []*stampede.Transaction
+	requireValue(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
+		requireValue(transaction.Get(ctx, table, "coupon", ""))
+		if len(attempts) > 0 {
+			printOutcome(nil, bufferDebit(attempts[0]))
+			printOutcome(attempts[0].Get(ctx, table, "cart", ""))
+		} else {
+			requireValue(client.Execute(ctx, nil, stampede.Put{Table: table, Key: "coupon"}))
+		}
+		attempts = append(attempts, transaction)
+		return bufferDebit(transaction)
+	}))
+	fmt.Println(attempts[1].AttemptCount)
+	printOutcome(nil, bufferDebit(attempts[1]))
+}
+
+func readConcurrently() {
+	runTasks(requireValue(strconv.Atoi(argument)), func(index int) {
+		shopper := strconv.Itoa(index)
+		requireValue(client.Transact(ctx, untilSettled, func(transaction *stampede.Transaction) error {
+			requireSuccess(transaction.Write(createDebit(shopper)))
+			sortKeys, rows, readErrors := [2]string{"coupon", ""}, [2]stampede.Row{}, [2]error{}
+			runTasks(2, func(index int) {
+				rows[index], readErrors[index] = transaction.Get(ctx, table, shopper, sortKeys[index])
+			})
+			for _, err := range readErrors {
+				if err != nil {
+					return err
+				}
+			}
+			return transaction.Write(stampede.Put{Table: table, Key: shopper, Row: rows[1]})
+		}))
+	})
+}
+
+func cancelRead() {
+	printOutcome(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
+		requireSuccess(bufferDebit(transaction))
+		synchronizeWithSuite("ready")
+		readContext, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer cancel()
+		if _, err := transaction.Get(readContext, table, "recommendation", ""); errors.Is(err, context.DeadlineExceeded) {
+			synchronizeWithSuite("cancelled")
+		}
+		return transaction.Write(stampede.Insert{Table: table, Key: "order"})
+	}))
+}
+
+func failFunction() {
+	runAttempt := func(transaction *stampede.Transaction) error {
+		requireSuccess(bufferDebit(transaction))
+		if argument == "transient" {
+			return fmt.Errorf("wrapped: %w", stampede.ErrRetryable)
+		}
+		return errors.New("invalid \xff")
+	}
+	key := requireValue(client.GenerateKey(ctx, ""))
+	printOutcome(client.Transact(ctx, &stampede.Options{IdempotencyKey: key, UntilSettled: true}, runAttempt))
+	printOutcome(client.Transact(ctx, &stampede.Options{IdempotencyKey: key}, bufferDebit))
+	printOutcome(client.Transact(ctx, &stampede.Options{IdempotencyKey: key}, runAttempt))
+}
+
+func ignoreInvalidWrite() {
+	printOutcome(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
+		_ = transaction.Write(createDebit("account"), stampede.Put{Table: table, Row: stampede.Row{"time": time.Now()}})
+		return nil
+	}))
+}
+
+func outlastTimeout() {
+	callContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+	defer cancel()
+	printOutcome(client.Transact(callContext, nil, func(transaction *stampede.Transaction) error {
+		time.Sleep(250 * time.Millisecond)
+		return bufferDebit(transaction)
+	}))
+}
+
+func payUntilSettled() {
+	runCount := 0
+	runAttempt := func(transaction *stampede.Transaction) error {
+		if runCount++; runCount > 1 && argument == "failing" {
+			transaction.KeepKeyOpen()
+			return errors.New("the price service is unavailable")
+		}
+		return bufferDebit(transaction)
+	}
+	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
+	scanTable()
+	options := &stampede.Options{Timeout: parseMilliseconds(synchronizeWithSuite("ready")), UntilSettled: true}
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var err error
+	runTasks(2, func(index int) {
+		if index == 0 && argument == "one_shot" {
+			_, err = client.Execute(callContext, options, createDebit("account"))
+		} else if index == 0 {
+			_, err = client.Transact(callContext, options, runAttempt)
+		} else if command := synchronizeWithSuite("started"); command == "close" {
+			client.Close()
+		} else if command == "cancel" {
+			cancel()
+		}
+	})
+	if failure := printOutcome(nil, err); failure != nil {
+		fmt.Println(failure.IdempotencyKey.Name)
+	}
+}
+
+func runCheckouts() {
+	var orderCount atomic.Int64
+	for line := synchronizeWithSuite("ready"); line != ""; line = synchronizeWithSuite("ready") {
+		runTasks(requireValue(strconv.Atoi(argument)), func(int) {
+			for count := requireValue(strconv.Atoi(line)); count > 0; count-- {
+				orderNumber := int(orderCount.Add(1))
+				shopper, sku := "shopper-"+strconv.Itoa(orderNumber), "sku-"+strconv.Itoa(orderNumber%100)
+				requireValue(client.Execute(ctx, untilSettled,
+					stampede.Update{Table: table, Key: sku, Add: map[string]int64{"available": -1}, If: inStock},
+					createDebit(shopper),
+					stampede.Insert{Table: table, Key: shopper, SortKey: "order", Row: stampede.Row{"sku": sku, "price": 30}},
+				))
+			}
+		})
+	}
+}

@@ -1,0 +1,281 @@
+"""What every client must do. Each test runs a scenario of drivers/ in each language."""
+
+import contextlib
+import json
+import math
+import signal
+import time
+import uuid
+
+import pytest
+import stampede
+from harness import DRIVER_COMMANDS, DRIVER_TOKEN, Cluster, run_driver, run_local_cluster
+from stampede import Transaction
+
+REQUEST_TIMEOUT_MS = 1500
+"""The default timeout of a driver whose requests are meant to time out."""
+
+DEBITED = {"balance": -30}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with contextlib.closing(Cluster(tmp_path_factory.mktemp("cluster"))) as cluster:
+        cluster.run_command("init", "--partitions=16")
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def secure_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("secure")
+    with run_local_cluster(directory, "--partitions=16", "--tls") as addresses:
+        yield addresses, directory / "credentials"
+
+
+@pytest.fixture
+def client(cluster):
+    with stampede.Client(cluster.addresses, timeout=60) as client:
+        yield client
+
+
+@pytest.fixture
+def table():
+    return uuid.uuid4().hex
+
+
+@pytest.fixture(params=DRIVER_COMMANDS)
+def language(request):
+    return request.param
+
+
+@pytest.fixture
+def start_scenario(language, cluster, table):
+    with contextlib.ExitStack() as drivers:
+
+        def start_scenario(scenario, argument="", timeout_ms=60_000, **variables):
+            defaults = {"STAMPEDE_CLUSTER": cluster.addresses, "STAMPEDE_TOKEN": DRIVER_TOKEN}
+            arguments = [scenario, table, str(argument), str(timeout_ms)]
+            return drivers.enter_context(run_driver(language, arguments, defaults | variables))
+
+        yield start_scenario
+
+
+@pytest.fixture
+def run_scenario(start_scenario):
+    return lambda *arguments, **options: start_scenario(
+        *arguments, **options
+    ).read_remaining_lines()
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + 60
+    while not predicate():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+def put_stock(client, table, counts):
+    writes = Transaction()
+    for key, count in counts.items():
+        writes.put(table, key, row={"available": count, "description": "x" * 200})
+    client.execute(writes)
+
+
+def test_every_value_and_key_survives_a_round_trip(run_scenario, client, table):
+    tags = ["$base64", "$float", "$map", "$chosen", "$commit_time", "__proto__"]
+    row = {
+        "integers": [0, -1, 2**53 - 1, 2**53, 2**53 + 1, -(2**53) - 1, 2**63 - 1, -(2**63)],
+        "floats": [0.1, -1.5, 5e-324, 1e300, 2.0**60, math.inf, -math.inf, math.nan],
+        "text": ["", 'a"\\/\b\f\n\r\t\x00\x1f\x7f', "é\u2028漢🛒", "9007199254740993"],
+        "bytes": [b"", b"text", bytes(range(256))],
+        "others": [None, True, False, [], {}, [[{"a": [{"b": None}]}]]],
+        "maps": [{tag: value} for tag in tags for value in ["1", {tag: b"1"}, {"a": 2**60}]],
+        "__proto__": {"": 2**60},
+        "failure": 1,
+    }
+    client.execute(Transaction().put(table, b"\xff\x00", b"\xfe", row=row))
+    run_scenario("copy_values")
+    # The representation tells 1 from 1.0 and True, and equals itself for NaN.
+    assert repr(client.get(table, "copy", b"\xfe")) == repr(dict(sorted(row.items())))
+    literals = {"float": 2.0, "max": 2**63 - 1, "min": -(2**63), "odd": 2**53 + 1}
+    assert repr(client.get(table, "literals")) == repr(literals)
+
+
+def test_checkout_commits_once_and_names_its_failure(run_scenario, cluster, client, table):
+    rows = Transaction().put(table, "lamp", "north", row={"available": 1})
+    client.execute(rows.put(table, "ada", row={"coupon": 5}).put(table, "cart", row={}))
+    assert run_scenario("check_out") == [
+        *["false north Ada", "committed", "true north Ada", "committed"],
+        *["condition_failed", "condition_failed sold_out 0 2", "aborted"],
+    ]
+    lines = map(json.loads, cluster.run_command("scan-table", table).splitlines())
+    rows = {(line["key"], line["sort_key"]): line for line in lines}
+    hold = rows.pop(("lamp", "hold"))
+    assert {key: line["row"] for key, line in rows.items()} == {
+        ("lamp", "north"): {"available": 0},
+        ("ada", ""): {"name": "Ada", "items": ["lamp"]},
+    }
+    assert hold["row"] == {"warehouse": "north", "time": pytest.approx(time.time() * 1e6, abs=3e8)}
+    assert 300_000 < hold["ttl_ms"] <= 600_000
+    assert [(item["sort_key"], item["add"]) for item in hold["on_expire"]] == [
+        ("north", {"available": 1})
+    ]
+
+
+def test_scan_continues_at_its_cursor(run_scenario, client, table):
+    for sort_key in ["cart", "order1", "order2", "order3", "profile"]:
+        client.execute(Transaction().put(table, "ada", sort_key, row={}))
+    assert run_scenario("scan_pages") == ["order3 order2", "order1"]
+
+
+def test_table_scan_returns_each_selected_row_once(run_scenario, client, table):
+    for start in range(0, 10_000, 1000):
+        put_stock(client, table, {str(index): index % 7 for index in range(start, start + 1000)})
+    expected = [f"{index} {index % 7}" for index in range(10_000) if index % 7]
+    assert sorted(run_scenario("scan_table")) == sorted(expected)
+
+
+def test_feed_delivers_changes_in_order_until_they_are_acknowledged(
+    run_scenario, cluster, client, table
+):
+    cluster.run_command("feed", "create", table, "--table", table, "--max-bytes=16MiB")
+    put_stock(client, table, {str(index): 2**62 + index for index in range(2000)})
+    client.execute(Transaction().delete(table, "7"))
+    changes = [line.split(" ", 2) for line in run_scenario("read_feed")]
+    expected = [f"write {index} {2**62 + index}" for index in range(2000)] + ["delete 7 0"]
+    assert sorted(change for _, _, change in changes) == sorted(expected)
+    positions = {}
+    for partition, position, _ in changes:
+        assert position > positions.get(partition, "")
+        positions[partition] = position
+    assert run_scenario("read_feed") == []
+
+
+def test_large_row_commits_and_an_oversized_one_is_refused(run_scenario, client, table):
+    assert run_scenario("put_row", 500_000) == ["ok"]
+    assert run_scenario("put_row", 5_000_000) == ["invalid_request"]
+    assert client.get(table, "key") == {"blob": bytes(500_000)}
+
+
+def test_token_decides_what_a_tls_client_may_do(run_scenario, secure_cluster):
+    addresses, credentials = secure_cluster
+    variables = {"STAMPEDE_CLUSTER": addresses, "STAMPEDE_CA_FILE": str(credentials / "ca.pem")}
+    assert run_scenario("put_row", 1, **variables) == ["access_denied"]
+    for name, expected in [("read-only", "access_denied"), ("read-write", "ok")]:
+        variables["STAMPEDE_TOKEN_FILE"] = str(credentials / f"{name}.token")
+        assert run_scenario("put_row", 1, **variables) == [expected]
+
+
+def test_write_that_was_never_sent_is_retryable(run_scenario, cluster, client, table):
+    with cluster.lose_responses():
+        assert run_scenario("put_row", 1, timeout_ms=300) == ["retryable"]
+    assert client.get(table, "key") is None
+
+
+def test_ended_attempt_can_neither_read_nor_write(run_scenario, client, table):
+    assert run_scenario("use_ended_attempt") == [*2 * ["invalid_request"], "2", "invalid_request"]
+    assert client.get(table, "account") == DEBITED
+
+
+def test_concurrent_reads_see_the_buffered_write(run_scenario, client, table):
+    run_scenario("read_concurrently", 1000)
+    assert [row.row for row in client.scan_table(table)] == 1000 * [DEBITED]
+
+
+def test_cancelled_read_loses_no_write(start_scenario, cluster, client, table):
+    driver = start_scenario("cancel_read")
+    driver.expect_line("ready")
+    with cluster.lose_responses():
+        driver.send_line()
+        driver.expect_line("cancelled")
+    assert driver.read_remaining_lines() == ["ok"]
+    assert (client.get(table, "account"), client.get(table, "order")) == (DEBITED, {})
+
+
+def test_wrapped_transient_error_leaves_the_key_open(run_scenario, client, table):
+    assert run_scenario("fail_function", "transient") == ["own_error", "ok", "ok"]
+    assert client.get(table, "account") == DEBITED
+
+
+def test_permanent_error_closes_the_key(run_scenario, client, table):
+    assert run_scenario("fail_function")[:2] == ["own_error", "function_failed"]
+    assert client.get(table, "account") is None
+
+
+# In Rust, the compiler warns of a write whose result is ignored.
+@pytest.mark.parametrize("language", [name for name in DRIVER_COMMANDS if name != "rust"])
+def test_attempt_with_an_invalid_write_commits_nothing(run_scenario, client, table):
+    assert run_scenario("ignore_invalid_write") == ["invalid_request"]
+    assert client.get(table, "account") is None
+
+
+def test_function_that_outlasts_its_timeout_commits_nothing(run_scenario, client, table):
+    assert run_scenario("outlast_timeout") == ["retryable"]
+    assert client.get(table, "account") is None
+
+
+@pytest.fixture
+def lose_commit_response(start_scenario, cluster, client, table):
+    @contextlib.contextmanager
+    def lose_commit_response(mode, call_timeout_ms=3_600_000, command=""):
+        """Yield a driver whose payment has committed, and which gets no response meanwhile."""
+        driver = start_scenario("pay_until_settled", mode, REQUEST_TIMEOUT_MS)
+        driver.expect_line("ready")
+        with cluster.lose_responses():
+            driver.send_line(call_timeout_ms)
+            driver.expect_line("started")
+            wait_until(lambda: client.get(table, "account"))
+            driver.send_line(command)
+            yield driver
+
+    return lose_commit_response
+
+
+@pytest.mark.parametrize("mode", ["one_shot", "interactive", "failing"])
+def test_resends_after_a_lost_response_commit_once(lose_commit_response, client, table, mode):
+    with lose_commit_response(mode) as driver:
+        time.sleep(1.5 * REQUEST_TIMEOUT_MS / 1000)
+    assert driver.read_remaining_lines() == ["ok"]
+    assert client.get(table, "account") == DEBITED
+
+
+@pytest.mark.parametrize("mode", ["one_shot", "failing"])
+def test_call_that_times_out_in_doubt_reports_its_key(lose_commit_response, client, mode):
+    with lose_commit_response(mode, call_timeout_ms=REQUEST_TIMEOUT_MS + 700) as driver:
+        assert_commit_is_unknown(driver, client)
+
+
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+def test_call_of_a_closed_client_reports_its_key(lose_commit_response, client, mode):
+    with lose_commit_response(mode, command="close") as driver:
+        assert_commit_is_unknown(driver, client)
+
+
+# In the other languages, a cancelled call returns nothing.
+@pytest.mark.parametrize("language", ["node", "go"])
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+def test_cancelled_call_reports_its_key(lose_commit_response, client, mode):
+    with lose_commit_response(mode, command="cancel") as driver:
+        assert_commit_is_unknown(driver, client)
+
+
+def assert_commit_is_unknown(driver, client):
+    kind, key = driver.read_remaining_lines()
+    assert (kind, client.get_status(idempotency_key=key).status) == ("outcome_unknown", "committed")
+
+
+def test_no_checkout_fails_or_repeats_while_servers_restart(start_scenario, cluster, client, table):
+    task_count, order_count = 16, 0
+    put_stock(client, table, {f"sku-{index}": 10**6 for index in range(100)})
+    driver = start_scenario("run_checkouts", task_count, timeout_ms=5000)
+    driver.expect_line("ready")
+    for index, signal_number in enumerate([signal.SIGKILL, signal.SIGTERM, signal.SIGKILL]):
+        driver.send_line(50)
+        wait_until(lambda shopper=f"shopper-{order_count + 1}": client.get(table, shopper))
+        with cluster.lose_responses():
+            cluster.restart_server(index, signal_number)
+        driver.expect_line("ready")
+        order_count += 50 * task_count
+    rows = [row.row for row in client.scan_table(table)]
+    assert rows.count(DEBITED) == sum("sku" in row for row in rows) == order_count
+    assert sum(10**6 - row.get("available", 10**6) for row in rows) == order_count

@@ -1,0 +1,41 @@
+//! The client as JSON messages, for the Node, Java and Go packages.
+//!
+//! A request is one line of JSON with a `method`, followed by a body in the form of the HTTP API. The package
+//! gives it an id, and [`Session`] returns exactly one response for that id. A failure is `{"failure": ...}`.
+//!
+//! | `method` | Body | Response |
+//! |---|---|---|
+//! | `connect` | | `{}` |
+//! | `execute` | A transaction | `{"commit": ...}` |
+//! | `begin` | | `{"attempt_count": N}` |
+//! | `write` | One operation | `{}`, always at once |
+//! | `read` | A transaction | `{"results": [...]}` |
+//! | `commit`, `abort` | | `{"commit": ...}`, `{"attempt_count": N}`, or `{}` to report the function's error |
+//! | `scan_table`, `read_rows` | A table scan; none | `{"rows": [...]}`, which is empty at the end |
+//! | `read_feed`, `resume_feed` | | A page; `{}` |
+//! | `generate_key` | | `{"key": NAME}` |
+//! | `get_status` | | `{"status": ...}` |
+//!
+//! A response with `attempt_count` or `rows` leaves the attempt or the scan under the id of its request. Later
+//! requests name that id as their `parent_id`, so an attempt that has ended cannot reach its successor.
+
+mod cancellation;
+mod methods;
+mod options;
+mod queue;
+mod request;
+mod response;
+mod session;
+
+pub use queue::QueuedSession;
+pub use response::IntegerFormat;
+pub use session::{RequestId, Session};
+
+fn create_invalid_error(message: impl Into<String>) -> stampede_client::Error {
+    stampede_client::Error::new(stampede_client::ErrorCode::InvalidRequest, message)
+}
+
+/// Locks a mutex whose value stays valid even if a holder panicked.
+fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+}

@@ -1,0 +1,145 @@
+//! One client, its thread and its requests.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use stampede_client::{Client, Error, ErrorCode};
+use stampede_json::parse_json;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::oneshot;
+
+use crate::cancellation::Cancellation;
+use crate::methods::{Outcome, Resource, Resources, start_request};
+use crate::options::JsonOptions;
+use crate::response::{IntegerFormat, Response};
+use crate::{create_invalid_error, lock_mutex};
+
+/// Identifies a request within its session. The package chooses it, and never repeats it.
+pub type RequestId = u64;
+
+/// Lives as long as the session is open, a request runs, or an attempt is open. The attempt of a closed
+/// session can thus still report that an earlier request of its call may have committed.
+pub(crate) struct RunningSession {
+    client: Client,
+    runtime: Handle,
+    resources: Resources,
+    format: IntegerFormat,
+    deliver_response: Box<dyn Fn(RequestId, Vec<u8>) + Send + Sync>,
+    /// The thread ends when this is dropped.
+    _thread_guard: oneshot::Sender<()>,
+}
+
+impl RunningSession {
+    fn finish_request(self: Arc<Self>, id: RequestId, outcome: Outcome) {
+        let (mut response, resource) =
+            outcome.unwrap_or_else(|failure| (Response::Failure(failure), None));
+        let mut resources = lock_mutex(&self.resources);
+        match (resources.remove(&id), resource) {
+            (Some(_), Some(resource)) => drop(resources.insert(id, resource.with_session(&self))),
+            (None, Some(resource)) => {
+                response = Response::Failure(resource.create_cancelled_failure())
+            }
+            (_, None) => {}
+        }
+        drop(resources);
+        (self.deliver_response)(id, response.encode(self.format));
+    }
+}
+
+/// A client with its own thread. Any thread may call its methods.
+pub struct Session {
+    running: Weak<RunningSession>,
+    /// `None` once the session is closed.
+    open_guard: Mutex<Option<Arc<RunningSession>>>,
+}
+
+impl Session {
+    /// Creates a client from the JSON `options`, or returns a failure response. The client's thread calls
+    /// `deliver_response`, which must not block, and is dropped after the last response of a closed session.
+    pub fn open(
+        options: &[u8],
+        format: IntegerFormat,
+        deliver_response: impl Fn(RequestId, Vec<u8>) + Send + Sync + 'static,
+    ) -> Result<Self, Vec<u8>> {
+        let create_session = || {
+            let options = parse_json::<JsonOptions>(options)?.into_client_options()?;
+            let (runtime, _thread_guard) = spawn_runtime().map_err(|error| {
+                Error::new(
+                    ErrorCode::Unavailable,
+                    format!("cannot start the client's thread: {error}"),
+                )
+            })?;
+            let _context = runtime.enter();
+            let running = Arc::new(RunningSession {
+                client: Client::new(options)?,
+                runtime: runtime.clone(),
+                resources: Resources::default(),
+                format,
+                deliver_response: Box::new(deliver_response),
+                _thread_guard,
+            });
+            Ok(Self { running: Arc::downgrade(&running), open_guard: Some(running).into() })
+        };
+        create_session().map_err(|error: Error| Response::Failure(error.into()).encode(format))
+    }
+
+    /// Starts the request `message`. Returns its response if that is known at once, and else delivers it later.
+    pub fn submit_request(&self, id: RequestId, message: &[u8]) -> Option<Vec<u8>> {
+        let Some(running) = self.running.upgrade() else {
+            return Some(Self::create_closed_response());
+        };
+        let (_guard, receiver) = oneshot::channel();
+        let task = match start_request(
+            &running.client,
+            &running.resources,
+            message,
+            Cancellation(receiver),
+        ) {
+            Ok(Some(task)) => task,
+            Ok(None) => return Some(Response::Empty.encode(running.format)),
+            Err(failure) => return Some(Response::Failure(failure).encode(running.format)),
+        };
+        lock_mutex(&running.resources).insert(id, Resource::RunningRequest { _guard });
+        running.runtime.clone().spawn(async move { running.finish_request(id, task.await) });
+        None
+    }
+
+    /// Returns the response to a request for a session that is closed or freed.
+    pub(crate) fn create_closed_response() -> Vec<u8> {
+        Response::Failure(create_invalid_error("the client is closed").into())
+            .encode(IntegerFormat::Number)
+    }
+
+    /// Cancels the request `id`, which still gets a response, or discards its attempt or scan.
+    pub fn release_request(&self, id: RequestId) {
+        if let Some(running) = self.running.upgrade() {
+            lock_mutex(&running.resources).remove(&id);
+        }
+    }
+
+    /// Fails the running and all later requests. A write that was sent keeps its id and its key.
+    pub fn close(&self) {
+        if let Some(running) = lock_mutex(&self.open_guard).take() {
+            let message = "the client was closed during the request";
+            running.client.reject_requests(Error::new(ErrorCode::OutcomeUnknown, message));
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.close();
+        if let Some(running) = self.running.upgrade() {
+            lock_mutex(&running.resources).clear();
+        }
+    }
+}
+
+/// Starts a thread that runs the returned runtime until the sender is dropped.
+fn spawn_runtime() -> std::io::Result<(Handle, oneshot::Sender<()>)> {
+    let runtime = Builder::new_current_thread().enable_all().build()?;
+    let (handle, (sender, receiver)) = (runtime.handle().clone(), oneshot::channel());
+    std::thread::Builder::new()
+        .name("stampede".into())
+        .spawn(move || runtime.block_on(receiver))?;
+    Ok((handle, sender))
+}

@@ -1,0 +1,2 @@
+/** The Java client of Stampede. Start with {@link stampede.Client}. */
+package stampede;

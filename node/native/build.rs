@@ -1,0 +1,5 @@
+//! Sets the linker arguments of a Node-API module.
+
+fn main() {
+    napi_build::setup();
+}

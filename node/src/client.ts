@@ -1,0 +1,449 @@
+/** The client and its interactive transactions. */
+
+import {
+  type IdempotencyKey,
+  type JsonFailure,
+  RetryableError,
+  StampedeError,
+  decodeFailure,
+  wrapsTransientError,
+} from "./errors.js";
+import {
+  type Condition,
+  type Consistency,
+  type GetOptions,
+  type ScanOptions,
+  Transaction,
+  WriteBuffer,
+  encodeOptions,
+} from "./operations.js";
+import {
+  Commit,
+  type FeedPage,
+  Results,
+  type ScanResult,
+  type Status,
+  type TableRow,
+  decodeChange,
+  decodeResult,
+  decodeTableRow,
+} from "./results.js";
+import { type Header, Session } from "./session.js";
+import type { Key, Row } from "./values.js";
+
+export interface ClientOptions {
+  /** The connection string, NAME@HOST:PORT,HOST:PORT. Defaults to $STAMPEDE_CLUSTER. */
+  cluster?: string;
+  /** The access token. Defaults to the content of $STAMPEDE_TOKEN_FILE, or else to $STAMPEDE_TOKEN. */
+  token?: string;
+  /** In place of `token`: a file that the client reads again if a server refuses its content. */
+  tokenFile?: string;
+  /** Enables TLS with this certificate authority. Defaults to $STAMPEDE_CA_FILE. */
+  caFile?: string;
+  /** The default timeout of a request, retries included. Defaults to 5,000. */
+  timeoutMs?: number;
+  /** How long undated idempotency keys are kept. Defaults to 24 hours. */
+  keyRetentionMs?: number;
+}
+
+export interface Cancellable {
+  /** Ends the wait. A transaction then fails with `OutcomeUnknownError`, because it may still commit. */
+  signal?: AbortSignal;
+}
+
+export interface RequestOptions extends Cancellable {
+  timeoutMs?: number;
+}
+
+export interface ReadOptions extends RequestOptions {
+  consistency?: Consistency;
+}
+
+export interface CallOptions extends RequestOptions {
+  /** At most one transaction commits under this key, and any process can query its outcome. */
+  idempotencyKey?: string | IdempotencyKey;
+  /**
+   * Also resends after overloads, outages and lost responses, under `idempotencyKey` or a new key, for up to
+   * `timeoutMs` or else half of the key's retention.
+   */
+  untilSettled?: boolean;
+}
+
+export interface ExecuteOptions extends CallOptions {
+  /** Stores the results with the key, so that a replay returns them too. */
+  retainResults?: boolean;
+}
+
+/** Takes an id or a key. `ageMs` is at least the time since an undated key was first sent. */
+export interface StatusQuery extends RequestOptions {
+  transactionId?: string;
+  idempotencyKey?: string | IdempotencyKey;
+  ageMs?: number;
+}
+
+export interface TableScanOptions extends Cancellable {
+  conditions?: readonly Condition[];
+  /** The number of requests in flight. Defaults to 8. */
+  concurrency?: number;
+  maxRowsPerSecond?: number;
+}
+
+/** `segmentCount` processes can share a feed, each with its own `segment`. */
+export interface FeedOptions extends Cancellable {
+  segment?: number;
+  segmentCount?: number;
+}
+
+interface JsonCommit {
+  results: Row[];
+  is_replay: boolean;
+  attempt_count: number;
+  transaction_id: string | null;
+}
+
+interface JsonStep {
+  commit?: JsonCommit;
+  attempt_count?: number;
+}
+
+interface JsonStatus {
+  outcome: Status["status"];
+  error: JsonFailure | null;
+  covered_period_ms: number | null;
+}
+
+interface JsonFeedPage {
+  changes: Row[];
+  lost_count: number;
+  cursor: string;
+  resolved_time_us: number | null;
+}
+
+/** A misspelled `idempotencyKey` would otherwise let a resend commit twice. */
+function rejectUnknownOptions(options: object): void {
+  for (const name in options) throw new TypeError(`unknown option ${JSON.stringify(name)}`);
+}
+
+function rejectAbortedSignal(signal?: AbortSignal): void {
+  if (!signal?.aborted) return;
+  const error = new RetryableError("timeout", "signal was aborted before the request was sent");
+  throw Object.assign(error, { cause: signal.reason });
+}
+
+function encodeDuration(name: string, durationMs?: number): number | undefined {
+  if (durationMs === undefined) return undefined;
+  if (!(durationMs >= 0)) throw new RangeError(`${name} is ${durationMs}: at least 0 is required`);
+  return Math.ceil(Math.min(durationMs, Number.MAX_SAFE_INTEGER));
+}
+
+function encodeKey(key?: string | IdempotencyKey): object | undefined {
+  if (key === undefined) return undefined;
+  if (typeof key === "string") return { name: key };
+  const { name, scope, retentionMs, ...unknownOptions } = key;
+  rejectUnknownOptions(unknownOptions);
+  return { name, scope, retention_ms: encodeDuration("retentionMs", retentionMs) };
+}
+
+function createHeader(method: string, options: CallOptions): Header {
+  const { idempotencyKey, timeoutMs, untilSettled, signal, ...unknownOptions } = options;
+  rejectUnknownOptions(unknownOptions);
+  rejectAbortedSignal(signal);
+  return {
+    method,
+    idempotency_key: encodeKey(idempotencyKey),
+    timeout_ms: encodeDuration("timeoutMs", timeoutMs),
+    until_settled: untilSettled,
+  };
+}
+
+function createFeedHeader(
+  method: string,
+  feed: string,
+  { segment, segmentCount, ...options }: FeedOptions,
+): Header {
+  return { ...createHeader(method, options), feed, segment, segment_count: segmentCount };
+}
+
+/**
+ * One attempt of an interactive transaction. Writes are buffered, and each read sees those that precede its
+ * start. Once the function has ended, reads and writes fail with `InvalidRequestError`.
+ */
+export class InteractiveTransaction extends WriteBuffer {
+  /** The number of this attempt, from 1. */
+  readonly attemptCount: number;
+  readonly #session: Session;
+  readonly #id: number;
+  readonly #signal?: AbortSignal;
+  #keepsKeyOpen = false;
+
+  /** @internal */
+  constructor(session: Session, id: number, attemptCount: number, signal?: AbortSignal) {
+    super();
+    this.attemptCount = attemptCount;
+    this.#session = session;
+    this.#id = id;
+    this.#signal = signal;
+  }
+
+  /** Runs any number of `get` and `scan` operations in one request. The attempt continues without a cancelled read. */
+  async read(reads: Transaction, { signal = this.#signal }: Cancellable = {}): Promise<Results> {
+    const header = { method: "read", parent_id: this.#id };
+    const { results } = await this.#session.sendRequest<{ results: Row[] }>(
+      header,
+      reads.encodeBody(),
+      signal,
+    );
+    return new Results(results.map(decodeResult));
+  }
+
+  /** Reads a row, or null if it is absent. */
+  async get(
+    table: string,
+    key: Key,
+    { signal, ...options }: GetOptions & Cancellable = {},
+  ): Promise<Row | null> {
+    return (await this.read(new Transaction().get(table, key, options), { signal })).getRow(0);
+  }
+
+  /** Reads one page of the rows of `table` with the partition key `key`. */
+  async scan(
+    table: string,
+    key: Key,
+    { signal, ...options }: ScanOptions & Cancellable = {},
+  ): Promise<ScanResult> {
+    return (await this.read(new Transaction().scan(table, key, options), { signal })).getPage(0);
+  }
+
+  /**
+   * Declares the error with which this attempt is about to fail transient, so that the transaction can run
+   * again under the same key. That is the default for `RetryableError`, `OutcomeUnknownError`, an aborted
+   * signal, and a connection that was refused, was reset or timed out.
+   */
+  keepKeyOpen(): void {
+    this.#keepsKeyOpen = true;
+  }
+
+  protected addOperation(json: string): this {
+    this.#session.bufferWrite(this.#id, json);
+    return this;
+  }
+
+  /** @internal */
+  createAbortHeader(error: unknown): Header {
+    return {
+      method: "abort",
+      parent_id: this.#id,
+      is_transient: this.#keepsKeyOpen || wrapsTransientError(error),
+      error_code: error instanceof StampedeError ? error.code : undefined,
+      // The round trip through UTF-8 replaces unpaired surrogates, which would make the request invalid.
+      error_message: Buffer.from(error instanceof Error ? String(error) : typeof error).toString(),
+    };
+  }
+}
+
+/** A connection to a cluster. Create one for each process: concurrent requests are pipelined. */
+export class Client {
+  readonly #session: Session;
+
+  /** Creates a client, which connects at its first request. An idle client does not keep the process alive. */
+  constructor(options: string | ClientOptions = {}) {
+    const {
+      cluster,
+      token,
+      tokenFile,
+      caFile,
+      timeoutMs,
+      keyRetentionMs,
+      ...unknownOptions
+    }: ClientOptions = typeof options === "string" ? { cluster: options } : options;
+    rejectUnknownOptions(unknownOptions);
+    this.#session = new Session({
+      cluster,
+      token,
+      token_file: tokenFile,
+      ca_file: caFile,
+      timeout_ms: encodeDuration("timeoutMs", timeoutMs),
+      key_retention_ms: encodeDuration("keyRetentionMs", keyRetentionMs),
+    });
+  }
+
+  /** Waits until the client has reached the cluster. Other methods do so when they need to. */
+  async connect(options: RequestOptions = {}): Promise<void> {
+    await this.#session.sendRequest(createHeader("connect", options), "", options.signal);
+  }
+
+  /** Closes the connections. Running requests fail with `OutcomeUnknownError`. */
+  close(): void {
+    this.#session.close();
+  }
+
+  /** Runs a one-shot transaction. It is retried until its timeout, and applies at most once. */
+  async execute(
+    transaction: Transaction,
+    { retainResults, ...options }: ExecuteOptions = {},
+  ): Promise<Commit> {
+    const { commit } = await this.#session.sendRequest<{ commit: JsonCommit }>(
+      createHeader("execute", options),
+      transaction.encodeBody(retainResults),
+      options.signal,
+    );
+    return new Commit(
+      commit.results.map(decodeResult),
+      commit.is_replay,
+      commit.attempt_count,
+      commit.transaction_id,
+    );
+  }
+
+  /** Reads a row, or null if it is absent. */
+  async get(table: string, key: Key, options: GetOptions & ReadOptions = {}): Promise<Row | null> {
+    const { consistency, signal, timeoutMs, ...getOptions } = options;
+    const read = new Transaction({ consistency }).get(table, key, getOptions);
+    return (await this.execute(read, { signal, timeoutMs })).getRow(0);
+  }
+
+  /** Reads one page of the rows of `table` with the partition key `key`. */
+  async scan(
+    table: string,
+    key: Key,
+    options: ScanOptions & ReadOptions = {},
+  ): Promise<ScanResult> {
+    const { consistency, signal, timeoutMs, ...scanOptions } = options;
+    const read = new Transaction({ consistency }).scan(table, key, scanOptions);
+    return (await this.execute(read, { signal, timeoutMs })).getPage(0);
+  }
+
+  /**
+   * Runs `logic` as an interactive transaction, and returns its value.
+   *
+   * `logic` runs again whenever a row that it read has changed, so it should have no other side effects. Its
+   * error propagates only if its reads were consistent. The value is undefined if an earlier request
+   * committed under the idempotency key.
+   */
+  transact<T>(
+    logic: (transaction: InteractiveTransaction) => T | Promise<T>,
+    options?: RequestOptions & { idempotencyKey?: undefined; untilSettled?: false },
+  ): Promise<T>;
+  transact<T>(
+    logic: (transaction: InteractiveTransaction) => T | Promise<T>,
+    options: CallOptions,
+  ): Promise<T | undefined>;
+  async transact<T>(
+    logic: (transaction: InteractiveTransaction) => T | Promise<T>,
+    options: CallOptions = {},
+  ): Promise<T | undefined> {
+    const { signal } = options;
+    let header = createHeader("begin", options);
+    let value: T | undefined;
+    let logicError: unknown;
+    let id = 0;
+    try {
+      for (;;) {
+        id = this.#session.allocateId();
+        const step = await this.#session.sendRequest<JsonStep>(header, "", signal, id);
+        if (step.commit) return step.commit.is_replay ? undefined : value;
+        if (!step.attempt_count) throw logicError;
+        const attempt = new InteractiveTransaction(this.#session, id, step.attempt_count, signal);
+        try {
+          value = await logic(attempt);
+          rejectAbortedSignal(signal);
+          header = { method: "commit", parent_id: id };
+        } catch (error) {
+          logicError = error;
+          header = attempt.createAbortHeader(error);
+        }
+      }
+    } finally {
+      this.#session.releaseRequest(id);
+    }
+  }
+
+  /**
+   * Returns a new idempotency key. It is stored with the rows whose partition key is `scope`, such as the
+   * shopper, so it adds no partition to their transactions. A connected client sends no request.
+   */
+  async generateKey(scope = "", options: RequestOptions = {}): Promise<string> {
+    const header = Object.assign(createHeader("generate_key", options), { scope });
+    return (await this.#session.sendRequest<{ key: string }>(header, "", options.signal)).key;
+  }
+
+  /** Returns the definite outcome of a transaction. One that has none yet is cancelled. */
+  async getStatus({ transactionId, ageMs, ...options }: StatusQuery): Promise<Status> {
+    const header = {
+      ...createHeader("get_status", options),
+      transaction_id: transactionId,
+      age_ms: encodeDuration("ageMs", ageMs),
+    };
+    const { status } = await this.#session.sendRequest<{ status: JsonStatus }>(
+      header,
+      "",
+      options.signal,
+    );
+    return {
+      status: status.outcome,
+      error: status.error ? decodeFailure(status.error) : undefined,
+      coveredPeriodMs: status.covered_period_ms ?? undefined,
+    };
+  }
+
+  /**
+   * Iterates over the rows of `table` for which all `conditions` hold, in no particular order. Each row that
+   * exists throughout the scan is returned once. The scan takes no locks and is no snapshot.
+   */
+  async *scanTable(
+    table: string,
+    { conditions, concurrency, maxRowsPerSecond, ...options }: TableScanOptions = {},
+  ): AsyncGenerator<TableRow, void> {
+    let header: Header = {
+      ...createHeader("scan_table", options),
+      concurrency,
+      max_rows_per_s: maxRowsPerSecond,
+    };
+    let body = `{"table":${JSON.stringify(table)}${encodeOptions({ conditions })}}`;
+    let id = 0;
+    try {
+      for (;;) {
+        rejectAbortedSignal(options.signal);
+        id = this.#session.allocateId();
+        const { rows } = await this.#session.sendRequest<{ rows: Row[] }>(
+          header,
+          body,
+          options.signal,
+          id,
+        );
+        if (rows.length === 0) return;
+        for (const row of rows) yield decodeTableRow(row);
+        [header, body] = [{ method: "read_rows", parent_id: id }, ""];
+      }
+    } finally {
+      this.#session.releaseRequest(id);
+    }
+  }
+
+  /** Acknowledges the page that returned `cursor`, if any, and reads the next one of the feed `name`. */
+  async readFeed(
+    name: string,
+    { cursor, ...options }: FeedOptions & { cursor?: string } = {},
+  ): Promise<FeedPage> {
+    const header = { ...createFeedHeader("read_feed", name, options), cursor };
+    const page = await this.#session.sendRequest<JsonFeedPage>(header, "", options.signal);
+    return {
+      changes: page.changes.map(decodeChange),
+      lostCount: page.lost_count,
+      cursor: page.cursor,
+      resolvedTimeUs: page.resolved_time_us,
+    };
+  }
+
+  /**
+   * Makes the feed `name` readable again after a restore or a lossy recovery. Until then `readFeed` fails with
+   * `FeedSuspendedError`. Correct the consumer's data from `scanTable` first.
+   */
+  async resumeFeed(name: string, options: FeedOptions = {}): Promise<void> {
+    await this.#session.sendRequest(
+      createFeedHeader("resume_feed", name, options),
+      "",
+      options.signal,
+    );
+  }
+}

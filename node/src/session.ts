@@ -1,0 +1,101 @@
+/** Sends messages to the native module. The crate `stampede-binding` defines them. */
+
+import { createRequire } from "node:module";
+
+import { type JsonFailure, decodeFailure } from "./errors.js";
+
+interface NativeSession {
+  submitRequest(id: number, message: string): string | null;
+  releaseRequest(id: number): void;
+  close(): void;
+}
+
+const native: {
+  Session: new (
+    options: string,
+    handleResponse: (id: number, response: string) => void,
+  ) => NativeSession;
+} = createRequire(__filename)("./stampede.node");
+
+const MAX_TIMER_DELAY_MS = 2 ** 31 - 1;
+
+function parseResponse(text: string): unknown {
+  const response: { failure?: JsonFailure } = JSON.parse(text);
+  if (response.failure) throw decodeFailure(response.failure);
+  return response;
+}
+
+/** The arguments of a request. */
+export interface Header {
+  method: string;
+  [argument: string]: unknown;
+}
+
+export class Session {
+  readonly #native: NativeSession;
+  readonly #resolvers = new Map<number, (response: string) => void>();
+  /** Keeps the event loop alive while requests run. */
+  #timer?: NodeJS.Timeout;
+  #lastId = 0;
+
+  constructor(options: object) {
+    const json = JSON.stringify(options);
+    try {
+      this.#native = new native.Session(json, (id, response) => this.#handleResponse(id, response));
+    } catch (error) {
+      throw decodeFailure(JSON.parse((error as Error).message).failure);
+    }
+  }
+
+  allocateId(): number {
+    return ++this.#lastId;
+  }
+
+  /** Buffers the operation `body` in the attempt `attemptId`. */
+  bufferWrite(attemptId: number, body: string): void {
+    parseResponse(
+      this.#native.submitRequest(
+        0,
+        `{"method":"write","parent_id":${attemptId}}\n${body}`,
+      ) as string,
+    );
+  }
+
+  /** Submits the request before it returns. If `signal` cancels it, its error has the reason as `cause`. */
+  async sendRequest<T>(
+    header: Header,
+    body = "",
+    signal?: AbortSignal,
+    id = this.allocateId(),
+  ): Promise<T> {
+    const immediateResponse = this.#native.submitRequest(id, `${JSON.stringify(header)}\n${body}`);
+    if (immediateResponse !== null) return parseResponse(immediateResponse) as T;
+    if (this.#resolvers.size === 0) this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
+    const cancelRequest = () => this.releaseRequest(id);
+    if (signal?.aborted) cancelRequest();
+    signal?.addEventListener("abort", cancelRequest);
+    try {
+      return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
+    } catch (error) {
+      if (signal?.aborted) (error as Error).cause = signal.reason;
+      throw error;
+    } finally {
+      signal?.removeEventListener("abort", cancelRequest);
+    }
+  }
+
+  /** Cancels the request `id`, or discards its attempt or scan. */
+  releaseRequest(id: number): void {
+    this.#native.releaseRequest(id);
+  }
+
+  close(): void {
+    this.#native.close();
+  }
+
+  #handleResponse(id: number, response: string): void {
+    this.#resolvers.get(id)?.(response);
+    this.#resolvers.delete(id);
+    if (this.#resolvers.size === 0) clearInterval(this.#timer);
+  }
+}
