@@ -33,12 +33,22 @@ function roundUpAxisLimit(value) {
   return [1, 1.5, 2, 3, 4, 5, 6, 8, 10].find((step) => step * magnitude >= value) * magnitude;
 }
 
+/** Splits `samples` into the runs that have a value at `index`. */
+export function splitSeries(samples, index) {
+  const runs = [[]];
+  for (const sample of samples) {
+    if (Number.isFinite(sample.values[index])) runs.at(-1).push(sample);
+    else runs.push([]);
+  }
+  return runs.filter((run) => run.length > 0);
+}
+
 /** Draws one line per index of `values`, for `samples` of `{time, values}` in time order. */
 export function drawChart(canvas, samples) {
   const context = resetCanvas(canvas);
   const [left, top, right, bottom] = [44, 8, canvas.clientWidth - 2, canvas.clientHeight - 20];
-  const limit = roundUpAxisLimit(Math.max(1, ...samples.flatMap((sample) => sample.values)));
-  const endTime = samples.at(-1).time;
+  const limit = roundUpAxisLimit(Math.max(1, ...samples.flatMap((sample) => sample.values).filter(Number.isFinite)));
+  const endTime = Date.now();
   const toX = (time) => right - ((endTime - time) / HISTORY_MS) * (right - left);
   const toY = (value) => bottom - (value / limit) * (bottom - top);
 
@@ -53,15 +63,16 @@ export function drawChart(canvas, samples) {
   for (const age of [0, HISTORY_MS / 4, HISTORY_MS / 2, (3 * HISTORY_MS) / 4]) {
     context.fillText(age ? `${age / 1000} s ago` : "now", toX(endTime - age), bottom + 16);
   }
-  for (const index of samples[0].values.keys()) {
-    const color = getColor(`series-${index}`);
-    context.beginPath();
-    samples.forEach((sample) => context.lineTo(toX(sample.time), toY(sample.values[index])));
+  for (const [index, color] of ["series-0", "series-1", "series-2"].map(getColor).entries()) {
     Object.assign(context, { strokeStyle: color, fillStyle: `${color}1c`, lineWidth: 1.75, lineJoin: "round" });
-    context.stroke();
-    context.lineTo(right, bottom);
-    context.lineTo(toX(samples[0].time), bottom);
-    context.fill();
+    for (const run of splitSeries(samples, index)) {
+      context.beginPath();
+      run.forEach((sample) => context.lineTo(toX(sample.time), toY(sample.values[index])));
+      context.stroke();
+      context.lineTo(toX(run.at(-1).time), bottom);
+      context.lineTo(toX(run[0].time), bottom);
+      context.fill();
+    }
   }
 }
 

@@ -4,7 +4,7 @@ import { HEAT_GRADIENT, HISTORY_MS, drawChart, drawHeatMap, findCellIndex, getHe
 import { findEvents } from "./events.js";
 import {
   createCell, createElement, createRow, formatBytes, formatCompact, formatCount, formatDuration, formatInteger,
-  formatName, formatRowName, getElement, prependEntries,
+  formatKind, formatName, formatRowName, getElement, prependEntries, updateChildren,
 } from "./format.js";
 import { renderTransactions } from "./transactions.js";
 
@@ -23,12 +23,15 @@ const samples = { throughput: [], latency: [] };
 const knownRowCounts = new Map();
 const selection = { partitionIndex: null, serverId: null };
 let latestStatus = null;
+let latestStatusTime = null;
+/** The median of the last probes, or NaN if they have failed. */
+let probeMedianMs = NaN;
 
 const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, Math.ceil(durationMs) + 1));
 const sumField = (items, field) => items.reduce((total, item) => total + item[field], 0);
 const countState = (items, state) => items.filter((item) => item.state === state).length;
 
-async function fetchJson(path) {
+async function fetchWithToken(path) {
   const token = sessionStorage.getItem("token");
   // `fetch` rejects such a header without a request, so no status 401 would show the form.
   if (token && /[^ -~]/.test(token)) {
@@ -37,16 +40,28 @@ async function fetchJson(path) {
   }
   const headers = token ? { Authorization: `Bearer ${token}` } : {};
   const response = await fetch(path, { headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  getElement("login").hidden = response.status !== 401;
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.error.message);
-  return body;
+  getElement("login").hidden = ![401, 403].includes(response.status);
+  if (!response.ok) throw new Error((await response.json()).error.message);
+  return response;
+}
+
+/** Opens a link in a new tab. The browser itself would send no token. */
+async function openProtectedLink(event) {
+  event.preventDefault();
+  const tab = window.open();
+  const text = await fetchWithToken(event.target.href).then((response) => response.text(), (error) => error.message);
+  tab.location = URL.createObjectURL(new Blob([text], { type: "text/plain;charset=utf-8" }));
 }
 
 function addSample(name, values) {
-  const time = Date.now();
-  samples[name] = [...samples[name].filter((sample) => sample.time >= time - HISTORY_MS), { time, values }];
-  drawChart(getElement(`${name}-chart`), samples[name]);
+  samples[name].push({ time: Date.now(), values });
+}
+
+function renderCharts() {
+  for (const name of Object.keys(samples)) {
+    samples[name] = samples[name].filter(({ time }) => time >= Date.now() - HISTORY_MS);
+    drawChart(getElement(`${name}-chart`), samples[name]);
+  }
 }
 
 function renderHealth(severity, text) {
@@ -56,7 +71,7 @@ function renderHealth(severity, text) {
 function renderProblems({ problems }) {
   const createItem = ({ severity, summary, advice }) =>
     createElement("li", { className: severity }, createElement("strong", {}, summary), createElement("span", {}, advice));
-  getElement("problems").replaceChildren(...problems.map(createItem));
+  updateChildren(getElement("problems"), ...problems.map(createItem));
   getElement("problems").hidden = problems.length === 0;
   renderHealth(problems[0]?.severity ?? "healthy", problems[0]?.summary ?? "healthy");
 }
@@ -75,10 +90,14 @@ function renderSummary({ servers, partitions, transactions }) {
   const throughput = sumField(servers, "committed_per_s");
   const [slowest] = transactions.latencies.toSorted((first, second) => second.p50_ms - first.p50_ms);
   addSample("throughput", [throughput]);
-  addSample("latency", [slowest?.p50_ms ?? 0, slowest?.p99_ms ?? 0]);
+  addSample("latency", [slowest?.p50_ms ?? NaN, slowest?.p99_ms ?? NaN, probeMedianMs]);
+  const unavailablePercent = (100 * countState(partitions, "unavailable")) / partitions.length;
   const figures = {
+    "uncounted-failures": unavailablePercent
+      ? `Not counted: requests that fail in their clients. All that involve the unavailable ${formatCompact(unavailablePercent)}% of the partitions fail.`
+      : "",
     throughput: `${formatCompact(throughput)} tx/s`,
-    "latency-title": slowest ? `Median ${formatName(slowest.kind)}` : "Latency",
+    "latency-title": slowest ? `Median ${formatKind(slowest.kind)}` : "Latency",
     latency: slowest ? formatDuration(slowest.p50_ms) : "–",
     "server-count": `${servers.length - countState(servers, "down")} / ${servers.length}`,
     "partition-count": `${countState(partitions, "healthy")} / ${partitions.length}`,
@@ -86,14 +105,14 @@ function renderSummary({ servers, partitions, transactions }) {
     "row-count": describeRowCount(partitions),
     memory: formatBytes(sumField(servers, "resident_bytes")),
   };
-  Object.entries(figures).forEach(([id, text]) => (getElement(id).textContent = text));
+  Object.entries(figures).forEach(([id, text]) => updateChildren(getElement(id), text));
 }
 
 /** Returns the tag and the text of each line that describes `server`. */
 function describeServer(server) {
   const load = server.is_out_of_memory ? "full" : `${Math.round(100 * server.busy_fraction)}% busy`;
   return [
-    ["span", `Server ${server.id} · ${server.zone}`],
+    ["span", `Server ${server.id} · ${server.zone}${server.is_demoted ? " · demoted as slow" : ""}`],
     ["strong", server.state === "up" ? load : server.state],
     ["small", `${formatCompact(server.committed_per_s)} tx/s · ${formatBytes(server.resident_bytes)}`],
     ["small", `primary of ${server.primary_count} / ${server.replica_count}`],
@@ -112,7 +131,7 @@ function createServerTile(server, isDense) {
 function renderServers({ servers }) {
   const isDense = servers.length > MAX_DETAILED_SERVER_COUNT;
   getElement("servers").classList.toggle("dense", isDense);
-  getElement("servers").replaceChildren(...servers.map((server) => createServerTile(server, isDense)));
+  updateChildren(getElement("servers"), ...servers.map((server) => createServerTile(server, isDense)));
 }
 
 function renderPartitions({ partitions, migrations }) {
@@ -124,7 +143,7 @@ function renderPartitions({ partitions, migrations }) {
     marker: state !== "unavailable" && movingIds.has(id) ? "moving" : state !== "healthy" && state,
   }));
   drawHeatMap(getElement("partition-map"), cells);
-  getElement("partition-peak").textContent = `${formatCompact(peakRate)}/s`;
+  updateChildren(getElement("partition-peak"), `${formatCompact(peakRate)}/s`);
 }
 
 function describePartition({ id, primary, replicas, requests_per_s, row_count, reason }) {
@@ -137,14 +156,14 @@ function describePartition({ id, primary, replicas, requests_per_s, row_count, r
 function updateSelection(change) {
   const { partitionIndex, serverId } = Object.assign(selection, change);
   const partition = latestStatus?.partitions[partitionIndex];
-  getElement("partition-detail").textContent = partition ? describePartition(partition) : "";
+  updateChildren(getElement("partition-detail"), partition ? describePartition(partition) : "");
   const server = latestStatus?.servers.find(({ id }) => id === serverId);
   const lines = server ? [...describeServer(server).map(([, text]) => text), server.address] : [];
-  getElement("server-detail").textContent = lines.join(" · ");
+  updateChildren(getElement("server-detail"), lines.join(" · "));
 }
 
-function createHotRow({ row, partition, requests_per_s }) {
-  return createRow(formatRowName(row), partition, formatInteger(requests_per_s));
+function createHotRow({ row, partition, requests_per_s }, partitions) {
+  return createRow(formatRowName(row), partition, partitions[partition].primary ?? "none", formatInteger(requests_per_s));
 }
 
 function createMigrationRow({ partition, from, to, reason, phase, copied_bytes, total_bytes }) {
@@ -160,16 +179,19 @@ function renderStatus(status) {
   renderServers(status);
   renderPartitions(status);
   renderTransactions(status.transactions);
-  getElement("hot-rows").replaceChildren(...status.hot_rows.map(createHotRow));
-  getElement("migrations").replaceChildren(...status.migrations.slice(0, MAX_MIGRATION_COUNT).map(createMigrationRow));
+  updateChildren(getElement("hot-rows"), ...status.hot_rows.map((row) => createHotRow(row, status.partitions)));
+  updateChildren(getElement("migrations"), ...status.migrations.slice(0, MAX_MIGRATION_COUNT).map(createMigrationRow));
   prependEntries("events", findEvents(latestStatus ?? status, status));
-  latestStatus = status;
+  getElement("balancing").hidden = !status.is_balancing_paused;
+  [latestStatus, latestStatusTime] = [status, new Date()];
   updateSelection({});
 }
 
 function markStale(severity, text) {
   document.querySelector("main").classList.add("stale");
-  renderHealth(severity, text);
+  // A sample without values interrupts the lines.
+  Object.keys(samples).forEach((name) => addSample(name, []));
+  renderHealth(severity, latestStatus ? `${text}; the figures are from ${latestStatusTime.toLocaleTimeString("en-GB")}` : text);
 }
 
 function markOutdated() {
@@ -190,7 +212,7 @@ async function refreshStatus() {
   const staleDelayMs = latestStatus?.planner === null ? NO_PLANNER_STALE_DELAY_MS : STALE_DELAY_MS;
   const staleTimer = setTimeout(markOutdated, staleDelayMs);
   try {
-    renderStatus(await fetchJson("v1/cluster"));
+    renderStatus(await (await fetchWithToken("v1/cluster")).json());
     document.querySelector("main").classList.remove("stale");
     getElement("error").hidden = true;
   } catch (error) {
@@ -198,6 +220,23 @@ async function refreshStatus() {
     markStale("critical", "disconnected");
   }
   clearTimeout(staleTimer);
+  renderCharts();
+}
+
+/** The servers' own latencies omit the time that a request waits in the socket of a stalled one. */
+async function refreshProbeLatency() {
+  const latency = await fetchWithToken("v1/latency").then((response) => response.json()).catch(() => null);
+  probeMedianMs = latency?.median_ms ?? NaN;
+  const describeLatency = ({ median_ms, max_ms, failed_count, probe_count }) =>
+    `Reads as a client sees them: median ${formatDuration(median_ms)}, slowest ${formatDuration(max_ms)}, ${failed_count} of ${probe_count} failed`;
+  updateChildren(getElement("probe-latency"), latency ? describeLatency(latency) : "");
+}
+
+async function pollForever(refresh) {
+  for (const start = performance.now(); ; ) {
+    await refresh();
+    await sleep(POLL_INTERVAL_MS - ((performance.now() - start) % POLL_INTERVAL_MS));
+  }
 }
 
 getElement("login").addEventListener("submit", (event) => {
@@ -210,10 +249,9 @@ for (const type of ["pointermove", "pointerdown"]) {
     updateSelection({ partitionIndex: findCellIndex(event.target, latestStatus?.partitions.length, event) });
   });
 }
+document.querySelectorAll("a.protected").forEach((link) => link.addEventListener("click", openProtectedLink));
 document.querySelector(".scale").style.background = HEAT_GRADIENT;
 
 setInterval(probeServer, PROBE_INTERVAL_MS);
-for (const start = performance.now(); ; ) {
-  await refreshStatus();
-  await sleep(POLL_INTERVAL_MS - ((performance.now() - start) % POLL_INTERVAL_MS));
-}
+setInterval(renderCharts, POLL_INTERVAL_MS);
+[refreshStatus, refreshProbeLatency].forEach(pollForever);

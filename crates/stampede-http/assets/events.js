@@ -50,8 +50,23 @@ function findAvailabilityEvents(previous, current) {
   return [{ severity: "unavailable", text: `${formatCount(count, "partition")} unavailable` }];
 }
 
+function findDemotionEvents(previous, current) {
+  const demotedIds = new Set(previous.servers.filter(({ is_demoted }) => is_demoted).map(({ id }) => id));
+  return current.servers
+    .filter(({ id, is_demoted }) => is_demoted && !demotedIds.has(id))
+    .map(({ id }) => ({ severity: "degraded", text: `Server ${id} is slow, and is demoted` }));
+}
+
+function findRepairEvents(previous, current) {
+  const isHealthy = ({ partitions }) => partitions.every(({ state }) => state === "healthy");
+  const isRepaired = isHealthy(current) && !isHealthy(previous);
+  return isRepaired ? [{ severity: "healthy", text: "Every partition has three current copies again" }] : [];
+}
+
 /** Returns the changes from `previous` to `current` as `{severity, text}`. */
 export function findEvents(previous, current) {
-  const finders = [findServerEvents, findPrimaryEvents, findFailoverEvents, findAvailabilityEvents];
+  const finders = [
+    findServerEvents, findDemotionEvents, findPrimaryEvents, findFailoverEvents, findAvailabilityEvents, findRepairEvents,
+  ];
   return finders.flatMap((find) => find(previous, current));
 }

@@ -14,7 +14,12 @@ export const formatDuration = (ms) => (ms < 1000 ? `${formatCompact(ms)} ms` : `
 
 export const formatName = (name) => name.replaceAll("_", " ");
 
-export const formatRowName = (row) => [row.table, row.key, row.sort_key].filter(Boolean).join(" / ");
+export const formatKind = (kind) => (kind === "multi_partition" ? "multi partition (checkout)" : formatName(kind));
+
+const escapeCharacter = (character) => `\\x${character.charCodeAt(0).toString(16).padStart(2, "0")}`;
+
+export const formatRowName = (row) =>
+  [row.table, row.key, row.sort_key].filter(Boolean).join(" / ").replace(/\p{Cc}/gu, escapeCharacter);
 
 export function formatBytes(byteCount) {
   const exponent = Math.min(4, Math.floor(Math.log2(Math.max(byteCount, 1)) / 10));
@@ -28,6 +33,29 @@ export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
+}
+
+/** Makes the children of `parent` equal to `children`. It reuses nodes, which keeps the focus, a click and selected text. */
+export function updateChildren(parent, ...children) {
+  const nodes = [...createElement("div", {}, ...children).childNodes];
+  nodes.forEach((node, index) => {
+    const current = parent.childNodes[index];
+    if (!current) {
+      parent.append(node);
+    } else if (current.nodeName !== node.nodeName) {
+      current.replaceWith(node);
+    } else if (node instanceof Text) {
+      if (current.data !== node.data) current.data = node.data;
+    } else {
+      for (const { name, value } of node.attributes) {
+        // The content security policy forbids setting the attribute.
+        if (name === "style") current.style.cssText = value;
+        else current.setAttribute(name, value);
+      }
+      updateChildren(current, ...node.childNodes);
+    }
+  });
+  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
 }
 
 export const createCell = (content) => createElement("td", {}, content);

@@ -35,6 +35,9 @@ pub(crate) fn take_snapshot(
             snapshot.activity.merge_activity(&server.activity);
             snapshot.failover_counts.insert(info.id, server.failover_count);
             snapshot.diagnostics.insert(info.id, server.diagnostics.clone());
+            snapshot
+                .demoted_servers
+                .extend(server.slowness.is_demoted(cluster.now).then_some(info.id));
             snapshot.hot_rows.extend_from_slice(&server.hot_rows);
             snapshot.in_doubt_rows.extend_from_slice(&server.in_doubt_rows);
         } else if cluster.now - server.load_advanced_at < REPORT_TIMEOUT {

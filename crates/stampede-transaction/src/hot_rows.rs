@@ -11,8 +11,12 @@ use stampede_store::Key;
 
 use crate::execution::{Access, to_row_name};
 
-/// The mean number of executions per sample.
-const SAMPLE_INTERVAL: u32 = 64;
+/// The mean number of executions per sample at high load. At lower load it is what gives
+/// [`TARGET_SAMPLE_COUNT`] samples per report.
+const MAX_SAMPLE_INTERVAL: u64 = 64;
+const TARGET_SAMPLE_COUNT: u64 = 1024;
+/// Fewer samples of a row can be chance.
+const MIN_SAMPLE_COUNT: u64 = 6;
 const CANDIDATE_COUNT: usize = 32;
 const REPORTED_ROW_COUNT: usize = 10;
 
@@ -32,10 +36,23 @@ impl Candidate {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct HotRowSampler {
-    skip_count: u32,
+    sample_interval: u64,
+    skip_count: u64,
+    /// The sampled executions since the last report.
+    sample_count: u64,
     candidates: Vec<Candidate>,
+}
+
+impl Default for HotRowSampler {
+    fn default() -> Self {
+        Self {
+            sample_interval: MAX_SAMPLE_INTERVAL,
+            skip_count: 0,
+            sample_count: 0,
+            candidates: Vec::new(),
+        }
+    }
 }
 
 impl HotRowSampler {
@@ -51,7 +68,8 @@ impl HotRowSampler {
             self.skip_count = skip_count;
             return;
         }
-        self.skip_count = rng.random_range(0..2 * SAMPLE_INTERVAL - 1);
+        self.skip_count = rng.random_range(0..2 * self.sample_interval - 1);
+        self.sample_count += 1;
         for access in accesses.iter().take(CANDIDATE_COUNT) {
             self.add_sample(partition, access.key);
         }
@@ -82,16 +100,19 @@ impl HotRowSampler {
     pub fn take_hot_rows(&mut self, elapsed: Duration) -> Vec<HotRow> {
         self.candidates.sort_by_key(|candidate| Reverse(candidate.sample_count));
         let elapsed_ms = elapsed.as_millis().max(1) as u64;
+        let sample_interval = self.sample_interval;
+        let execution_count = std::mem::take(&mut self.sample_count) * sample_interval;
+        self.sample_interval =
+            (execution_count / TARGET_SAMPLE_COUNT).clamp(1, MAX_SAMPLE_INTERVAL);
+        self.skip_count = self.skip_count * self.sample_interval / sample_interval;
         self.candidates
             .drain(..)
             .take(REPORTED_ROW_COUNT)
-            // Any row can be sampled once.
-            .filter(|candidate| candidate.sample_count > 1)
+            .filter(|candidate| candidate.sample_count >= MIN_SAMPLE_COUNT)
             .map(|candidate| HotRow {
                 partition: candidate.partition,
                 row: to_row_name(candidate.get_key()),
-                requests_per_s: candidate.sample_count * u64::from(SAMPLE_INTERVAL) * 1000
-                    / elapsed_ms,
+                requests_per_s: candidate.sample_count * sample_interval * 1000 / elapsed_ms,
             })
             .collect()
     }
@@ -105,19 +126,35 @@ mod tests {
 
     use super::*;
 
+    /// Returns the second report of a worker that executes `rate` requests a second for the keys of `get_key`.
+    fn sample_keys(rate: u32, get_key: impl Fn(u32) -> u32) -> Vec<HotRow> {
+        let (mut sampler, mut rng) = (HotRowSampler::default(), StdRng::seed_from_u64(5));
+        let [_, rows] = [(); 2].map(|()| {
+            for index in 0..rate {
+                let mut group = Vec::new();
+                write_group(&mut group, b"stock", get_key(index).to_string().as_bytes());
+                let key = Key { group: &group, sort_key: &[] };
+                let access = Access::new(key, Default::default(), Default::default());
+                sampler.sample_accesses(PartitionId(3), &[access], &mut rng);
+            }
+            sampler.take_hot_rows(Duration::from_secs(1))
+        });
+        rows
+    }
+
     #[test]
     fn hot_row_stands_out_among_many_cold_ones() {
-        let (mut sampler, mut rng) = (HotRowSampler::default(), StdRng::seed_from_u64(5));
-        for index in 0..200_000 {
-            let key = if index % 10 == 0 { "hot".to_owned() } else { format!("cold-{index}") };
-            let mut group = Vec::new();
-            write_group(&mut group, b"stock", key.as_bytes());
-            let key = Key { group: &group, sort_key: &[] };
-            let access = Access::new(key, Default::default(), Default::default());
-            sampler.sample_accesses(PartitionId(3), &[access], &mut rng);
-        }
-        let rows = sampler.take_hot_rows(Duration::from_secs(2));
-        assert_eq!(rows.iter().map(|row| &row.row.key).collect::<Vec<_>>(), ["hot"]);
+        let rows = sample_keys(100_000, |index| if index % 10 == 0 { 0 } else { index });
+        assert_eq!(rows.iter().map(|row| &row.row.key).collect::<Vec<_>>(), ["0"]);
         assert!((8000..12_000).contains(&rows[0].requests_per_s), "{rows:?}");
+    }
+
+    #[test]
+    fn low_rates_are_not_overestimated() {
+        let rows = sample_keys(960, |index| index % 20);
+        assert_eq!(
+            Vec::from_iter(rows.iter().map(|row| row.requests_per_s)),
+            [48; REPORTED_ROW_COUNT]
+        );
     }
 }

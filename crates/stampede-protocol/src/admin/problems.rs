@@ -161,6 +161,9 @@ fn check_latency(status: &ClusterStatus) -> Option<Problem> {
     let slow_kinds = transactions.latencies.iter().filter(|kind| kind.p99_ms >= SLOW_LATENCY_MS);
     let slowest = slow_kinds.max_by(|a, b| a.p50_ms.total_cmp(&b.p50_ms))?;
     let advice = match transactions.slow_transactions.first()?.stage {
+        _ if summarize_partitions(status, PartitionState::Unavailable).is_some() => {
+            "They wait for the unavailable partitions, or for rows that those keep locked."
+        }
         Stage::Admission => {
             "The slowest wait for a busy worker. Resume balancing if it is paused, or add servers."
         }
@@ -173,7 +176,7 @@ fn check_latency(status: &ClusterStatus) -> Option<Problem> {
              server."
         }
         Stage::Replication => {
-            "The slowest wait for their backups. Check the disks and the network."
+            "The slowest wait for their followers. Check the disks and the network."
         }
     };
     Some(Problem {
@@ -205,7 +208,10 @@ fn check_failures(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
     let commit_rate: u64 = status.servers.iter().map(|server| server.committed_per_s).sum();
     let min_rate = (MAX_FAILURE_SHARE * commit_rate as f32).max(1.0);
     let frequent = status.transactions.failures.iter().filter(move |rate| rate.per_s >= min_rate);
-    frequent.filter_map(|failure| {
+    // A request for a partition without a primary can fail in its client, where no server counts it.
+    let is_lower_bound = summarize_partitions(status, PartitionState::Unavailable).is_some();
+    let prefix = if is_lower_bound { "at least " } else { "" };
+    frequent.filter_map(move |failure| {
         let advice = match failure.code {
             ErrorCode::Overloaded => "Servers shed requests. Reduce the load or add servers.",
             ErrorCode::Conflict | ErrorCode::Timeout => {
@@ -216,7 +222,10 @@ fn check_failures(status: &ClusterStatus) -> impl Iterator<Item = Problem> {
         };
         Some(Problem {
             severity: Severity::Critical,
-            summary: format!("{:.0} requests a second fail with {}", failure.per_s, failure.code),
+            summary: format!(
+                "{prefix}{:.0} requests a second fail with {}",
+                failure.per_s, failure.code
+            ),
             advice: advice.to_owned(),
         })
     })

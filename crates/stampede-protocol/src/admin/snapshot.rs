@@ -71,6 +71,9 @@ pub struct ClusterSnapshot {
     /// The servers that count as down because they are still loading their data.
     #[serde(deserialize_with = "read_trailing_field")]
     pub loading_servers: BTreeMap<ServerId, LoadProgress>,
+    /// The servers that get no primaries, because they were slow.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub demoted_servers: BTreeSet<ServerId>,
 }
 
 /// What is known of one server.
@@ -136,7 +139,11 @@ impl ClusterSnapshot {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
             let resident_bytes =
                 self.diagnostics.get(&server.info.id).map_or(0, |known| known.resident_bytes);
-            (server.info.id, server.into_status(failover_count.unwrap_or(0), resident_bytes))
+            let is_demoted = self.demoted_servers.contains(&server.info.id);
+            (
+                server.info.id,
+                server.into_status(failover_count.unwrap_or(0), resident_bytes, is_demoted),
+            )
         };
         let mut servers: BTreeMap<_, _> = self.servers.into_iter().map(to_entry).collect();
         // These requests concern the rows of other partitions.
@@ -186,7 +193,12 @@ pub fn keep_hottest_rows(rows: &mut Vec<HotRow>) {
 }
 
 impl ServerSnapshot {
-    fn into_status(self, failover_count: u64, resident_bytes: u64) -> ServerStatus {
+    fn into_status(
+        self,
+        failover_count: u64,
+        resident_bytes: u64,
+        is_demoted: bool,
+    ) -> ServerStatus {
         let workers = || self.workers.iter();
         let byte_count = workers().map(|worker| worker.byte_count).sum();
         ServerStatus {
@@ -197,6 +209,7 @@ impl ServerSnapshot {
             http_address: self.info.http_address,
             worker_count: self.info.worker_count,
             failover_count,
+            is_demoted,
             primary_count: 0,
             replica_count: 0,
             busy_fraction: workers().map(|worker| worker.busy_fraction).fold(0.0, f32::max),

@@ -119,6 +119,9 @@ pub struct ServerStatus {
     pub is_out_of_memory: bool,
     /// How often its process has taken a primary role that was not handed over.
     pub failover_count: u64,
+    /// Whether the planner keeps primaries off it, because it was slow.
+    #[serde(default)]
+    pub is_demoted: bool,
 }
 
 /// Whether a server runs and takes copies.

@@ -393,9 +393,11 @@ fn is_first_addition(operation: &Operation, mut row: RowRef) -> bool {
             .any(|(field, _)| row.skip_fields_before(field).get_field(field).is_none())
 }
 
-/// Returns `key` as text, for reports.
+/// Returns `key` as text, for reports. A part that is not UTF-8 is escaped.
 pub(crate) fn to_row_name(key: Key) -> RowName {
     let (table, partition_key) = split_group(key.group).unwrap_or_default();
-    let to_text = |bytes| String::from_utf8_lossy(bytes).into_owned();
+    let to_text = |bytes: &[u8]| {
+        str::from_utf8(bytes).map_or_else(|_| bytes.escape_ascii().to_string(), str::to_owned)
+    };
     RowName { table: to_text(table), key: to_text(partition_key), sort_key: to_text(key.sort_key) }
 }

@@ -118,6 +118,13 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
         resources.as_array().unwrap().iter().all(|name| name.as_str().unwrap().starts_with(&url))
     );
 
+    browser.wait_for_text("probe-latency", "0 of 16 failed").await;
+    let select_row = "getSelection().selectAllChildren(document.querySelector('#servers span'))";
+    browser
+        .evaluate_script(&format!(
+            "document.querySelector('#servers button').focus(), {select_row}"
+        ))
+        .await;
     cluster.kill_server(2);
     let id = cluster.get_servers()[2].id;
     browser.wait_for_text("events", &format!("Server {id} is down")).await;
@@ -125,10 +132,28 @@ async fn dashboard_shows_markup_as_text_and_reports_a_failover() {
     browser.wait_for_text("events", "failed over to server").await;
     browser.wait_for_text("health", "degraded").await;
     browser.wait_for_text("problems", &format!("Start or replace server {id}")).await;
+    let state =
+        browser.evaluate_script("`${document.activeElement.tagName} ${getSelection()}`").await;
+    assert!(state.as_str().unwrap().starts_with("BUTTON Server "), "{state}");
+    cluster.restart_and_wait(2).await;
+    browser.wait_for_text("events", "three current copies again").await;
+    let samples = "[[1], [2], [], [3]].map((values) => ({ values }))";
+    let script = format!(
+        "import('./assets/charts.js').then((charts) => charts.splitSeries({samples}, 0).length)"
+    );
+    assert_eq!(browser.evaluate_script(&script).await, 2);
+    let script = "((open) => (window.open = () => (window.tab = open())))(window.open), document.querySelector('a[href=metrics]').click()";
+    browser.evaluate_script(script).await;
+    let script = "tab.document.body?.innerText.includes('stampede_')";
+    wait_until("the new tab shows the metrics", async || {
+        browser.evaluate_script(script).await == true
+    })
+    .await;
+    browser.evaluate_script("tab.close()").await;
     cluster.pause_server(0);
     browser.wait_for_text("health", "outdated").await;
     cluster.kill_server(0);
-    browser.wait_for_text("health", "disconnected").await;
+    browser.wait_for_text("health", "disconnected; the figures are from").await;
 }
 
 #[tokio::test]
