@@ -313,13 +313,15 @@ pub enum Disturbance {
     None,
 }
 
-/// What the idle servers hold when a sale starts.
+/// The placement of the hot partitions when a sale starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum SaleStartVariant {
     /// Backups of the hot partitions, so a handover suffices
     Backups,
     /// No copy of them, so they must migrate
     NoCopy,
+    /// Backups, but balancing is paused, so a high --rate measures the capacity of one server
+    Unbalanced,
 }
 
 /// The options that only some scenarios have.

@@ -39,7 +39,8 @@ pub(super) async fn run_sale_start(
     client.set_balancing_paused(true).await?;
     let loaded = bench.load_rows(&data_set).await;
     tokio::time::sleep(SETTLE_TIME).await;
-    client.set_balancing_paused(status.is_balancing_paused).await?;
+    let is_unbalanced = scenario.variant == SaleStartVariant::Unbalanced && loaded.is_ok();
+    client.set_balancing_paused(status.is_balancing_paused || is_unbalanced).await?;
     loaded?;
 
     let base_rate = peak_rate.div_ceil(STEP_FACTOR);
@@ -58,7 +59,9 @@ pub(super) async fn run_sale_start(
     let sale = start_load(&options);
     sale.stop_at(start_time + duration);
     run.extra_load = Some(sale);
-    let mut result = bench.finish_sale(run, start_time + duration).await?;
+    let result = bench.finish_sale(run, start_time + duration).await;
+    client.set_balancing_paused(status.is_balancing_paused).await?;
+    let mut result = result?;
 
     let status = bench.deployment.client.get_cluster_status().await?;
     let primaries = partitions.iter().filter_map(|id| status.partitions[usize::from(id.0)].primary);
@@ -71,8 +74,9 @@ pub(super) async fn run_sale_start(
     Ok(result)
 }
 
-/// Returns `count` partitions with one primary. Without a copy on idle servers they also have the
-/// same backups, so handovers can spread them over three servers at most.
+/// Returns `count` partitions with one primary, evenly spaced among its partitions as those of hashed keys
+/// are. Without a copy on idle servers they also have the same backups, so handovers can spread them over
+/// three servers at most.
 pub(in crate::bench) fn choose_hot_partitions(
     status: &ClusterStatus,
     variant: SaleStartVariant,
@@ -87,7 +91,8 @@ pub(in crate::bench) fn choose_hot_partitions(
             .push(partition.id);
     }
     let largest_group = groups.into_values().max_by_key(Vec::len).unwrap_or_default();
-    largest_group.get(..count).map(Vec::from).ok_or_else(|| {
+    let spaced = (0..count).map(|index| largest_group[index * largest_group.len() / count]);
+    (count <= largest_group.len()).then(|| spaced.collect()).ok_or_else(|| {
         BenchError::InvalidOptions(format!(
             "--hot-partitions is {count}, but only {} partitions are placed alike",
             largest_group.len()
