@@ -23,6 +23,8 @@ pub struct Pressure {
     pub queue_delay: Duration,
     /// The recent share of time that the worker was busy, from 0 to 1.
     pub busy_fraction: f32,
+    /// The time for which the worker has been idle since its start.
+    pub idle_time: Duration,
     /// The share of the busy time in which other processes or the hypervisor had the worker's core.
     pub descheduled_fraction: f32,
     /// The time that a round trip to a peer currently spends in queues of the network. The worker

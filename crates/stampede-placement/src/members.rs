@@ -1,8 +1,10 @@
 //! The rules for changing the members of one partition: zones, pacing and the choice of a server.
 
+use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::id::{PartitionId, ServerId};
 
 use crate::cluster::{Cluster, Partition, Server};
+use crate::moves::PlannedMove;
 use crate::record::ServerMode;
 
 /// A member whose server runs, but does not answer its primary, is replaced after this many delays.
@@ -71,6 +73,13 @@ impl<'a> Members<'a> {
         let others = self.iterate_others(removed);
         others.filter(|member| member.info.zone == target.info.zone).count()
             < self.cluster.zone_limit
+    }
+
+    /// Returns the handover or the migration that makes `target` the primary.
+    pub fn plan_primary_move(self, target: &Server, reason: MoveReason) -> PlannedMove {
+        let is_member = self.partition.route.replicas.contains(&target.info.id);
+        let removed = self.choose_removed_member(target).filter(|_| !is_member);
+        PlannedMove { reason, removed, target: target.info.id }
     }
 
     /// Returns the member that `target` replaces to become the primary. Among those whose removal

@@ -23,6 +23,10 @@ const MAX_HANDOVER_COUNT: u32 = 20;
 const MOVE_COOLDOWN: Duration = Duration::from_secs(10);
 /// The target of a failed move receives no automatic move for this long.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
+/// The bytes per second that a copy is expected to reach until one has been timed.
+const INITIAL_COPY_RATE: f64 = 500e6;
+/// Round trips determine the duration of a smaller copy.
+const MIN_TIMED_COPY_BYTES: u64 = 16 << 20;
 
 /// What a move needs next.
 #[derive(Debug, PartialEq)]
@@ -88,6 +92,8 @@ pub(crate) struct MoveDriver {
     /// The commands to send, each with its primary and its partition.
     pub commands: Vec<(ServerId, PartitionId, AgentMessage)>,
     pub ended: VecDeque<EndedMove>,
+    /// The mean bytes per second of the latest copies that were not paced.
+    copy_rate: Option<f64>,
 }
 
 impl MoveDriver {
@@ -98,6 +104,11 @@ impl MoveDriver {
         let create_progress =
             |id| (id, MoveProgress { started_at: cluster.now, ..Default::default() });
         Self { progress: moving.map(create_progress).collect(), ..Self::default() }
+    }
+
+    /// Returns the bytes per second that a copy is expected to reach.
+    pub fn get_copy_rate(&self) -> f64 {
+        self.copy_rate.unwrap_or(INITIAL_COPY_RATE)
     }
 
     pub fn is_moving(&self, id: PartitionId) -> bool {
@@ -213,9 +224,21 @@ impl MoveDriver {
             return;
         };
         let now = cluster.now;
-        self.progress.remove(&id);
+        let byte_count = cluster.get_partition(id).load.byte_count;
+        if let Some(progress) = self.progress.remove(&id)
+            && result.is_ok()
+            && ended.is_moving_primary()
+            && ended.removed.is_some()
+            && byte_count >= MIN_TIMED_COPY_BYTES
+            && progress.started_at > cluster.started_at
+        {
+            let rate = byte_count as f64 / (now - progress.started_at).as_secs_f64();
+            self.copy_rate = Some(rate.midpoint(self.copy_rate.unwrap_or(rate)));
+        }
         cluster.update_partition(id, |partition| {
             partition.placement.active_move = None;
+            partition.was_handed_over_for_load =
+                ended.reason == MoveReason::Load && ended.removed.is_none() && result.is_ok();
             if ended.is_moving_primary() || result.is_err() {
                 partition.cooldown_until = now + MOVE_COOLDOWN;
             }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use stampede_base::Turn;
 use stampede_protocol::admin::{PlannerRequest, PlannerResponse};
 use stampede_protocol::cluster_version::ClusterVersion;
-use stampede_protocol::control::{AgentMessage, PartitionReport, PlannerMessage, ServerReport};
+use stampede_protocol::control::{
+    AgentMessage, PartitionReport, PlannerMessage, ServerReport, WorkerReport,
+};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::routing::{Route, RoutingTable};
@@ -143,9 +145,14 @@ impl Planner {
     /// Does the periodic work. `own_route` is that of the system partition.
     pub fn handle_timeout(&mut self, own_route: &Route, turn: &Turn) {
         self.cluster.now = turn.now;
-        for (id, planned) in self.balancer.poll_moves(&self.cluster) {
+        let request_report =
+            |server| self.messages.push((server, AgentMessage::RequestReport(None)));
+        let copy_rate = self.moves.get_copy_rate();
+        for transfer in self.balancer.poll_moves(&self.cluster, copy_rate, request_report) {
             self.scanner.record_move_for_load(turn.now);
-            self.moves.start_move(&mut self.cluster, id, planned);
+            let partition = &mut self.cluster.partitions[transfer.partition.to_index()];
+            partition.worker_index = transfer.target_worker_index;
+            self.moves.start_move(&mut self.cluster, transfer.partition, transfer.step);
         }
         if self.next_tick <= turn.now {
             self.next_tick = turn.now + TICK_PERIOD;
@@ -193,9 +200,17 @@ impl Planner {
             self.request_all_reports();
             self.schedule_early_scan();
         }
-        for (partition, load) in report.workers.iter().flat_map(|worker| &worker.partitions) {
-            reports::record_partition_load(&mut self.cluster, partition.partition, *load);
-            self.handle_partition_report(partition);
+        for WorkerReport { worker_index, partitions, .. } in &report.workers {
+            for (state, load) in partitions {
+                self.handle_partition_report(state);
+                reports::record_partition_load(
+                    &mut self.cluster,
+                    state.partition,
+                    *load,
+                    *worker_index,
+                    report.backup_share,
+                );
+            }
         }
         if let Some(generation) = report.client_generation {
             self.cluster.advance_client_generation(generation);
@@ -212,7 +227,7 @@ impl Planner {
                 request_report(server);
             }
         }
-        self.balancer.handle_report(&self.cluster, report, request_report);
+        self.balancer.handle_report(&self.cluster, report);
     }
 
     fn handle_partition_report(&mut self, report: &PartitionReport) {

@@ -9,7 +9,7 @@ use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::time::Timestamp;
 
 use crate::cluster::{BASE_WEIGHT, Cluster, REPORT_TIMEOUT, Server};
-use crate::record::ServerMode;
+use crate::record::{Move, ServerMode};
 
 /// A resigned primary's report stays valid this long, so that a handover is not shown as an outage.
 const RESIGNATION_GRACE: Duration = Duration::from_millis(300);
@@ -20,6 +20,8 @@ const JOIN_DELAY: Duration = Duration::from_secs(1);
 /// The servers' totals follow a partition's size once it has changed by this much plus 3%. The error
 /// adds up over the thousands of copies of a server.
 const MIN_WEIGHT_CHANGE: i64 = 256;
+/// A new primary understates its request rate for this long.
+const RATE_SETTLING_DURATION: Duration = Duration::from_millis(100);
 
 pub(crate) fn record_resignations(
     cluster: &mut Cluster,
@@ -101,8 +103,23 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.in_doubt_rows = workers().flat_map(|worker| worker.in_doubt_rows.clone()).collect();
 }
 
-pub(crate) fn record_partition_load(cluster: &mut Cluster, id: PartitionId, load: PartitionLoad) {
+/// Records the `load` of `id`, whose primary is the worker `worker_index` of a server with `backup_share`.
+pub(crate) fn record_partition_load(
+    cluster: &mut Cluster,
+    id: PartitionId,
+    mut load: PartitionLoad,
+    worker_index: u16,
+    backup_share: f32,
+) {
     let Some(partition) = cluster.partitions.get_mut(id.to_index()) else { return };
+    if partition.has_new_primary(RATE_SETTLING_DURATION, cluster.now) {
+        load.request_rate = load.request_rate.max(partition.load.request_rate);
+    } else {
+        partition.backup_share = backup_share;
+    }
+    if !partition.placement.active_move.as_ref().is_some_and(Move::is_moving_primary) {
+        partition.worker_index = worker_index;
+    }
     partition.load = load;
     let weight = BASE_WEIGHT + load.byte_count as i64;
     if (weight - partition.weight).abs() > (partition.weight - BASE_WEIGHT) / 32 + MIN_WEIGHT_CHANGE

@@ -12,7 +12,7 @@ use stampede_transport::ClientHandle;
 
 use crate::cluster::{Cluster, Partition, Server};
 use crate::members::Members;
-use crate::moves::{EndedMove, MoveDriver, PlannedMove};
+use crate::moves::{EndedMove, MoveDriver};
 use crate::record::ServerMode;
 use crate::snapshot::take_snapshot;
 use crate::upgrade;
@@ -269,7 +269,7 @@ fn migrate_partition(
     let exceeded_capacity =
         server.capacity.filter(|_| !is_member && !server.has_capacity_for(partition));
     let members = Members::new(cluster, id);
-    let removed = members.choose_removed_member(server).filter(|_| !is_member);
+    let step = members.plan_primary_move(server, MoveReason::Operator);
     let cause = match () {
         _ if server.mode == ServerMode::Draining => {
             return reject(format!("target server {target} is draining"));
@@ -285,7 +285,7 @@ fn migrate_partition(
         _ if partition.get_report(cluster.now).is_none() => {
             format!("partition {id} has no primary")
         }
-        _ if removed.is_some_and(|removed| !members.can_connect_target(removed, server))
+        _ if step.removed.is_some_and(|removed| !members.can_connect_target(removed, server))
             && !server.is_awaiting_address_check(cluster.now, cluster.repair_delay) =>
         {
             format!(
@@ -294,11 +294,7 @@ fn migrate_partition(
             )
         }
         _ => {
-            moves.start_move(
-                cluster,
-                id,
-                PlannedMove { reason: MoveReason::Operator, removed, target },
-            );
+            moves.start_move(cluster, id, step);
             return if moves.is_moving(id) { Ok(None) } else { DONE };
         }
     };

@@ -172,6 +172,9 @@ pub struct ServerReport {
     /// The version of its program.
     #[serde(deserialize_with = "read_trailing_field")]
     pub release: String,
+    /// The work that a request to one of its primaries causes on each backup, relative to the primary's.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub backup_share: f32,
 }
 
 /// A server's observations of its own process.

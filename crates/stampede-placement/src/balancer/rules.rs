@@ -56,8 +56,8 @@ pub(super) fn select_hot_partitions(worker: &WorkerReport) -> Vec<(PartitionId, 
     hot
 }
 
-/// Returns whether moving `moved_rate` leaves the target well below the source's current rate.
-/// A partition that would saturate any worker therefore stays where it is.
-pub(super) fn is_improvement(source_rate: f32, target_rate: f32, moved_rate: f32) -> bool {
-    target_rate + moved_rate < MAX_TARGET_SHARE * source_rate
+/// Returns whether a move that raises its target to `target_rate` leaves it well below the source's
+/// current rate. A partition that would saturate any worker therefore stays where it is.
+pub(super) fn is_improvement(source_rate: f32, target_rate: f32) -> bool {
+    target_rate < MAX_TARGET_SHARE * source_rate
 }

@@ -42,7 +42,7 @@ impl Spreader {
                 let targets = (0..workers.len()).filter(|&index| !overloaded[index]);
                 let target = targets.min_by(|&a, &b| get_rate(a).total_cmp(&get_rate(b)));
                 if let Some(target) = target
-                    && is_improvement(get_rate(source), get_rate(target), rate)
+                    && is_improvement(get_rate(source), get_rate(target) + rate)
                     && !self.moved_at.contains_key(&partition)
                 {
                     self.moved_at.insert(partition, now);

@@ -17,6 +17,10 @@ pub(crate) struct Partition {
     /// The size in [`Totals`]: [`BASE_WEIGHT`] plus roughly `load.byte_count`.
     pub weight: i64,
     pub load: PartitionLoad,
+    /// The worker that has the primary role, or is about to.
+    pub worker_index: u16,
+    /// [`ServerReport::backup_share`](stampede_protocol::control::ServerReport::backup_share) of its primary.
+    pub backup_share: f32,
     /// The newest report with the version of `route`, and the time at which it becomes void.
     pub report: Option<(PartitionReport, Timestamp)>,
     /// When `report` arrived.
@@ -26,6 +30,8 @@ pub(crate) struct Partition {
     pub degraded_since: Option<Timestamp>,
     /// No automatic move other than a repair or a drain starts before this time.
     pub cooldown_until: Timestamp,
+    /// Whether the last move was a handover for load. A copy may follow one during its cooldown.
+    pub was_handed_over_for_load: bool,
     /// When the primary last changed, if this planner has seen that.
     pub primary_changed_at: Option<Timestamp>,
     /// When the scan last asked for a handover.
@@ -40,6 +46,11 @@ pub(crate) struct Split {
 }
 
 impl Partition {
+    /// Returns the work rate of each backup.
+    pub fn compute_backup_rate(&self) -> f32 {
+        self.backup_share * self.load.request_rate
+    }
+
     /// Records a report of a second group.
     pub fn record_split(&mut self, description: String, now: Timestamp) {
         let running =

@@ -158,6 +158,7 @@ impl TurnIo for WorkerIo {
             unstable_bytes: 0,
             queue_delay: Duration::ZERO,
             busy_fraction: self.load.get_busy_fraction(),
+            idle_time: self.load.get_total_idle_time(),
             descheduled_fraction: self.load.get_descheduled_fraction(),
             network_delay: Duration::ZERO,
         }

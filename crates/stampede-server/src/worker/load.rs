@@ -18,6 +18,7 @@ fn read_cpu_time() -> Duration {
 pub(super) struct LoadMeter {
     period_start: Timestamp,
     idle_time: Duration,
+    total_idle_time: Duration,
     busy_fraction: f32,
     /// The CPU time of the thread after the turn that began at `period_start`.
     cpu_time: Duration,
@@ -34,6 +35,11 @@ impl LoadMeter {
 
     pub fn record_idle_time(&mut self, duration: Duration) {
         self.idle_time += duration;
+        self.total_idle_time += duration;
+    }
+
+    pub fn get_total_idle_time(&self) -> Duration {
+        self.total_idle_time
     }
 
     pub fn get_busy_fraction(&self) -> f32 {

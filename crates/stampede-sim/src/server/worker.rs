@@ -52,6 +52,7 @@ pub(super) struct WorkerThread {
     load_period_start: Timestamp,
     busy_time: Duration,
     busy_fraction: f32,
+    idle_time: Duration,
     /// Since when a pause or a stall has delayed a turn.
     pub stalled_since: Option<Timestamp>,
 }
@@ -75,6 +76,7 @@ impl WorkerThread {
             load_period_start: now,
             busy_time: Duration::ZERO,
             busy_fraction: 0.0,
+            idle_time: Duration::ZERO,
             stalled_since: None,
         }
     }
@@ -117,6 +119,7 @@ impl WorkerThread {
         if let Some(stalled_since) = self.stalled_since.take() {
             self.worker.record_stall(now - stalled_since);
         }
+        self.idle_time += now - self.busy_until;
         let mut turn_io = SimulatedIo {
             process_time: to_process_time(now),
             inputs: &mut self.inputs,
@@ -127,6 +130,7 @@ impl WorkerThread {
                 is_out_of_memory: self.is_out_of_memory,
                 log: self.log_pressure,
                 busy_fraction: self.busy_fraction,
+                idle_time: self.idle_time,
                 network_delay: self.network_delay,
                 ..Pressure::default()
             },

@@ -10,6 +10,7 @@ use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::time::Timestamp;
 use stampede_transaction::is_awaiting_restore;
 
+use super::meter::restart_meter_of_new_primary;
 use super::{AgentContext, ReporterEvent, send_to_reporter};
 use crate::replication::{self, ReplacementStage};
 use crate::worker::marks::Mark;
@@ -167,7 +168,8 @@ impl CommandLog {
         for id in changed {
             let deadline =
                 self.delayed.remove(&id).unwrap_or(environment.turn.now + MAX_REPORT_DELAY);
-            let Some(partition) = partitions.get(id) else { continue };
+            let Some(partition) = partitions.get_without_flush(id) else { continue };
+            restart_meter_of_new_primary(partition, environment.turn.now);
             match self.describe_primary(&partition.replica, environment) {
                 // A settled report follows within a round trip, and the planner would wait for it.
                 Some(report) if !report.is_settled => {}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
-use stampede_placement::{BUSY_FRACTION, is_hot, is_slow_under_load};
+use stampede_placement::{is_hot, is_slow_under_load};
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::control::{PartitionLoad, WorkerLoad, WorkerReport};
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -12,34 +12,25 @@ use stampede_protocol::time::Timestamp;
 
 use super::AgentContext;
 use super::commands::CommandLog;
+use super::saturation::{MIN_WINDOW, Reading, SATURATION_DELAY, SaturationDetector};
 use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
 
-/// A worker is under pressure if its requests wait this long, and it is busy enough to be the cause.
-/// A checkout crosses about ten turns, so a longer delay puts it above 10 ms.
-const SATURATED_QUEUE_DELAY: Duration = Duration::from_millis(1);
-/// It is saturated once the pressure has lasted this long, with no gap above [`MAX_PRESSURE_GAP`].
-const SATURATION_DELAY: Duration = Duration::from_millis(100);
-const MAX_PRESSURE_GAP: Duration = Duration::from_millis(50);
-/// The shortest time over which a rate is measured.
-const MIN_WINDOW: Duration = Duration::from_millis(50);
 /// The cost of applying one entry on a backup, relative to one request on a primary.
 const BACKUP_ENTRY_COST: f32 = 0.3;
 /// The largest number of in-doubt rows in one worker's report.
 const MAX_IN_DOUBT_ROW_COUNT: usize = 20;
 /// A partition returns to its default worker once it has not been hot for this long.
 const COLD_DURATION: Duration = Duration::from_secs(30);
-/// The rates of partitions are measured anew once the busy fraction has changed by this much, so that
-/// the time before a load step does not dilute them.
-const LOAD_STEP_FRACTION: f32 = 0.25;
 
 /// The counters of one partition at its last sample. It moves between workers with the partition.
 #[derive(Default)]
 pub(crate) struct PartitionMeter {
     sampled_at: Timestamp,
     request_count: u64,
-    /// The applied index, if the replica was a backup with a copy.
-    backup_index: Option<LogIndex>,
+    /// The applied index, if the replica had a copy.
+    applied_index: Option<LogIndex>,
+    was_primary: bool,
     request_rate: f32,
     /// The `Schedule` requests since the sample.
     pub schedule_count: u64,
@@ -49,6 +40,16 @@ pub(crate) struct PartitionMeter {
     last_hot_at: Timestamp,
 }
 
+/// Starts a new window if `partition` has become the primary, so that its time as a backup does not
+/// dilute its rate.
+pub(super) fn restart_meter_of_new_primary(partition: &mut Partition, now: Timestamp) {
+    let Partition { meter, replica, request_count, .. } = partition;
+    if !std::mem::replace(&mut meter.was_primary, replica.is_primary()) && meter.was_primary {
+        (meter.sampled_at, meter.request_count, meter.applied_index) =
+            (now, *request_count, Some(replica.get_applied_index()));
+    }
+}
+
 /// Updates the rates of `partition`, unless its last sample is too recent.
 fn sample_partition(partition: &mut Partition, work_rate: f32, now: Timestamp) {
     let Partition { meter, replica, request_count, .. } = partition;
@@ -56,16 +57,15 @@ fn sample_partition(partition: &mut Partition, work_rate: f32, now: Timestamp) {
     if window < MIN_WINDOW {
         return;
     }
-    let backup_index =
-        (replica.has_copy() && !replica.is_primary()).then(|| replica.get_applied_index());
+    let applied_index = replica.has_copy().then(|| replica.get_applied_index());
     let entry_count =
-        backup_index.zip(meter.backup_index).map_or(0, |(new, old)| new.saturating_sub(old));
+        applied_index.zip(meter.applied_index).map_or(0, |(new, old)| new.saturating_sub(old));
     let handled_count = if replica.is_primary() { *request_count - meter.request_count } else { 0 };
     meter.request_rate = handled_count as f32 / window.as_secs_f32();
     meter.schedule_rate = std::mem::take(&mut meter.schedule_count) as f32 / window.as_secs_f32();
     meter.entry_rate = entry_count as f32 / window.as_secs_f32();
-    (meter.sampled_at, meter.request_count, meter.backup_index) =
-        (now, *request_count, backup_index);
+    (meter.sampled_at, meter.request_count, meter.applied_index) =
+        (now, *request_count, applied_index);
     if is_hot(meter.request_rate, work_rate) {
         meter.last_hot_at = now;
     }
@@ -78,6 +78,8 @@ pub(crate) struct WorkerSample {
     pub activity: Activity,
     pub failover_count: u64,
     pub schedule_rates: Vec<(PartitionId, f32)>,
+    /// The work rate that the worker's primaries cause on one backup each.
+    pub backup_rate: f32,
 }
 
 /// The saturation of one worker.
@@ -88,14 +90,11 @@ pub(super) struct WorkerMeter {
     turn_count: u32,
     /// The work rate of the previous report.
     work_rate: f32,
-    /// The first and the last turn of the current period of pressure.
-    pressure_period: Option<(Timestamp, Timestamp)>,
+    detector: SaturationDetector,
     next_alert_at: Timestamp,
     /// The integral of the network delay over the time from `sampled_at` to `observed_at`, in µs².
     network_delay_integral: u64,
     observed_at: Timestamp,
-    /// The busy fraction when the partitions were last sampled.
-    sampled_busy_fraction: f32,
 }
 
 impl WorkerMeter {
@@ -105,11 +104,10 @@ impl WorkerMeter {
             committed_count: 0,
             turn_count: 0,
             work_rate: 0.0,
-            pressure_period: None,
+            detector: SaturationDetector::new(now),
             next_alert_at: now,
             network_delay_integral: 0,
             observed_at: now,
-            sampled_busy_fraction: 0.0,
         }
     }
 
@@ -121,18 +119,14 @@ impl WorkerMeter {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
         self.network_delay_integral +=
             (pressure.network_delay.as_micros() * elapsed.as_micros()) as u64;
-        if (pressure.busy_fraction - self.sampled_busy_fraction).abs() >= LOAD_STEP_FRACTION {
-            self.sample_partitions(context.partitions, pressure.busy_fraction, now);
-        }
-        if pressure.busy_fraction >= BUSY_FRACTION && pressure.queue_delay >= SATURATED_QUEUE_DELAY
-        {
-            self.pressure_period =
-                Some((self.pressure_period.map_or(now, |(first, _)| first), now));
-        } else {
-            self.pressure_period.take_if(|(_, last)| now - *last > MAX_PRESSURE_GAP);
+        let committed_count = context.engine.statistics.counters.committed_count;
+        let reading = Reading { time: now, idle_time: pressure.idle_time, committed_count };
+        if self.detector.record_turn(reading, pressure.queue_delay) {
+            // The time before a load step would dilute the rates.
+            self.sample_partitions(context.partitions, now);
         }
         let is_alert_due = self.next_alert_at <= now
-            && (self.is_saturated()
+            && (self.detector.is_saturated()
                 || is_slow_under_load(
                     pressure.busy_fraction,
                     metrics.get_tail_latency(),
@@ -145,20 +139,10 @@ impl WorkerMeter {
     }
 
     #[cold]
-    fn sample_partitions(
-        &mut self,
-        partitions: &mut PartitionTable,
-        busy_fraction: f32,
-        now: Timestamp,
-    ) {
-        self.sampled_busy_fraction = busy_fraction;
+    fn sample_partitions(&self, partitions: &mut PartitionTable, now: Timestamp) {
         for partition in partitions.iterate_without_flush() {
             sample_partition(partition, self.work_rate, now);
         }
-    }
-
-    fn is_saturated(&self) -> bool {
-        self.pressure_period.is_some_and(|(first, last)| last - first >= SATURATION_DELAY)
     }
 
     /// Measures the worker since the previous call, and returns cold partitions to their workers.
@@ -188,7 +172,7 @@ impl WorkerMeter {
                 ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
                 network_delay: Duration::from_micros(delay_us),
                 commit_latency: environment.turn.metrics.get_tail_latency(),
-                is_saturated: self.is_saturated(),
+                is_saturated: self.detector.is_saturated(),
                 is_out_of_memory: environment.turn.pressure.get_reached_limit().is_some(),
                 is_stopping: environment.turn.is_stopping,
                 commit_rate: commit_count as f32 / window.as_secs_f32(),
@@ -197,7 +181,8 @@ impl WorkerMeter {
             hot_rows: engine.statistics.take_hot_rows(window),
             ..WorkerReport::default()
         };
-        self.sample_partitions(partitions, busy_fraction, now);
+        self.sample_partitions(partitions, now);
+        let mut backup_rate = 0.0;
         let (mut returning, mut schedule_rates) = (Vec::new(), Vec::new());
         for partition in partitions.iterate_without_flush() {
             let Partition { meter, replica, .. } = &*partition;
@@ -205,7 +190,12 @@ impl WorkerMeter {
                 (replica.get_state().get_byte_count(), meter.request_rate);
             report.load.byte_count += byte_count;
             report.load.request_rate += request_rate;
-            report.load.work_rate += request_rate + BACKUP_ENTRY_COST * meter.entry_rate;
+            if replica.is_primary() {
+                report.load.work_rate += request_rate;
+                backup_rate += BACKUP_ENTRY_COST * meter.entry_rate.min(request_rate);
+            } else {
+                report.load.work_rate += BACKUP_ENTRY_COST * meter.entry_rate;
+            }
             if let Some(state) = commands.describe_primary(replica, environment) {
                 if meter.schedule_rate > 0.0 {
                     schedule_rates.push((state.partition, meter.schedule_rate));
@@ -247,6 +237,7 @@ impl WorkerMeter {
             activity,
             failover_count: failover_count.unwrap_or(0),
             schedule_rates,
+            backup_rate,
         }
     }
 }

@@ -8,6 +8,7 @@ mod commands;
 mod initialization;
 mod meter;
 mod reporter;
+mod saturation;
 mod stalls;
 mod table;
 

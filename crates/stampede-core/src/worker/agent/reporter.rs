@@ -65,6 +65,7 @@ pub(crate) enum Urgency {
 struct Collection {
     workers: Vec<WorkerReport>,
     schedule_rates: Vec<(PartitionId, f32)>,
+    backup_rate: f32,
     deadline: Timestamp,
 }
 
@@ -182,7 +183,7 @@ impl Reporter {
     pub fn add_load(
         &mut self,
         collection_number: u64,
-        WorkerSample { report, activity, failover_count, schedule_rates }: WorkerSample,
+        WorkerSample { report, activity, failover_count, schedule_rates, backup_rate }: WorkerSample,
         environment: &mut Environment,
     ) {
         self.activity.merge_activity(&activity);
@@ -192,6 +193,7 @@ impl Reporter {
         {
             collection.workers.push(report);
             collection.schedule_rates.extend(schedule_rates);
+            collection.backup_rate += backup_rate;
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);
             }
@@ -306,6 +308,7 @@ impl Reporter {
         self.collection = Some(Collection {
             workers: Vec::new(),
             schedule_rates: Vec::new(),
+            backup_rate: 0.0,
             deadline: now + COLLECTION_TIMEOUT,
         });
         self.last_report_at = now;
@@ -320,7 +323,9 @@ impl Reporter {
 
     #[cold]
     fn send_report(&mut self, environment: &mut Environment) {
-        let Some(Collection { mut workers, schedule_rates, .. }) = self.collection.take() else {
+        let Some(Collection { mut workers, schedule_rates, backup_rate, .. }) =
+            self.collection.take()
+        else {
             return;
         };
         let now = environment.turn.now;
@@ -333,6 +338,7 @@ impl Reporter {
         self.log_slowest_transaction(now);
         let is_reply_requested = self.last_reply_at.is_none_or(|time| now - time >= REPLY_INTERVAL);
         let data_bytes = workers.iter().map(|worker| worker.load.byte_count).sum();
+        let request_rate: f32 = workers.iter().map(|worker| worker.load.request_rate).sum();
         let report = Box::new(ServerReport {
             info: environment.view.info.clone(),
             incarnation: environment.turn.member.incarnation,
@@ -355,6 +361,7 @@ impl Reporter {
             has_joined_before: self.has_loaded_cluster_record || self.last_reply_at.is_some(),
             versions: environment.get_versions(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
+            backup_share: backup_rate / request_rate.max(1.0),
         });
         for (client, request_id) in self.readers.drain(..) {
             let body = ResponseBody::Server(ServerResponse::Report(report.clone()));

@@ -1,0 +1,136 @@
+//! Detects load steps, and standing queues that a worker's own CPU causes.
+
+use std::time::Duration;
+
+use stampede_placement::BUSY_FRACTION;
+use stampede_protocol::time::Timestamp;
+
+/// The shortest time over which a rate is measured.
+pub(super) const MIN_WINDOW: Duration = Duration::from_millis(25);
+/// A worker is under pressure if its requests wait this long, and it is busy enough to be the cause.
+/// A checkout crosses about ten turns, so a longer delay puts it above 10 ms.
+const SATURATED_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// It is saturated once the pressure has lasted this long, with no gap above [`MAX_PRESSURE_GAP`].
+/// After a load step [`MIN_WINDOW`] suffices, because a stall is then ruled out as the cause.
+pub(super) const SATURATION_DELAY: Duration = Duration::from_millis(100);
+const MAX_PRESSURE_GAP: Duration = Duration::from_millis(50);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// A load step multiplies the commit rate by at least this.
+const STEP_FACTOR: f32 = 2.0;
+/// It also adds this many commits, which excludes the noise of a low rate.
+const MIN_STEP_COUNT: f32 = 5.0;
+/// The time constant of the commit rate that a step is compared with, and the shortest time between two
+/// steps.
+const BASELINE_DURATION: Duration = Duration::from_secs(1);
+
+/// The totals of a worker at one time.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Reading {
+    pub time: Timestamp,
+    pub idle_time: Duration,
+    pub committed_count: u64,
+}
+
+impl Reading {
+    fn is_busy_since(self, start: Self) -> bool {
+        let idle_time = self.idle_time.saturating_sub(start.idle_time);
+        idle_time <= (self.time - start.time).mul_f32(1.0 - BUSY_FRACTION)
+    }
+}
+
+/// The recent load of one worker.
+#[derive(Default)]
+pub(super) struct SaturationDetector {
+    last_reading: Reading,
+    /// The turns since `last_reading`.
+    turn_count: u32,
+    baseline_commit_rate: f32,
+    step_time: Option<Timestamp>,
+    /// The start of the current period of pressure, and its last sample with pressure.
+    pressure_period: Option<(Reading, Timestamp)>,
+    is_saturated: bool,
+}
+
+impl SaturationDetector {
+    pub fn new(now: Timestamp) -> Self {
+        Self { last_reading: Reading { time: now, ..Reading::default() }, ..Self::default() }
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.is_saturated
+    }
+
+    /// Records a turn that ends with `reading`. Returns whether the load has just stepped up.
+    #[inline]
+    pub fn record_turn(&mut self, reading: Reading, queue_delay: Duration) -> bool {
+        self.turn_count += 1;
+        reading.time >= self.last_reading.time + SAMPLE_INTERVAL
+            && self.finish_sample(reading, queue_delay)
+    }
+
+    fn finish_sample(&mut self, reading: Reading, queue_delay: Duration) -> bool {
+        let (now, previous) = (reading.time, std::mem::replace(&mut self.last_reading, reading));
+        let elapsed = now - previous.time;
+        // A request also waits for the turn during which it arrives.
+        let queue_delay = queue_delay.max(elapsed / std::mem::take(&mut self.turn_count));
+        if reading.is_busy_since(previous) && queue_delay >= SATURATED_QUEUE_DELAY {
+            self.pressure_period.get_or_insert((previous, now)).1 = now;
+        } else {
+            self.pressure_period.take_if(|(_, last_time)| now - *last_time > MAX_PRESSURE_GAP);
+        }
+        // The period includes any stall, so the burst that follows one is no step.
+        let start = self.pressure_period.map_or(previous, |(start, _)| start);
+        let expected_count = self.baseline_commit_rate * (now - start.time).as_secs_f32();
+        let is_step = (reading.committed_count - start.committed_count) as f32
+            > STEP_FACTOR * expected_count + MIN_STEP_COUNT
+            && self.step_time.is_none_or(|time| now - time >= BASELINE_DURATION);
+        if is_step {
+            self.step_time = Some(now);
+        }
+        let commit_count = (reading.committed_count - previous.committed_count) as f32;
+        self.baseline_commit_rate += elapsed.div_duration_f32(BASELINE_DURATION).min(1.0)
+            * (commit_count / elapsed.as_secs_f32() - self.baseline_commit_rate);
+        self.is_saturated = self.pressure_period.is_some_and(|(start, last_time)| {
+            let step_time = self.step_time.filter(|&time| start.time - time < SATURATION_DELAY);
+            reading.is_busy_since(start)
+                && (last_time - start.time >= SATURATION_DELAY
+                    || step_time.is_some_and(|time| last_time - time.max(start.time) >= MIN_WINDOW))
+        });
+        is_step
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs `phases` of turns of 2 ms, each with its turn count, commits per turn and idle microseconds per
+    /// turn. Returns the milliseconds from the end of the first phase until the worker is saturated.
+    fn measure_detection_ms(phases: &[(u64, u64, u64)]) -> Option<u64> {
+        let (mut detector, mut reading) = (SaturationDetector::default(), Reading::default());
+        for &(turn_count, commit_count, idle_us) in phases {
+            for _ in 0..turn_count {
+                reading.time = reading.time + Duration::from_millis(2);
+                reading.idle_time += Duration::from_micros(idle_us);
+                reading.committed_count += commit_count;
+                detector.record_turn(reading, Duration::ZERO);
+                if detector.is_saturated() {
+                    return Some(reading.time.0 / 1000 - 2 * phases[0].0);
+                }
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn saturation_is_detected_sooner_after_a_load_step() {
+        assert_eq!(measure_detection_ms(&[(2500, 10, 1000), (100, 200, 0)]), Some(40));
+        assert_eq!(measure_detection_ms(&[(2500, 150, 1000), (100, 200, 0)]), Some(100));
+    }
+
+    #[test]
+    fn burst_after_a_stall_is_no_saturation() {
+        let phases = [(2500, 80, 1000), (25, 0, 0), (20, 180, 0), (100, 80, 1000)];
+        assert_eq!(measure_detection_ms(&phases), None);
+    }
+}
