@@ -53,7 +53,9 @@ impl Backup {
             Self { file, index, committed_intents: BTreeSet::new(), summaries: Vec::new() };
         for partition in backup.iterate_partitions() {
             report("reading", partition.0.into(), backup.index.images.len() as u64);
-            let (decisions, summary) = backup.load_spaces(partition, &[Space::Decisions])?;
+            // A cut at a timestamp needs no decisions.
+            let spaces = backup.index.cut.is_none().then_some(Space::Decisions);
+            let (decisions, summary) = backup.load_spaces(partition, spaces.as_slice())?;
             let intents = (decisions.list_committed_intents())
                 .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
             backup.committed_intents.extend(intents);
@@ -154,13 +156,20 @@ impl Backup {
                     record.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
                 let Mutation { group, sort_key, .. } = record.mutation;
                 summary.memory_bytes += RECORD_OVERHEAD_BYTES + group.len() + sort_key.len();
-                if chunk_index >= image.chunks.len() {
-                    snapshot.apply_tail_record(record);
-                } else if spaces.contains(&record.mutation.space) {
-                    (snapshot.apply_record(record))
-                        .map_err(|cause| BackupError::from_bad_record(partition, cause))?;
-                }
             }
+            let records = VersionedMutation::iterate(&buffer).flatten();
+            let result = match (self.index.cut, chunk_index < image.chunks.len()) {
+                _ if spaces.is_empty() => Ok(()),
+                (Some(_), true) => snapshot.apply_records(&buffer),
+                (Some(cut), false) => snapshot.apply_log(&buffer, cut),
+                (None, true) => (records.filter(|record| spaces.contains(&record.mutation.space)))
+                    .try_for_each(|record| snapshot.apply_record(record)),
+                (None, false) => {
+                    records.for_each(|record| snapshot.apply_tail_record(record));
+                    Ok(())
+                }
+            };
+            result.map_err(|cause| BackupError::from_bad_record(partition, cause))?;
         }
         Ok((snapshot, summary))
     }

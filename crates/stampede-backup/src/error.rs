@@ -4,7 +4,7 @@ use std::io;
 
 use stampede_protocol::client::ResponseBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
 use stampede_protocol::peer::GrowthLimit;
 
 /// Why a backup, a restore or an export failed.
@@ -37,6 +37,14 @@ pub enum BackupError {
         backup_count: u16,
         /// The partition count of the target cluster.
         cluster_count: u16,
+    },
+    /// A capture would continue that of another cluster.
+    #[error("the earlier changes are those of cluster {expected}, but this is cluster {found}")]
+    ClusterMismatch {
+        /// The cluster of the earlier capture.
+        expected: ClusterId,
+        /// The cluster that answers.
+        found: ClusterId,
     },
     /// A restore would overwrite rows.
     #[error("the cluster is not empty: partition {partition} holds {row_count} rows")]

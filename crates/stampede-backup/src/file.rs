@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use stampede_protocol::frame::{decode, encode, read_trailing_field};
 use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
 use stampede_protocol::routing::ClusterInfo;
+use stampede_protocol::time::CommitTimestamp;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::{BackupError, ReportProgress};
@@ -48,16 +49,19 @@ pub(crate) struct Index {
     pub info: BackupInfo,
     /// One for each data partition. Chunks that none lists belong to abandoned streams.
     pub images: Vec<PartitionImage>,
-    /// The chunks after the marker, for each partition that has a feed and an intent at the cut. See
-    /// [`TailTracker`](stampede_core::transaction::TailTracker). The index may end before this field.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "read_trailing_field")]
+    /// The chunks of the entries after each image. In formats 1 to 3 those follow the marker, and only give the
+    /// versions of the changes in flight. The index may end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
     pub tails: BTreeMap<PartitionId, Vec<Range<u64>>>,
+    /// The backup holds the commits at or below this timestamp (R32). Formats 1 to 3 end before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub cut: Option<CommitTimestamp>,
 }
 
-/// One partition's stream, up to and including the marker.
+/// One partition's image. In formats 1 to 3 it includes the entries up to a marker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct PartitionImage {
-    /// The index of the marker's entry, and an epoch at or after the epoch of that entry.
+    /// Its index exceeds every version of the partition. In formats 1 to 3 it is that of the marker.
     pub position: LogPosition,
     /// File offsets, in stream order.
     pub chunks: Vec<Range<u64>>,
@@ -111,7 +115,7 @@ impl BackupWriter {
     }
 
     /// Returns the size of the chunks that wait for the output.
-    pub fn count_queued_bytes(&self) -> u64 {
+    fn count_queued_bytes(&self) -> u64 {
         let is_running = self.thread.as_ref().is_some_and(|thread| !thread.is_finished());
         if is_running { self.length - self.written_length.load(Ordering::Relaxed) } else { 0 }
     }
@@ -228,6 +232,7 @@ mod tests {
             info,
             images: vec![PartitionImage { position: LogPosition::default(), chunks }],
             tails: [(PartitionId(0), vec![chunk])].into(),
+            cut: Some(CommitTimestamp(7)),
         };
         writer.finish(&index).unwrap();
         (file, index)

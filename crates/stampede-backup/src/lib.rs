@@ -6,9 +6,11 @@
 //! and [`archive`] moves old rows to files.
 
 pub mod archive;
+mod assembler;
 mod backup;
-mod capture;
+pub mod capture;
 mod cluster;
+mod create;
 mod error;
 mod export;
 mod file;
@@ -17,8 +19,8 @@ mod restore;
 mod versions;
 
 pub use backup::Backup;
-pub use capture::capture_backup;
 pub use cluster::{record_import, record_key_loss};
+pub use create::capture_backup;
 pub use error::BackupError;
 pub use export::export_rows;
 pub use file::{BackupInfo, copy_backup};

@@ -6,11 +6,34 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::{Error, ErrorCode};
+use crate::handshake::AccessLevel;
 use crate::id::{LogIndex, LogPosition};
+use crate::limits::MAX_TABLE_NAME_BYTES;
 use crate::membership::Configuration;
+use crate::operation::is_reserved_table;
 
 /// The most tables that an image can be limited to.
 pub const MAX_IMAGE_TABLE_COUNT: usize = 64;
+
+/// Fails unless a client with `access` may copy `tables`, or all records if that is empty.
+pub fn check_table_selection(tables: &[String], access: AccessLevel) -> Result<(), Error> {
+    if tables.len() > MAX_IMAGE_TABLE_COUNT
+        || tables.iter().any(|name| name.len() > MAX_TABLE_NAME_BYTES)
+    {
+        let message = format!(
+            "a snapshot takes at most {MAX_IMAGE_TABLE_COUNT} tables, whose \
+             names have at most {MAX_TABLE_NAME_BYTES} bytes"
+        );
+        return Err(Error::new(ErrorCode::LimitExceeded, message));
+    }
+    access.require_level(match tables {
+        [] => AccessLevel::Admin,
+        // A reserved table holds the outcomes of idempotency keys, so reading it is a status query.
+        _ if tables.iter().any(|name| is_reserved_table(name.as_bytes())) => AccessLevel::ReadWrite,
+        _ => AccessLevel::ReadOnly,
+    })
+}
 
 /// Starts, acknowledges or cancels a stream. The receiver pulls, and so paces the source.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,8 +56,8 @@ pub enum ImageAction {
     Acknowledge(u64),
     /// Ends the stream.
     Cancel,
-    /// Closes the window until the next [`Self::Acknowledge`]. Like that, it keeps the stream alive.
-    Pause,
+    /// Starts a stream without a pass, which follows the log after this index.
+    Resume(LogIndex),
 }
 
 /// One part of a stream.

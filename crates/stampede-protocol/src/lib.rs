@@ -26,6 +26,7 @@ pub mod id;
 pub mod idempotency;
 pub mod image;
 pub mod limits;
+pub mod log_read;
 pub mod membership;
 pub mod mutation;
 pub mod operation;

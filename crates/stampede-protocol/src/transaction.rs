@@ -15,11 +15,6 @@ use crate::idempotency::SettleKey;
 use crate::table_scan::TableScanRequest;
 use crate::time::{CommitTimestamp, Timestamp};
 
-/// The group of the record in [`Space::Metadata`](crate::mutation::Space::Metadata) that holds the
-/// newest backup marker, as a postcard `u64`. Its sort key is empty. The entry that writes it
-/// changes nothing else.
-pub const MARKER_GROUP: &[u8] = b"marker";
-
 /// The [`Execute::reservation`] of a read whose transaction holds a reservation and keeps it. The read gets
 /// the precedence of a holder, and releases nothing.
 pub const KEPT_RESERVATION: u64 = 0;
@@ -40,9 +35,7 @@ pub enum TransactionRequest<'a> {
     QueryStatus(TransactionId),
     /// Queues for short, expiring reservations on rows of the addressed partition.
     Reserve(#[serde(borrow)] Reserve<'a>),
-    /// Logs this backup marker unless the partition has logged it or a higher one. Answered by
-    /// [`TransactionResponse::Committed`], whose results are the partition's newest marker. See
-    /// [`MARKER_GROUP`].
+    /// Only the backups of release 0.1 send this. It is refused.
     LogMarker(u64),
     /// Waits until no other scheduled transaction holds any of these rows, which may lie in any
     /// partitions. Answered by [`TransactionResponse::Committed`] without results, or by `conflict`
@@ -80,8 +73,7 @@ pub enum TransactionRequest<'a> {
     HasCommittedKeys,
     /// Like [`Self::RecordKeyLoss`], but the UUIDs of requests that are under way stay above the floor.
     RecordImport,
-    /// Sends the partition's marker to this partition, which logs it unless the message is lost. Answered
-    /// like [`Self::LogMarker`].
+    /// Like [`Self::LogMarker`].
     SendMarker(PartitionId),
     /// Answered by [`TransactionResponse::Committed`], whose results are an encoded
     /// [`KeyStatus`](crate::idempotency::KeyStatus).
@@ -91,6 +83,11 @@ pub enum TransactionRequest<'a> {
     RaiseKeyFloor(u64),
     /// Answered by [`TransactionResponse::Committed`], whose results are the primary's encoded wall clock.
     GetUnixTime,
+    /// An encoded [`LogRead`](crate::log_read::LogRead). Answered by [`TransactionResponse::Committed`], whose
+    /// results are an encoded [`LogPage`](crate::log_read::LogPage).
+    ReadLog(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Ends the lease of the log reader with this id. Answered by [`TransactionResponse::Committed`].
+    ReleaseLog(u64),
 }
 
 /// A transaction to run.

@@ -2,12 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{Epoch, Lineage, LogIndex, LogPosition, PartitionId, ServerId};
-use stampede_protocol::image::{
-    ImageAction, ImageEnd, ImagePart, ImageRequest, MAX_IMAGE_TABLE_COUNT,
-};
-use stampede_protocol::limits::MAX_TABLE_NAME_BYTES;
+use stampede_protocol::image::{ImageAction, ImageEnd, ImagePart, ImageRequest};
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{Acknowledgement, ImageDemand};
@@ -178,20 +174,10 @@ impl LocalCopy {
         stream_id: u64,
         tables: Vec<String>,
         context: &mut Context<'_>,
-    ) -> Result<(), Error> {
-        if tables.len() > MAX_IMAGE_TABLE_COUNT
-            || tables.iter().any(|name| name.len() > MAX_TABLE_NAME_BYTES)
-        {
-            let message = format!(
-                "a snapshot takes at most {MAX_IMAGE_TABLE_COUNT} tables, whose \
-                 names have at most {MAX_TABLE_NAME_BYTES} bytes"
-            );
-            return Err(Error::new(ErrorCode::LimitExceeded, message));
-        }
+    ) {
         let request = ImageRequest { stream_id, action: ImageAction::Start { is_following: true } };
         self.handle_image_request(receiver, request_id, request, context);
         self.sender.select_tables(receiver, stream_id, tables);
-        Ok(())
     }
 
     pub(crate) fn get_recovery_index(&self) -> LogIndex {

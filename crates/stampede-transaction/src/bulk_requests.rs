@@ -1,5 +1,6 @@
 //! One partition's share of an operation on a whole table or cluster: scans, feeds and restores.
 
+use serde::de::DeserializeOwned;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
@@ -19,7 +20,7 @@ use crate::service::AWAITING_RESTORE_GROUP;
 use crate::table_scan::PageReader;
 
 /// Exceeds the size of every valid request.
-const MAX_FEED_REQUEST_BYTES: usize = 16 << 10;
+const MAX_REQUEST_BYTES: usize = 32 << 10;
 /// The metadata record of the restore that the partition awaits, an `Option<u64>`.
 pub(crate) const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
 
@@ -36,20 +37,23 @@ pub(crate) fn handle_table_scan(
     Ok(())
 }
 
+/// Decodes a request that allocates its content. An error names its `kind`.
+pub(crate) fn decode_request<T: DeserializeOwned>(bytes: &[u8], kind: &str) -> Result<T, Error> {
+    (bytes.len() <= MAX_REQUEST_BYTES).then(|| decode(bytes).ok()).flatten().ok_or_else(|| {
+        let message = format!(
+            "the {kind} request of {} bytes is malformed or too long; {RELEASE_MISMATCH_HINT}",
+            bytes.len()
+        );
+        Error::new(ErrorCode::InvalidRequest, message)
+    })
+}
+
 pub(crate) fn handle_feed_request(
     context: &mut Context,
     caller: Caller,
     bytes: &[u8],
 ) -> Result<(), Error> {
-    let request = (bytes.len() <= MAX_FEED_REQUEST_BYTES)
-        .then(|| decode(bytes).ok())
-        .flatten()
-        .ok_or_else(|| {
-            Error::new(
-                ErrorCode::InvalidRequest,
-                format!("the feed request of {} bytes is malformed or too long; {RELEASE_MISMATCH_HINT}", bytes.len()),
-            )
-        })?;
+    let request = decode_request(bytes, "feed")?;
     caller.client.access.require_level(match request {
         FeedRequest::Create(..) | FeedRequest::Delete(..) | FeedRequest::IssueToken => {
             AccessLevel::Admin
@@ -124,7 +128,7 @@ pub(crate) fn check_restored(context: &Context) -> Result<(), Error> {
 }
 
 /// Rejects a request that would lengthen a turn that is already long.
-fn check_capacity(context: &mut Context) -> Result<(), Error> {
+pub(crate) fn check_capacity(context: &mut Context) -> Result<(), Error> {
     if context.policies.budget.is_exhausted() {
         return Err(create_overload_error(context, "the server is busy with large requests"));
     }

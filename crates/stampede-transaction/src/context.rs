@@ -93,7 +93,6 @@ impl Context<'_> {
 
     /// Returns the highest timestamp at or below which the partition has applied every commit (R27). It may
     /// leave only in an output that is held after this call.
-    #[allow(dead_code, reason = "feeds will call it")]
     pub fn resolve_timestamp(&mut self) -> CommitTimestamp {
         let latest = self.messenger.turn.commit_clock.get_latest();
         let resolved = self.primary.get_state().find_lowest_vote().unwrap_or(latest);

@@ -23,13 +23,12 @@ use crate::feed::RecordBuilder;
 use crate::history::RowHistory;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
-use crate::marker::{handle_marker_request, log_marker, send_marker};
 use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
     Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feed,
-    interactive, keys, outcomes,
+    interactive, keys, log_readers, outcomes,
 };
 
 /// The timeouts that one turn checks.
@@ -149,6 +148,7 @@ impl Engine {
     /// asks about those intents and repeats its decisions. The partition is open at once.
     pub fn attach_partition(&mut self, partition: ServingPartition) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
+        log_readers::inherit_leases(&mut context);
         keys::update_floor(&mut context);
         context.finish_entry();
         context
@@ -262,10 +262,15 @@ impl Engine {
                     bulk_requests::hold_value(context, caller, ());
                     Ok(())
                 }
-                TransactionRequest::LogMarker(marker) => {
-                    handle_marker_request(context, caller, marker)
+                TransactionRequest::LogMarker(_) | TransactionRequest::SendMarker(_) => {
+                    Err(log_readers::create_marker_error())
                 }
-                TransactionRequest::SendMarker(receiver) => send_marker(context, caller, receiver),
+                TransactionRequest::ReadLog(bytes) => {
+                    log_readers::handle_log_read(context, caller, bytes)
+                }
+                TransactionRequest::ReleaseLog(id) => {
+                    log_readers::release_lease(context, caller, id)
+                }
                 TransactionRequest::IsAwaitingRestore => {
                     bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
                     Ok(())
@@ -333,7 +338,6 @@ impl Engine {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         let context = &mut context;
         context.messenger.turn.commit_clock.raise_to(message.timestamp);
-        log_marker(context, message.marker);
         if relay.hop_count > 0 {
             let Messenger { peers, turn, .. } = &mut context.messenger;
             peers.record_relayed_message(relay.server, turn.now, &turn.settings);
@@ -460,6 +464,7 @@ fn run_timers(context: &mut Context) {
                 Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
                 Timer::Outcomes => outcomes::advance_floor(context),
                 Timer::FeedRetention => feed::enforce_retention(context),
+                Timer::LogLeases => log_readers::expire_leases(context),
             }
         }
     }
@@ -495,6 +500,8 @@ fn get_required_access(request: &TransactionRequest) -> AccessLevel {
         | TransactionRequest::GetKeyHorizon
         | TransactionRequest::ScanTable(_)
         | TransactionRequest::Feed(_)
+        | TransactionRequest::ReadLog(_)
+        | TransactionRequest::ReleaseLog(_)
         | TransactionRequest::LogMarker(_)
         | TransactionRequest::SendMarker(_) => AccessLevel::ReadOnly,
         TransactionRequest::SetAwaitingRestore { .. } | TransactionRequest::IsAwaitingRestore => {

@@ -27,7 +27,7 @@ mod hot_rows;
 mod interactive;
 mod job;
 mod keys;
-mod marker;
+mod log_readers;
 mod marks;
 mod messenger;
 mod outcomes;
@@ -55,7 +55,7 @@ pub use participant::FollowerCopy;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 pub use service::{Departure, PartitionService};
 pub use snapshot::{
-    CommittedIntent, Snapshot, SnapshotError, SnapshotRow, TailTracker, is_settled_record,
+    CommittedIntent, Snapshot, SnapshotError, SnapshotRow, find_cut_offset, is_settled_record,
 };
 use stampede_protocol::time::Timestamp;
 pub use statistics::{Counters, Statistics};

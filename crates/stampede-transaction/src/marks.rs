@@ -22,7 +22,6 @@ stampede_base::define_marks! {
     IntentStalled = "intent stalled",
     LargeCommitDeferred = "large commit deferred",
     LargeExecutionDeferred = "large execution deferred",
-    MarkerLogged = "marker logged",
     MessagePrecededExecute = "message preceded its execute",
     OutcomeFloorAdvanced = "outcome floor advanced",
     OutcomesMayBeLost = "outcomes may be lost",

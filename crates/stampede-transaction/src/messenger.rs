@@ -125,7 +125,7 @@ impl<'a> Messenger<'a> {
     }
 
     /// Passes a client's validated `prepare` to this server's replica of `partition`, as if `home` had
-    /// sent it. It depends on no state, and so needs no marker.
+    /// sent it. It depends on no state, and so needs no timestamp.
     pub(crate) fn relay_prepare(
         &mut self,
         partition: PartitionId,
@@ -141,7 +141,7 @@ impl<'a> Messenger<'a> {
     }
 
     /// Aborts an attempt that nobody has started or can start, on behalf of `home` (R16). That depends on
-    /// no replicated state, and so needs no marker.
+    /// no replicated state, and so needs no timestamp.
     pub(crate) fn abort_unstartable_attempt(&mut self, home: PartitionId, address: Address) {
         if let Some(destination) = self.select_destination(address) {
             let relay = Relay { server: self.turn.member.server, partition: home, hop_count: 0 };
@@ -282,7 +282,6 @@ impl<'a> Messenger<'a> {
         Some(Destination::Server(server))
     }
 
-    /// Every message carries the sender's backup marker.
     #[inline(always)]
     fn create_message<'body>(
         &self,
@@ -293,6 +292,6 @@ impl<'a> Messenger<'a> {
     ) -> (Relay, CommitMessage<'body>) {
         let relay =
             Relay { server: self.turn.member.server, partition: sender.partition, hop_count: 0 };
-        (relay, CommitMessage { marker: sender.marker, timestamp, attempt, body })
+        (relay, CommitMessage { timestamp, attempt, body })
     }
 }

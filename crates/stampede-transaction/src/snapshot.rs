@@ -1,11 +1,12 @@
 //! The state of one partition at a backup's cut, outside any server.
 //!
-//! A cut holds the decision of every intent in it that had committed, so R9 settles each intent
-//! without asking anyone. Restore and export both use the settled state.
+//! A cut is a timestamp, and the partition's own log settles each intent (R32). In backups of formats 1
+//! to 3 it is a marker, and the decisions of all partitions do (R9). Restore and export use the settled state.
 
+mod cut;
 mod tail;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::error::Error;
@@ -22,7 +23,7 @@ use stampede_protocol::operation::{
 use stampede_protocol::placeholder::Bindings;
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_protocol::transaction::{MARKER_GROUP, StoredRow};
+use stampede_protocol::transaction::StoredRow;
 use stampede_replication::get_data_loss_index;
 use stampede_state::{
     AccessKind, AccessRecord, Decision, Intent, IntentBody, IntentHeader, LogRecord, PackedKey,
@@ -30,13 +31,15 @@ use stampede_state::{
 };
 use stampede_store::Key;
 
+use self::cut::LateCommit;
+pub use self::cut::find_cut_offset;
 use self::tail::Tail;
-pub use self::tail::TailTracker;
 use crate::bulk_requests::AWAITED_RESTORE_GROUP;
 use crate::changes::CommitStamp;
-use crate::execution::{Execution, Source};
+use crate::execution::{Access, Execution, Source};
 use crate::feed::{Feeds, RecordBuilder, is_valid_feed_record, locate_commit};
 use crate::history::RowChange;
+use crate::log_readers::{LOG_READERS_GROUP, ReaderName};
 use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
 use crate::service::AWAITING_RESTORE_GROUP;
@@ -111,7 +114,7 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
         Space::Expiry => decode_expiry_key(sort_key).is_some(),
         Space::Metadata if group == AWAITING_RESTORE_GROUP => decode::<bool>(value).is_ok(),
         Space::Metadata if group == AWAITED_RESTORE_GROUP => decode::<Option<u64>>(value).is_ok(),
-        Space::Metadata if group == MARKER_GROUP => decode::<u64>(value).is_ok(),
+        Space::Metadata if group == LOG_READERS_GROUP => decode::<Vec<ReaderName>>(value).is_ok(),
         Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
@@ -124,10 +127,13 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
 /// The replicated state of one partition.
 pub struct Snapshot {
     partition: PartitionId,
-    /// The version of the rows that [`Self::settle_intents`] writes, outside the tables of feeds.
+    /// The index of the first entry that the state lacks, or of the marker.
     settled_version: LogIndex,
     state: PartitionState,
     tail: Tail,
+    /// The commits at or below the cut that follow an entry above it, by the index of their intent. It is
+    /// `None` before that entry.
+    late_commits: Option<BTreeMap<LogIndex, LateCommit>>,
     /// The group and sort key of each row that an intent without a decision writes.
     prepared_keys: BTreeSet<[Vec<u8>; 2]>,
     /// The image record of a timestamp that no commit in the snapshot exceeds, once it is settled.
@@ -135,14 +141,15 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// Creates an empty snapshot of the log up to `cut_index`. The entry at that index must be a
-    /// backup marker: it writes no row, so settled intents can use it as their version.
+    /// Creates an empty snapshot of a log whose entries are below `cut_index`. In formats 1 to 3 that is
+    /// the index of the marker, which writes no row, so settled intents can use it as their version.
     pub fn new(partition: PartitionId, cut_index: LogIndex, hash_seed: u64) -> Self {
         Self {
             partition,
             settled_version: cut_index,
             state: PartitionState::new(hash_seed),
             tail: Tail::new(cut_index),
+            late_commits: None,
             prepared_keys: BTreeSet::new(),
             timestamp_record: Vec::new(),
         }
@@ -150,13 +157,11 @@ impl Snapshot {
 
     /// Applies the next record of the partition's image stream.
     pub fn apply_record(&mut self, record: VersionedMutation) -> Result<(), SnapshotError> {
-        if !LogRecord::from_image(record.mutation).is_some_and(is_valid_log_record) {
-            return Err(SnapshotError::Invalid(record.mutation.space));
-        }
+        decode_log_record(record.mutation)?;
         Ok(self.state.apply_records([Ok(record)])?)
     }
 
-    /// Takes the next record of the stream after the cut. See [`TailTracker`].
+    /// Takes the next record after the marker of a backup of format 3.
     pub fn apply_tail_record(&mut self, record: VersionedMutation) {
         self.tail.apply_record(record);
     }
@@ -182,8 +187,9 @@ impl Snapshot {
         Ok(committed)
     }
 
-    /// Applies the intents that are in `committed`, which holds those of all homes, and then drops
-    /// every intent and decision. Unless `tables` is empty, only their rows are complete afterward.
+    /// Applies the late commits, and the intents that are in `committed`, which holds those of all homes at a
+    /// marker. Then drops every intent and decision.
+    /// Unless `tables` is empty, only their rows are complete afterward.
     pub fn settle_intents(
         &mut self,
         committed: &BTreeSet<CommittedIntent>,
@@ -204,7 +210,15 @@ impl Snapshot {
                     timestamp,
                     bindings: Vec::new(),
                 });
-            if let Some(&CommittedIntent { timestamp, ref bindings, .. }) =
+            let id = Intent::decode_transaction_id(payload);
+            if let Some(commit) =
+                self.late_commits.as_mut().and_then(|commits| commits.remove(&index))
+            {
+                max_timestamp = max_timestamp.max(commit.timestamp);
+                let stamp = CommitStamp { timestamp: commit.timestamp, home, vote };
+                let accesses = self.compute_late_accesses(body, index, tables, commit)?;
+                self.apply_intent(&accesses, index, stamp, id, feeds.as_deref_mut());
+            } else if let Some(&CommittedIntent { timestamp, ref bindings, .. }) =
                 committed.range(first..=last).next()
             {
                 max_timestamp = max_timestamp.max(timestamp);
@@ -216,17 +230,27 @@ impl Snapshot {
                             &select_operations(operations, tables),
                             index,
                             clock_ms,
-                            &Bindings::decode(bindings, timestamp),
+                            Some(&Bindings::decode(bindings, timestamp)),
+                            |_| true,
                         )?
                     }
                 };
-                let id = Intent::decode_transaction_id(payload);
                 let stamp = CommitStamp { timestamp, home, vote };
                 self.apply_intent(accesses, index, stamp, id, feeds.as_deref_mut());
             } else {
                 self.discard_intent(payload, index);
             }
         }
+        if self.late_commits.as_ref().is_some_and(|commits| !commits.is_empty()) {
+            return Err(SnapshotError::Invalid(Space::Intents));
+        }
+        let mutation = Mutation {
+            space: Space::Metadata,
+            group: LOG_READERS_GROUP,
+            sort_key: &[],
+            value: None,
+        };
+        self.state.apply_record(VersionedMutation { version: self.settled_version, mutation });
         let mut payload = Vec::new();
         LogRecord::Timestamp(max_timestamp).write(&mut payload);
         write_image_changes(self.settled_version, &payload, &mut self.timestamp_record);
@@ -284,10 +308,9 @@ impl Snapshot {
         index: LogIndex,
         stamp: CommitStamp,
         id: Option<TransactionId>,
-        feeds: Option<&mut Feeds>,
+        mut feeds: Option<&mut Feeds>,
     ) {
         let Self { state, tail, settled_version, .. } = self;
-        let Some(feeds) = feeds else { return state.settle_accesses(accesses, *settled_version) };
         let (diverged_version, mut builder) =
             (tail.issue_diverged_version(), RecordBuilder::default());
         builder.start_transaction(
@@ -296,7 +319,6 @@ impl Snapshot {
         );
         for access in AccessRecord::iterate(accesses).filter(|access| access.kind.is_write()) {
             let version = match access.kind {
-                _ if !feeds.has_group(access.key.group) => *settled_version,
                 // The source may first have applied an addition that the cut lacks (R13).
                 AccessKind::Add => diverged_version,
                 _ => tail.get_resolution_index(index).unwrap_or(*settled_version),
@@ -304,7 +326,9 @@ impl Snapshot {
             let (rows, mut bytes) = (state.get_store(Space::Rows), Vec::new());
             let change =
                 RowChange::new(&access, rows.hash_group(access.key.group), rows.get(access.key));
-            feeds.queue_change(&mut builder, &change, *settled_version, Some(version));
+            if let Some(feeds) = &mut feeds {
+                feeds.queue_change(&mut builder, &change, *settled_version, Some(version));
+            }
             access.write(&mut bytes);
             state.settle_accesses(&bytes, version);
         }
@@ -336,13 +360,14 @@ impl Snapshot {
         record.map_or(Ok(0), |record| decode(record.value))
     }
 
-    /// Returns the encoded accesses of the `operations` of the intent `index`.
+    /// Returns the selected accesses of the `operations` of the intent `index`, encoded.
     fn execute_intent(
         &self,
         operations: &[u8],
         index: LogIndex,
         clock_ms: u64,
-        bindings: &Bindings,
+        bindings: Option<&Bindings>,
+        is_selected: fn(&&Access) -> bool,
     ) -> Result<Vec<u8>, Error> {
         let rows = self.state.get_store(Space::Rows);
         let source = Source {
@@ -358,12 +383,13 @@ impl Snapshot {
         let (mut results, mut accesses) = (Vec::new(), Vec::new());
         let mut execution = Execution::new(&mut results);
         execution.run_operations(&source, operations)?;
-        if execution.has_placeholders() {
+        if let Some(bindings) = bindings.filter(|_| execution.has_placeholders()) {
             execution.bind_placeholders(bindings);
         }
         execution
             .get_accesses()
             .iter()
+            .filter(is_selected)
             .for_each(|access| access.write_record(&mut accesses, Some(index)));
         Ok(accesses)
     }
@@ -379,6 +405,12 @@ fn select_operations(operations: &[u8], tables: &[String]) -> Vec<u8> {
         |table| tables.is_empty() || tables.iter().any(|name| name.as_bytes() == table);
     let selected = iterate_operations(operations).filter(|operation| is_selected(operation.table));
     selected.flat_map(|operation| operation.bytes).copied().collect()
+}
+
+/// Returns the record that `mutation`, from an untrusted source, stands for in an image.
+fn decode_log_record(mutation: Mutation) -> Result<LogRecord, SnapshotError> {
+    let record = LogRecord::from_image(mutation).filter(|&record| is_valid_log_record(record));
+    record.ok_or(SnapshotError::Invalid(mutation.space))
 }
 
 /// Returns whether `record`, from an untrusted source, can only yield valid rows.

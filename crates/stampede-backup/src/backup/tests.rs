@@ -35,7 +35,7 @@ fn create_backup(row_count: usize, row: &Row) -> Arc<Backup> {
     let cluster = ClusterInfo { id: ClusterId(9), partition_count: 1 };
     let info = BackupInfo { cluster, created_unix_ms: 0, client_generation: Default::default() };
     let images = vec![PartitionImage { position: LogPosition::default(), chunks }];
-    writer.finish(&Index { info, images, tails: Default::default() }).unwrap();
+    writer.finish(&Index { info, images, tails: Default::default(), cut: None }).unwrap();
     Backup::open(file, &|_, _, _| ()).unwrap()
 }
 

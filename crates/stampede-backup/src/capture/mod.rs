@@ -1,346 +1,110 @@
-//! Takes one consistent cut of all partitions while they serve.
+//! Follows the committed changes of all partitions while they serve, and names consistent cuts of them.
 //!
-//! Each partition streams its image and then follows its log. Once all are following, every
-//! partition logs a new marker, and each stream is cut at the first marker that is at least as high
-//! (Chandy-Lamport), so the markers of other commands delay nothing. Partitions
-//! log a marker before they handle a message that was sent after it, so the cut holds whole
-//! transactions. If a stream breaks before its marker, it starts again and a new marker is used.
+//! Each partition is copied once, from any of its replicas. Its primary is then polled for the next
+//! entries and its resolved timestamp. The lowest of those timestamps is a cut (R32). [`Capture`] is the
+//! protocol, without I/O, and [`CaptureStream`] runs it against a cluster.
 
 pub(crate) mod connection;
+mod images;
+mod machine;
 mod source;
 mod stream;
 
-use std::collections::BTreeMap;
-use std::io::Write;
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt};
-use rand::seq::IteratorRandom;
-use stampede_client::{Client, ClientOptions, Target};
-use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::id::{ClusterId, PartitionId, ServerId};
-use stampede_protocol::routing::{ClusterInfo, Route};
-use stampede_protocol::transaction::TransactionRequest;
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use serde::{Deserialize, Serialize};
+use stampede_protocol::client::RequestBody;
+use stampede_protocol::error::Error;
+use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
+use stampede_protocol::time::CommitTimestamp;
 
-use self::source::{Command, Report, Source, is_congested};
-use self::stream::{Event, StreamCut};
-use crate::cluster::{REQUEST_CONCURRENCY, fetch_client_generation, query_primary};
-use crate::error::create_unavailable_error;
-use crate::file::{BackupWriter, Index, get_unix_time};
-use crate::{BackupError, BackupInfo, ReportProgress};
+pub use self::machine::Capture;
+pub use self::stream::{CaptureBatch, CaptureStream};
 
-const MAX_ATTEMPT_COUNT: usize = 12;
-/// The number of proxies that one connection attempt tries.
-const PROXY_CANDIDATE_COUNT: usize = 8;
-/// How long failed streams wait for a failover and a new route.
-const RETRY_DELAY: Duration = Duration::from_millis(300);
-/// How long the streams may deliver no marker before those that lack it count as broken.
-const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
-const CANCEL_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// Writes a backup of the cluster of `options` to `output`, without syncing it. Returns its origin
-/// and its size. With `tables`, it holds only what an export of those tables needs.
-pub async fn capture_backup(
-    options: &ClientOptions,
-    tables: &[String],
-    output: impl Write + Send + 'static,
-    report: ReportProgress<'_>,
-) -> Result<(BackupInfo, u64), BackupError> {
-    let client = Client::connect(options.clone()).await?;
-    let cluster = ClusterInfo {
-        id: client.get_cluster_id().await?,
-        partition_count: client.get_partition_count().await?,
-    };
-    client.check_server_release("a backup or an export").await?;
-    let (report_sender, reports) = mpsc::unbounded_channel();
-    let partitions = (0..cluster.partition_count).map(PartitionId);
-    let mut capture = Capture {
-        client,
-        cluster_id: cluster.id,
-        options: options.clone(),
-        tables: tables.to_vec(),
-        writer: Arc::new(Mutex::new(BackupWriter::new(output)?)),
-        sources: BTreeMap::new(),
-        source_tasks: JoinSet::new(),
-        report_sender,
-        reports,
-        partitions: partitions.clone().map(|_| PartitionState::default()).collect(),
-        unassigned_partitions: partitions.collect(),
-        following_count: 0,
-        highest_marker: 0,
-    };
-    let cuts = loop {
-        capture.wait_until_following(report).await?;
-        if let Some(cuts) = capture.cut_streams(report).await? {
-            break cuts;
-        }
-    };
-    // Closing its channel makes a source cancel its streams.
-    capture.sources.clear();
-    timeout(CANCEL_TIMEOUT, capture.source_tasks.join_all()).await.ok();
-
-    let client_generation = fetch_client_generation(&capture.client, Target::AnyServer).await?;
-    // A client follows its cluster to a restored copy, whose markers and generation are its own.
-    if capture.client.get_cluster_id().await? != cluster.id {
-        return Err(create_unavailable_error("the cluster was replaced during the backup").into());
-    }
-    let created_unix_ms = get_unix_time().as_millis() as u64;
-    let info = BackupInfo { cluster, created_unix_ms, client_generation };
-    let mut index = Index { info, images: Vec::new(), tails: BTreeMap::new() };
-    for (partition, cut) in cuts {
-        let (image, tail) = cut.split_chunks();
-        index.images.push(image);
-        if !tail.is_empty() {
-            index.tails.insert(partition, tail);
-        }
-    }
-    let finish_output = move || {
-        let mut writer = capture.writer.lock().expect("a panic aborts the process");
-        writer.finish(&index)?;
-        Ok((info, writer.get_byte_count()))
-    };
-    tokio::task::spawn_blocking(finish_output).await.expect("a panic aborts the process")
+/// What a capture reads.
+#[derive(Clone, Debug)]
+pub struct CaptureOptions {
+    /// How often each partition is polled. A cut is about this old when it is emitted.
+    pub poll_interval: Duration,
+    /// The only tables to copy, unless it is empty.
+    pub tables: Vec<String>,
+    /// Whether the servers keep the log until [`Capture::confirm_position`], and not only until it is read.
+    pub is_resumable: bool,
 }
 
-#[derive(Default)]
-struct PartitionState {
-    /// The server and the id of the current stream.
-    stream: Option<(ServerId, u64)>,
-    is_following: bool,
-    unrouted_since: Option<Instant>,
-    /// The source of each stream that has failed.
-    failed_servers: Vec<ServerId>,
+/// The output of a capture. Records are concatenated
+/// [`VersionedMutation`](stampede_protocol::mutation::VersionedMutation)s.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CaptureEvent {
+    /// A new image replaces all earlier records of the partition, in every later cut.
+    ImageStarted(PartitionId),
+    /// The next records of the partition's image.
+    Image(PartitionId, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// The records of the partition's next committed entries. They may be above the next cut.
+    Log(PartitionId, #[serde(with = "serde_bytes")] Vec<u8>),
+    /// The events so far hold this cut.
+    Cut(Cut),
 }
 
-struct Capture {
-    client: Client,
-    cluster_id: ClusterId,
-    options: ClientOptions,
-    tables: Vec<String>,
-    writer: Arc<Mutex<BackupWriter>>,
-    sources: BTreeMap<ServerId, mpsc::UnboundedSender<Command>>,
-    source_tasks: JoinSet<()>,
-    report_sender: mpsc::UnboundedSender<Report>,
-    reports: mpsc::UnboundedReceiver<Report>,
-    partitions: Vec<PartitionState>,
-    unassigned_partitions: Vec<PartitionId>,
-    following_count: usize,
-    /// The highest marker that any stream has carried.
-    highest_marker: u64,
+/// A range of timestamps, at each of which the captured records yield the state of the whole cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// No image holds a commit above this timestamp. Nor is any commit above it that was acknowledged before
+    /// the first image began.
+    pub min_timestamp: CommitTimestamp,
+    /// The records hold every commit at or below this timestamp.
+    pub timestamp: CommitTimestamp,
+    /// The highest client generation that a primary has reported.
+    pub client_generation: ClientGeneration,
 }
 
-impl Capture {
-    async fn wait_until_following(
-        &mut self,
-        report: ReportProgress<'_>,
-    ) -> Result<(), BackupError> {
-        while self.following_count < self.partitions.len() {
-            self.assign_partitions().await?;
-            let deadline = Instant::now() + RETRY_DELAY;
-            while self.following_count < self.partitions.len()
-                && let Ok(event) = timeout_at(deadline, self.receive_event()).await
-            {
-                event?;
-                report("copying", self.following_count as u64, self.partitions.len() as u64);
-            }
-        }
-        Ok(())
-    }
+/// Where a new capture continues the events of an earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResumePosition {
+    /// A random number that names the lease for which the servers keep their logs.
+    pub reader_id: u64,
+    /// The lowest [`Cut::min_timestamp`] of a later cut.
+    pub min_timestamp: CommitTimestamp,
+    /// The position of each partition, or `None` if it needs an image.
+    pub partitions: Vec<Option<PartitionPosition>>,
+}
 
-    /// Logs a new marker everywhere. Returns the images that end at it, or `None` if a stream broke
-    /// first.
-    async fn cut_streams(
-        &mut self,
-        report: ReportProgress<'_>,
-    ) -> Result<Option<BTreeMap<PartitionId, StreamCut>>, BackupError> {
-        let (marker, origin) = self.choose_marker().await?;
-        report("cutting", 0, self.partitions.len() as u64);
-        let log_marker = |partition| self.log_marker(partition, marker, origin);
-        futures_util::stream::iter(self.iterate_partitions().map(Ok))
-            .try_for_each_concurrent(REQUEST_CONCURRENCY, log_marker)
-            .await?;
-        let (mut images, mut deadline) = (BTreeMap::new(), Instant::now() + MARKER_TIMEOUT);
-        while images.len() < self.partitions.len() {
-            // The streams deliver nothing while they wait for the output.
-            if is_congested(&self.writer) {
-                deadline = Instant::now() + MARKER_TIMEOUT;
-            }
-            let poll_deadline = deadline.min(Instant::now() + RETRY_DELAY);
-            let Ok(event) = timeout_at(poll_deadline, self.receive_event()).await else {
-                if poll_deadline < deadline {
-                    continue;
-                }
-                for partition in self.iterate_partitions().filter(|id| !images.contains_key(id)) {
-                    let error = create_unavailable_error("its stream did not deliver the marker");
-                    self.handle_failure(partition, error)?;
-                }
-                return Ok(None);
-            };
-            match event? {
-                (partition, _) if images.contains_key(&partition) => {}
-                (partition, Event::Cut(number, image)) if number >= marker => {
-                    images.insert(partition, image);
-                    deadline = Instant::now() + MARKER_TIMEOUT;
-                    report("cutting", images.len() as u64, self.partitions.len() as u64);
-                }
-                (_, Event::Cut(number, _)) if number < marker => {}
-                _ => {
-                    sleep(RETRY_DELAY.mul_f64(rand::random())).await;
-                    return Ok(None);
-                }
-            }
-        }
-        Ok(Some(images))
-    }
-
-    /// Returns a marker that no primary had logged when the call began, so a cut at it holds every
-    /// earlier commit. The streams do not show that, because they may come from lagging copies.
-    /// Also returns the partition with the highest marker.
-    async fn choose_marker(&self) -> Result<(u64, PartitionId), BackupError> {
-        let fetch_marker = |partition| {
-            query_primary::<u64>(&self.client, partition, TransactionRequest::LogMarker(0))
-        };
-        let markers = futures_util::stream::iter(self.iterate_partitions()).map(fetch_marker);
-        let markers: Vec<u64> = markers.buffered(REQUEST_CONCURRENCY).try_collect().await?;
-        let (marker, origin) = markers
-            .into_iter()
-            .zip(self.iterate_partitions())
-            .max()
-            .expect("a cluster has a partition");
-        Ok((marker.max(self.highest_marker).saturating_add(1), origin))
-    }
-
-    /// Has `partition` log `marker`, whose predecessor `origin` has logged. Without the admin token, a
-    /// partition accepts a high marker only as the successor of its own, so `origin` first sends that.
-    async fn log_marker(
-        &self,
-        partition: PartitionId,
-        marker: u64,
-        origin: PartitionId,
-    ) -> Result<(), BackupError> {
-        let deadline = Instant::now() + MARKER_TIMEOUT;
-        loop {
-            match query_primary(&self.client, partition, TransactionRequest::LogMarker(marker))
-                .await
-            {
-                Err(BackupError::Partition { source, .. })
-                    if source.code == ErrorCode::PermissionDenied && Instant::now() < deadline => {}
-                result => return result,
-            }
-            query_primary::<u64>(&self.client, origin, TransactionRequest::SendMarker(partition))
-                .await?;
-        }
-    }
-
-    fn iterate_partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
-        (0..self.partitions.len() as u16).map(PartitionId)
-    }
-
-    /// Waits for the next event of a current stream, and accounts for it.
-    async fn receive_event(&mut self) -> Result<(PartitionId, Event), BackupError> {
-        loop {
-            let Report { partition, stream_id, event } =
-                self.reports.recv().await.expect("the capture holds a sender");
-            let event = event?;
-            let state = &mut self.partitions[usize::from(partition.0)];
-            if state.stream.is_none_or(|(_, current_id)| current_id != stream_id) {
-                continue;
-            }
-            match &event {
-                Event::Following(marker) | Event::Cut(marker, _) => {
-                    self.highest_marker = self.highest_marker.max(*marker);
-                    self.following_count += usize::from(!state.is_following);
-                    state.is_following = true;
-                }
-                Event::Failed(error) => self.handle_failure(partition, error.clone())?,
-            }
-            return Ok((partition, event));
-        }
-    }
-
-    fn handle_failure(&mut self, partition: PartitionId, error: Error) -> Result<(), BackupError> {
-        let state = &mut self.partitions[usize::from(partition.0)];
-        if let Some((server, _)) = state.stream.take() {
-            state.failed_servers.push(server);
-            self.sources.get(&server).map(|source| source.send(Command::Close(partition)));
-            self.following_count -= usize::from(std::mem::take(&mut state.is_following));
-            self.unassigned_partitions.push(partition);
-        }
-        if state.failed_servers.len() >= MAX_ATTEMPT_COUNT || !error.code.is_retryable() {
-            return Err(BackupError::Partition { partition, source: error });
-        }
-        Ok(())
-    }
-
-    async fn assign_partitions(&mut self) -> Result<(), BackupError> {
-        if self.unassigned_partitions.is_empty() {
-            return Ok(());
-        }
-        let routing = self.client.get_routing().await?;
-        for partition in std::mem::take(&mut self.unassigned_partitions) {
-            let state = &mut self.partitions[usize::from(partition.0)];
-            let server = (routing.get_route(partition))
-                .and_then(|route| choose_source(partition, route, &state.failed_servers))
-                .and_then(|server| routing.servers.get(&server));
-            let Some(server) = server else {
-                // A server that has just started knows only the routes of its own partitions.
-                if state.unrouted_since.get_or_insert_with(Instant::now).elapsed()
-                    > self.options.settings.timeout
-                {
-                    let source = create_unavailable_error("no server is known to hold a copy");
-                    return Err(BackupError::Partition { partition, source });
-                }
-                self.unassigned_partitions.push(partition);
-                continue;
-            };
-            state.unrouted_since = None;
-            let stream_id = rand::random();
-            state.stream = Some((server.id, stream_id));
-            // A source that has failed has closed its channel.
-            while (self.sources.get(&server.id))
-                .is_none_or(|source| source.send(Command::Open(partition, stream_id)).is_err())
-            {
-                let (sender, commands) = mpsc::unbounded_channel();
-                let source = Source::new(
-                    commands,
-                    self.report_sender.clone(),
-                    self.writer.clone(),
-                    self.tables.clone(),
-                );
-                // A failed server is chosen again only after every copy has failed.
-                let needs_proxy = state.failed_servers.contains(&server.id);
-                let proxies =
-                    routing.servers.values().filter(|proxy| needs_proxy && proxy.id != server.id);
-                let proxy_addresses = (proxies.map(|proxy| proxy.address.clone()))
-                    .choose_multiple(&mut rand::rng(), PROXY_CANDIDATE_COUNT);
-                self.source_tasks.spawn(source.run(
-                    server.clone(),
-                    proxy_addresses,
-                    self.cluster_id,
-                    self.options.clone(),
-                ));
-                self.sources.insert(server.id, sender);
-            }
-        }
-        Ok(())
+impl ResumePosition {
+    /// Returns the position of a capture that has nothing yet.
+    pub fn new(reader_id: u64, partition_count: u16) -> Self {
+        let partitions = vec![None; partition_count.into()];
+        Self { reader_id, min_timestamp: CommitTimestamp::ZERO, partitions }
     }
 }
 
-/// Prefers the replicas that have failed least, and among those the backups, which do less work.
-fn choose_source(
-    partition: PartitionId,
-    route: &Route,
-    failed_servers: &[ServerId],
-) -> Option<ServerId> {
-    let get_cost = |server: &ServerId| {
-        let failure_count = failed_servers.iter().filter(|failed| *failed == server).count();
-        let tie_breaker =
-            xxhash_rust::xxh3::xxh3_64_with_seed(&server.0.to_le_bytes(), partition.0.into());
-        (failure_count, route.primary == Some(*server), tie_breaker)
-    };
-    route.replicas.iter().copied().min_by_key(get_cost)
+/// How far a capture has read one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionPosition {
+    /// The last entry.
+    pub index: LogIndex,
+    /// The index of the last restore or forced recovery. After another one, the log may lack that entry.
+    pub recovery_index: LogIndex,
+}
+
+/// A request that the driver of a [`Capture`] must send.
+#[derive(Debug)]
+pub enum CaptureAction {
+    /// A [`ReadLog`](stampede_protocol::transaction::TransactionRequest::ReadLog) with this content, for the
+    /// primary. [`Capture::handle_log_reply`] must follow.
+    ReadLog(PartitionId, Vec<u8>),
+    /// A request of an image stream, for one server's replica of the partition.
+    SendToReplica(ServerId, PartitionId, RequestBody<'static>),
+    /// A request for the routing table, for [`Capture::handle_routing`].
+    FetchRouting,
+}
+
+/// A failed step of one partition. The capture repeats it.
+#[derive(Clone, Debug)]
+pub struct CaptureFailure {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Whether a copy failed to deliver its image. Otherwise the primary failed to answer.
+    pub is_image: bool,
+    /// The cause.
+    pub error: Error,
 }

@@ -1,197 +1,236 @@
-//! The receiving end of one partition's image stream.
+//! Runs a [`Capture`] against a cluster.
 
-use std::collections::VecDeque;
-use std::io;
-use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use stampede_core::transaction::TailTracker;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use rand::seq::IteratorRandom;
+use stampede_client::{CallResponse, Client, ClientOptions, Target};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::Error;
-use stampede_protocol::frame::{FrameError, decode};
-use stampede_protocol::id::{LogIndex, LogPosition};
-use stampede_protocol::image::{ImageAction, ImageEnd, ImageMessage, ImagePart};
-use stampede_protocol::mutation::{Space, VersionedMutation};
-use stampede_protocol::transaction::MARKER_GROUP;
+use stampede_protocol::frame::decode;
+use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::routing::{ClusterInfo, RoutingTable, ServerInfo};
+use stampede_protocol::time::Timestamp;
+use stampede_protocol::transaction::TransactionRequest;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::error::create_unavailable_error;
-use crate::file::{BackupWriter, PartitionImage};
+use super::source::{Source, SourceRequest};
+use super::{Capture, CaptureAction, CaptureEvent, CaptureFailure, CaptureOptions, ResumePosition};
+use crate::BackupError;
+use crate::cluster::call_primaries;
 
-/// Records are written to the file in chunks of at least this size, except at a marker.
-const CHUNK_BYTES: usize = 16 << 10;
-/// The received size after which the source's window is opened again.
-const ACKNOWLEDGEMENT_BYTES: u64 = 128 << 10;
+/// The number of proxies that one connection attempt tries.
+const PROXY_CANDIDATE_COUNT: usize = 8;
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// What has happened to a stream.
-#[derive(Debug)]
-pub(super) enum Event {
-    /// The pass is complete. The number is the highest marker in it, or 0.
-    Following(u64),
-    /// The marker with this number has arrived after the pass, and so has its tail.
-    Cut(u64, StreamCut),
-    /// The stream has ended.
-    Failed(Error),
+enum Reply {
+    Log(PartitionId, Result<CallResponse, Error>),
+    Routing(Result<RoutingTable, Error>),
 }
 
-/// The chunks of one stream. Its cuts share them, because other commands may log any number of markers.
-type ChunkList = Arc<Mutex<Vec<Range<u64>>>>;
-
-/// A stream up to one marker, and the tail of that marker.
-#[derive(Debug)]
-pub(super) struct StreamCut {
-    position: LogPosition,
-    chunks: ChunkList,
-    /// The indexes of the tail in `chunks`. The image precedes it.
-    tail_range: Range<usize>,
+/// What a capture has yielded since the last batch.
+#[derive(Debug, Default)]
+pub struct CaptureBatch {
+    /// The events, in order. [`Capture::get_position`] is the position after them.
+    pub events: Vec<CaptureEvent>,
+    /// The steps that have failed, and that the capture repeats.
+    pub failures: Vec<CaptureFailure>,
 }
 
-impl StreamCut {
-    /// Returns the image and the chunks of its tail.
-    pub fn split_chunks(self) -> (PartitionImage, Vec<Range<u64>>) {
-        let Self { position, chunks, tail_range } = self;
-        let chunks = chunks.lock().expect("a panic aborts the process");
-        let image = PartitionImage { position, chunks: chunks[..tail_range.start].to_vec() };
-        (image, chunks[tail_range].to_vec())
-    }
+/// A [`Capture`] with its connections. It makes progress only while one of its futures is polled.
+pub struct CaptureStream {
+    capture: Capture,
+    cluster: ClusterInfo,
+    client: Client,
+    options: ClientOptions,
+    start: Instant,
+    replies: FuturesUnordered<BoxFuture<'static, Reply>>,
+    sources: BTreeMap<ServerId, mpsc::UnboundedSender<SourceRequest>>,
+    source_tasks: JoinSet<(ServerId, Result<(), Error>)>,
+    /// The servers whose last connection has failed. The next one may go through a proxy.
+    failed_servers: BTreeSet<ServerId>,
+    message_sender: mpsc::UnboundedSender<(PartitionId, Vec<u8>)>,
+    messages: mpsc::UnboundedReceiver<(PartitionId, Vec<u8>)>,
 }
 
-/// A marker that waits for its tail and for an `End`.
-struct PendingMarker {
-    number: u64,
-    index: LogIndex,
-    /// The number of chunks up to the marker.
-    chunk_count: usize,
-    has_tail: bool,
-}
-
-pub(super) enum StreamError {
-    Broken(Error),
-    Io(io::Error),
-}
-
-impl From<FrameError> for StreamError {
-    fn from(error: FrameError) -> Self {
-        Self::Broken(create_unavailable_error(error.to_string()))
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Stream {
-    pub id: u64,
-    pub is_following: bool,
-    received_offset: u64,
-    acknowledged_offset: u64,
-    highest_marker: u64,
-    /// Records that are not in the file yet.
-    buffer: Vec<u8>,
-    chunks: ChunkList,
-    new_markers: VecDeque<PendingMarker>,
-    /// Gets no records unless `needs_tails`.
-    tail_tracker: TailTracker,
-    needs_tails: bool,
-}
-
-impl Stream {
-    pub fn new(id: u64, needs_tails: bool) -> Self {
-        Self { id, needs_tails, ..Self::default() }
-    }
-
-    pub fn handle_message(
-        &mut self,
-        message: &ImageMessage,
-        writer: &Mutex<BackupWriter>,
-        report: impl FnMut(Event),
-    ) -> Result<(), StreamError> {
-        if message.offset != self.received_offset || matches!(message.part, ImagePart::Aborted) {
-            return Err(StreamError::Broken(create_unavailable_error(
-                "the source ended the stream",
-            )));
-        }
-        self.received_offset += message.part.get_size();
-        match message.part {
-            ImagePart::Records { mutations, .. } => self.append_records(mutations, writer)?,
-            ImagePart::End(end) => self.handle_end(&end, writer, report)?,
-            ImagePart::Begin { .. } | ImagePart::Aborted => {}
-        }
-        Ok(())
-    }
-
-    /// Returns an acknowledgement that opens the source's window, if one is due or `is_forced`.
-    pub fn poll_acknowledgement(&mut self, is_forced: bool) -> Option<ImageAction> {
-        let is_due = self.received_offset - self.acknowledged_offset >= ACKNOWLEDGEMENT_BYTES;
-        (is_due || is_forced).then(|| {
-            self.acknowledged_offset = self.received_offset;
-            self.repeat_acknowledgement()
+impl CaptureStream {
+    /// Connects to the cluster of `options`. Without `resumed`, the cluster and the position of an earlier
+    /// capture, the events begin with an image of each partition.
+    pub async fn connect(
+        options: &ClientOptions,
+        capture_options: CaptureOptions,
+        resumed: Option<(ClusterInfo, ResumePosition)>,
+    ) -> Result<Self, BackupError> {
+        let client = Client::connect(options.clone()).await?;
+        let cluster = ClusterInfo {
+            id: client.get_cluster_id().await?,
+            partition_count: client.get_partition_count().await?,
+        };
+        client.check_server_release("a backup or an export").await?;
+        let position = match resumed {
+            Some((expected, _)) if expected != cluster => {
+                return Err(BackupError::ClusterMismatch {
+                    expected: expected.id,
+                    found: cluster.id,
+                });
+            }
+            Some((_, position)) => position,
+            None => ResumePosition::new(rand::random(), cluster.partition_count),
+        };
+        let (message_sender, messages) = mpsc::unbounded_channel();
+        Ok(Self {
+            capture: Capture::new(cluster.id, capture_options, &position, rand::random()),
+            cluster,
+            client,
+            options: options.clone(),
+            start: Instant::now(),
+            replies: FuturesUnordered::new(),
+            sources: BTreeMap::new(),
+            source_tasks: JoinSet::new(),
+            failed_servers: BTreeSet::new(),
+            message_sender,
+            messages,
         })
     }
 
-    /// Returns an acknowledgement that only keeps the stream alive.
-    pub fn repeat_acknowledgement(&self) -> ImageAction {
-        ImageAction::Acknowledge(self.acknowledged_offset)
+    /// Returns the cluster that is captured.
+    pub fn get_cluster(&self) -> ClusterInfo {
+        self.cluster
     }
 
-    fn append_records(
-        &mut self,
-        mut records: &[u8],
-        writer: &Mutex<BackupWriter>,
-    ) -> Result<(), StreamError> {
-        let mut remainder = records;
-        while !remainder.is_empty() {
-            let record @ VersionedMutation { version, mutation } =
-                VersionedMutation::read(&mut remainder)?;
-            if self.needs_tails {
-                self.tail_tracker.apply_record(record);
-            }
-            if mutation.space != Space::Metadata || mutation.group != MARKER_GROUP {
-                continue;
-            }
-            let marker = decode(mutation.value.unwrap_or_default())?;
-            self.highest_marker = self.highest_marker.max(marker);
-            if self.is_following {
-                self.buffer.extend_from_slice(&records[..records.len() - remainder.len()]);
-                records = remainder;
-                let chunk_count = self.write_chunk(writer)?;
-                let has_tail = !self.tail_tracker.is_tail_complete(version);
-                let marker =
-                    PendingMarker { number: marker, index: version, chunk_count, has_tail };
-                self.new_markers.push_back(marker);
-            }
-        }
-        self.buffer.extend_from_slice(records);
-        if self.buffer.len() >= CHUNK_BYTES {
-            self.write_chunk(writer)?;
-        }
-        Ok(())
+    /// Returns the state machine, for its position and its progress.
+    pub fn get_capture_mut(&mut self) -> &mut Capture {
+        &mut self.capture
     }
 
-    /// Writes `buffer` unless it is empty, and returns the number of chunks.
-    fn write_chunk(&mut self, writer: &Mutex<BackupWriter>) -> Result<usize, StreamError> {
-        // The buffer is not reused, so that thousands of following streams hold little memory.
-        let chunk = std::mem::take(&mut self.buffer);
-        let mut chunks = self.chunks.lock().expect("a panic aborts the process");
-        if !chunk.is_empty() {
-            let mut writer = writer.lock().expect("a panic aborts the process");
-            chunks.push(writer.write_chunk(chunk).map_err(StreamError::Io)?);
+    /// Waits for events or failures. Fails if a repetition cannot succeed. The future can be dropped without loss.
+    pub async fn receive_batch(&mut self) -> Result<CaptureBatch, BackupError> {
+        self.capture.set_paused(false);
+        self.send_requests();
+        while !self.capture.has_output() {
+            self.handle_next_input().await;
         }
-        Ok(chunks.len())
+        let failures = Vec::from_iter(std::iter::from_fn(|| self.capture.poll_failure()));
+        if let Some(failure) = failures.iter().find(|failure| !failure.error.code.is_retryable()) {
+            return Err(BackupError::Partition {
+                partition: failure.partition,
+                source: failure.error.clone(),
+            });
+        }
+        Ok(CaptureBatch {
+            events: std::iter::from_fn(|| self.capture.poll_event()).collect(),
+            failures,
+        })
     }
 
-    fn handle_end(
-        &mut self,
-        end: &ImageEnd,
-        writer: &Mutex<BackupWriter>,
-        mut report: impl FnMut(Event),
-    ) -> Result<(), StreamError> {
-        if !std::mem::replace(&mut self.is_following, true) {
-            report(Event::Following(self.highest_marker));
+    /// Waits for `future`. Meanwhile the capture requests nothing new, but keeps its image streams alive.
+    pub async fn pause_during<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let keep_alive = async {
+            self.capture.set_paused(true);
+            loop {
+                self.handle_next_input().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = future => output,
+            output = keep_alive => output,
         }
-        while let Some(PendingMarker { number, index, chunk_count, has_tail }) =
-            self.new_markers.pop_front_if(|marker| self.tail_tracker.is_tail_complete(marker.index))
-        {
-            let position = LogPosition { epoch: end.position.epoch, index };
-            let tail_end = if has_tail { self.write_chunk(writer)? } else { chunk_count };
-            let (chunks, tail_range) = (Arc::clone(&self.chunks), chunk_count..tail_end);
-            report(Event::Cut(number, StreamCut { position, chunks, tail_range }));
+    }
+
+    /// Ends the lease, so that the servers free their logs at once. No later capture can resume this one.
+    pub async fn close(mut self) {
+        self.sources.clear();
+        let request = TransactionRequest::ReleaseLog(self.capture.get_position().reader_id);
+        let release_leases = async {
+            // A read that is still under way would renew the lease.
+            while self.replies.next().await.is_some() {}
+            call_primaries(
+                &self.client,
+                (0..self.cluster.partition_count).map(PartitionId),
+                request,
+            )
+            .await
+        };
+        timeout(CLOSE_TIMEOUT, async {
+            tokio::join!(release_leases, self.source_tasks.join_all())
+        })
+        .await
+        .ok();
+    }
+
+    async fn handle_next_input(&mut self) {
+        let Self { capture, start, .. } = self;
+        let get_time = || Timestamp::default() + start.elapsed();
+        tokio::select! {
+            Some(reply) = self.replies.next() => {
+                capture.handle_time(get_time());
+                match reply {
+                    Reply::Log(partition, Ok(response)) => capture.handle_log_reply(partition, Ok(response.decode())),
+                    Reply::Log(partition, Err(error)) => capture.handle_log_reply(partition, Err(error)),
+                    Reply::Routing(Ok(routing)) => capture.handle_routing(routing),
+                    Reply::Routing(Err(_)) => {}
+                }
+            }
+            Some((partition, bytes)) = self.messages.recv() => {
+                capture.handle_time(get_time());
+                capture.handle_image_message(partition, &decode(&bytes).expect("the source has encoded it"));
+            }
+            Some(Ok((server, Err(error)))) = self.source_tasks.join_next() => {
+                self.sources.remove(&server);
+                self.failed_servers.insert(server);
+                capture.handle_source_failure(server, &error);
+            }
+            () = sleep_until(*start + Duration::from_micros(capture.get_deadline().0)) => {
+                capture.handle_time(get_time());
+            }
         }
-        Ok(())
+        self.send_requests();
+    }
+
+    fn send_requests(&mut self) {
+        while let Some(action) = self.capture.poll_action() {
+            let client = self.client.clone();
+            match action {
+                CaptureAction::ReadLog(partition, request) => {
+                    self.replies.push(Box::pin(async move {
+                        let body = RequestBody::Transaction(TransactionRequest::ReadLog(&request));
+                        Reply::Log(partition, client.call(Target::Primary(partition), &body).await)
+                    }))
+                }
+                CaptureAction::FetchRouting => {
+                    self.replies
+                        .push(Box::pin(async move { Reply::Routing(client.get_routing().await) }));
+                }
+                CaptureAction::SendToReplica(server, partition, body) => {
+                    if !self.sources.contains_key(&server) {
+                        self.start_source(server);
+                    }
+                    // The failure of the connection is reported by its task.
+                    self.sources[&server].send((partition, body)).ok();
+                }
+            }
+        }
+    }
+
+    fn start_source(&mut self, id: ServerId) {
+        let (servers, needs_proxy) =
+            (&self.capture.get_routing().servers, self.failed_servers.remove(&id));
+        let proxies = servers.values().filter(|proxy| needs_proxy && proxy.id != id);
+        let proxy_addresses = (proxies.map(|proxy| proxy.address.clone()))
+            .choose_multiple(&mut rand::rng(), PROXY_CANDIDATE_COUNT);
+        let (sender, requests) = mpsc::unbounded_channel();
+        // A server that has left the routing table has no address, and fails like any other.
+        let server =
+            servers.get(&id).cloned().unwrap_or(ServerInfo { id, ..ServerInfo::default() });
+        let source = Source { server, requests, messages: self.message_sender.clone() };
+        let task = source.serve_connection(proxy_addresses, self.cluster.id, self.options.clone());
+        self.source_tasks.spawn(task.map(move |result| (id, result)));
+        self.sources.insert(id, sender);
     }
 }

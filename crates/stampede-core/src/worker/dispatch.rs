@@ -10,7 +10,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
 use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_protocol::image::ImageAction;
+use stampede_protocol::image::{ImageAction, check_table_selection};
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{Heartbeat, PeerMessage, Relay};
@@ -19,7 +19,7 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
 
-use super::admission::access::{check_operation_access, check_table_access};
+use super::admission::access::check_operation_access;
 use super::admission::class::{Class, MetadataKind};
 use super::forwarding::publish_response_key;
 use super::marks::Mark;
@@ -438,7 +438,7 @@ impl Worker {
                 return Ok(Some(ResponseBody::Comparison(status)));
             }
             RequestBody::Image(request) => {
-                if matches!(request.action, ImageAction::Start { .. }) {
+                if matches!(request.action, ImageAction::Start { .. } | ImageAction::Resume(_)) {
                     require_admin(client, "an image of all tables")?;
                 }
                 let receiver = Destination::Client(client);
@@ -450,15 +450,13 @@ impl Worker {
                 );
             }
             RequestBody::StartTableImage { stream_id, tables } => {
-                tables
-                    .iter()
-                    .try_for_each(|name| check_table_access(client.access, name.as_bytes()))?;
+                check_table_selection(&tables, client.access)?;
                 let (receiver, context) =
                     (Destination::Client(client), &mut environment.borrow_context());
                 partition
                     .replica
                     .get_local_copy_mut()
-                    .start_table_image(receiver, request_id, stream_id, tables, context)?;
+                    .start_table_image(receiver, request_id, stream_id, tables, context);
             }
             RequestBody::Restore(request) if partition.replica.is_serving() => {
                 require_admin(client, "a restore")?;

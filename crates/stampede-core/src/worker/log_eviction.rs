@@ -34,6 +34,10 @@ pub(super) fn enforce_log_budget(partitions: &mut PartitionTable, environment: &
         && let Some((byte_count, id)) = sizes.pop()
         && let Some(partition) = partitions.get_without_flush(id)
     {
+        // A backup that loses entries has no use for the later ones.
+        if partition.replica.is_primary() {
+            partition.replica.get_primary_handle().retain_log_after(None);
+        }
         let copy = partition.replica.get_local_copy_mut();
         copy.evict_entries(&mut environment.borrow_context());
         if (1..byte_count).contains(&copy.count_evictable_bytes()) {

@@ -5,7 +5,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use super::{AttemptId, CommitBody, CommitMessage, DecidedIntent, Prepare, ReadMessage, ReadStep};
 use crate::cut::{Cut, MemberDigest};
-use crate::encoding::{append_bytes, read_slice, read_varint, write_slice, write_varint};
+use crate::encoding::{append_bytes, read_slice, write_slice};
 use crate::frame::{FrameBody, decode, encode};
 use crate::id::{Incarnation, PartitionId, ServerId, TransactionId};
 use crate::peer::Relay;
@@ -35,8 +35,7 @@ const READ_RESULTS: u8 = 31;
 const PREPARED_FEED_ADDITION: u8 = 15;
 const COMMIT_WITH_BINDINGS: u8 = 16;
 
-/// The start of every message. The marker follows as a varint, and then results or an error, up to the
-/// end of the frame.
+/// The start of every message. Results or an error follow, up to the end of the frame.
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 struct Header {
@@ -50,6 +49,8 @@ struct Header {
     number: U64,
     /// The first field of the body, if it is a number.
     argument: U64,
+    /// Always 0.
+    reserved: u8,
 }
 
 /// Follows the header of a `Prepare`, and precedes its operations.
@@ -108,9 +109,9 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
             issuer: message.attempt.issuer.into(),
             number: message.attempt.number.into(),
             argument: argument.into(),
+            reserved: 0,
         };
         output.extend_from_slice(header.as_bytes());
-        write_varint(output, message.marker);
         match &message.body {
             CommitBody::Prepare(prepare) => {
                 let fields = PrepareFields {
@@ -156,7 +157,6 @@ impl FrameBody for (Relay, CommitMessage<'_>) {
 #[inline(always)]
 pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
     let (header, mut remainder) = Header::ref_from_prefix(body).ok()?;
-    let marker = read_varint(&mut remainder)?;
     let argument = header.argument.get();
     let body = match header.kind {
         _ if header.tag != COMMIT_MESSAGE_TAG => return None,
@@ -227,7 +227,7 @@ pub fn read_commit_message(body: &[u8]) -> Option<(Relay, CommitMessage<'_>)> {
     };
     let attempt = AttemptId { issuer: header.issuer.get(), number: header.number.get() };
     let timestamp = CommitTimestamp(header.timestamp.get());
-    Some((relay, CommitMessage { marker, timestamp, attempt, body }))
+    Some((relay, CommitMessage { timestamp, attempt, body }))
 }
 
 #[cfg(test)]
@@ -305,10 +305,7 @@ mod tests {
             let relay = Relay { server: ServerId(10), partition: PartitionId(11), hop_count: 12 };
             let attempt = AttemptId { issuer: 13, number: 14 };
             let (message, mut bytes) = (
-                (
-                    relay,
-                    CommitMessage { marker: 15, timestamp: CommitTimestamp(18), attempt, body },
-                ),
+                (relay, CommitMessage { timestamp: CommitTimestamp(18), attempt, body }),
                 Vec::new(),
             );
             message.write_body(&mut bytes);

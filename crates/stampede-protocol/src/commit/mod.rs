@@ -20,8 +20,6 @@ use crate::time::CommitTimestamp;
 /// A message from the primary of one data partition to the primary of another.
 #[derive(Clone, Debug)]
 pub struct CommitMessage<'a> {
-    /// The sender's newest backup marker. The receiver logs it first if it is newer than its own.
-    pub marker: u64,
     /// The commit timestamp in a `Commit`, and else the sender's clock, which is at least the vote or the
     /// timestamp that the message concerns. The receiver raises its clock to it first (R24, R25).
     pub timestamp: CommitTimestamp,
@@ -32,9 +30,9 @@ pub struct CommitMessage<'a> {
 }
 
 impl<'a> CommitMessage<'a> {
-    /// Creates a message that depends on no state, and so has neither a marker nor a timestamp.
+    /// Creates a message that depends on no state, and so has no timestamp.
     pub fn new(attempt: AttemptId, body: CommitBody<'a>) -> Self {
-        Self { marker: 0, timestamp: CommitTimestamp::ZERO, attempt, body }
+        Self { timestamp: CommitTimestamp::ZERO, attempt, body }
     }
 }
 

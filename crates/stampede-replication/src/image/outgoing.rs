@@ -60,6 +60,13 @@ impl OutgoingImage {
         }
     }
 
+    /// Omits the pass, which has not started, and follows the log after `index`.
+    pub fn skip_pass(&mut self, index: LogIndex) {
+        if self.stage == Stage::Starting {
+            (self.stage, self.index) = (Stage::Ended, index);
+        }
+    }
+
     /// Lets a pass that has not started skip the rows of all but `tables`.
     pub fn select_tables(&mut self, tables: &[String]) {
         if self.stage == Stage::Starting {

@@ -35,7 +35,6 @@ struct Stream {
     request_id: u64,
     stream_id: u64,
     window: StreamWindow,
-    is_paused: bool,
     last_activity: Timestamp,
     image: OutgoingImage,
     /// The only tables whose rows are sent, or `None` for a complete image.
@@ -77,8 +76,12 @@ impl ImageSender {
         let is_addressed =
             |stream: &Stream| stream.receiver == receiver && stream.stream_id == stream_id;
         match (action, self.streams.iter().position(is_addressed)) {
-            (ImageAction::Start { is_following }, None) => {
+            (ImageAction::Start { .. } | ImageAction::Resume(_), None) => {
+                let is_following = !matches!(action, ImageAction::Start { is_following: false });
                 let mut image = OutgoingImage::new(source, is_following);
+                if let ImageAction::Resume(index) = action {
+                    image.skip_pass(index);
+                }
                 let active_images = self.iterate_images().filter(|image| !image.is_aborting());
                 if active_images.count() >= MAX_STREAM_COUNT {
                     image.abort();
@@ -90,7 +93,7 @@ impl ImageSender {
                     request_id,
                     stream_id,
                     window,
-                    is_paused: false,
+
                     last_activity,
                     image,
                     tables: None,
@@ -99,11 +102,7 @@ impl ImageSender {
             (ImageAction::Acknowledge(offset), Some(index)) => {
                 let stream = &mut self.streams[index];
                 stream.window.record_acknowledgement(offset, turn);
-                (stream.is_paused, stream.last_activity) = (false, turn.now);
-            }
-            (ImageAction::Pause, Some(index)) => {
-                let stream = &mut self.streams[index];
-                (stream.is_paused, stream.last_activity) = (true, turn.now);
+                stream.last_activity = turn.now;
             }
             (ImageAction::Cancel, Some(index)) => drop(self.streams.remove(index)),
             _ => {}
@@ -169,7 +168,7 @@ impl ImageSender {
                 stream.image.abort();
             }
             while *byte_budget > 0
-                && (stream.image.is_aborting() || !stream.is_paused && stream.window.has_capacity())
+                && (stream.image.is_aborting() || stream.window.has_capacity())
                 && let Some(part) = stream.image.poll_part(source, settings.image_chunk_bytes)
             {
                 *byte_budget = byte_budget.saturating_sub(part.get_size());

@@ -3,10 +3,10 @@
 use stampede_base::Trace;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::frame::FrameBody;
-use stampede_protocol::id::{Epoch, LogIndex, PartitionId, ServerId};
+use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::Configuration;
 use stampede_protocol::time::Timestamp;
-use stampede_state::{EntryWriter, PartitionState};
+use stampede_state::{EntryWriter, PartitionState, write_image_changes};
 use stampede_transport::{Destination, FailureDetector};
 
 use super::Primary;
@@ -91,6 +91,36 @@ impl<'a> PrimaryHandle<'a> {
     #[inline]
     pub fn finish_entry(&mut self) -> LogIndex {
         self.copy.log.finish_entry()
+    }
+
+    /// Appends the image records of the entries after `after_index` to `output`, until that has `max_bytes`.
+    /// Returns the last entry's position, or `None` if the log lacks `after_index`. No entry is open.
+    pub fn read_log(
+        &self,
+        after_index: LogIndex,
+        max_bytes: usize,
+        output: &mut Vec<u8>,
+    ) -> Option<LogPosition> {
+        let (log, mut last_index) = (&self.copy.log, after_index);
+        if !(log.get_base().index..=log.get_last_index()).contains(&after_index) {
+            return None;
+        }
+        output.reserve(max_bytes.min(2 * log.count_bytes_after(after_index) as usize));
+        while last_index < log.get_last_index() && output.len() < max_bytes {
+            for (index, data) in log.get_run(last_index, log.get_last_index()).iterate_data() {
+                write_image_changes(index, data, output);
+                last_index = index;
+                if output.len() >= max_bytes {
+                    break;
+                }
+            }
+        }
+        Some(log.get_position(last_index))
+    }
+
+    /// Makes all copies keep the entries after `index`, within their budgets, until the role ends.
+    pub fn retain_log_after(&mut self, index: Option<LogIndex>) {
+        self.primary.tracker.retained_index = index;
     }
 
     /// Sends `message` once all writes so far are committed and a quorum has acknowledged a later

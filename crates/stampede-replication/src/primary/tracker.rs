@@ -35,6 +35,8 @@ pub struct ProgressTracker {
     /// The last entry that counts as held by this server.
     pub durable_index: LogIndex,
     pub followers: SmallVec<[Progress; 2]>,
+    /// The readers of the log need the entries after this index.
+    pub retained_index: Option<LogIndex>,
 }
 
 impl ProgressTracker {
@@ -97,7 +99,10 @@ impl ProgressTracker {
         let round = first.get_acknowledged_round().max(second.get_acknowledged_round());
         let trim_index =
             if first.is_abandoned | second.is_abandoned { high_index } else { low_index };
-        (Quorum { index: self.durable_index.min(high_index).max(low_index), round }, trim_index)
+        (
+            Quorum { index: self.durable_index.min(high_index).max(low_index), round },
+            self.limit_trim_index(trim_index),
+        )
     }
 
     /// Sends the entries after `previous_index` to the followers of a steady primary, which were sent
@@ -154,7 +159,13 @@ impl ProgressTracker {
         for follower in self.followers.iter_mut().filter(|_| is_over_budget) {
             follower.is_abandoned |= !follower.is_responsive(context.get_view());
         }
-        self.followers.iter().map(Progress::get_needed_index).fold(commit_index, LogIndex::min)
+        let needed_indexes = self.followers.iter().map(Progress::get_needed_index);
+        self.limit_trim_index(needed_indexes.fold(commit_index, LogIndex::min))
+    }
+
+    #[inline]
+    fn limit_trim_index(&self, index: LogIndex) -> LogIndex {
+        index.min(self.retained_index.unwrap_or(index))
     }
 
     /// Iterates over the members that are caught up, the primary included.

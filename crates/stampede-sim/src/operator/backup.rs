@@ -1,19 +1,30 @@
-//! The steps of `backup`.
+//! Runs the capture of `backup` against a simulated cluster.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
+use std::time::Duration;
 
+use stampede_backup::capture::{
+    Capture, CaptureAction, CaptureEvent, CaptureOptions, Cut, ResumePosition,
+};
 use stampede_client::Target;
-use stampede_core::transaction::{Snapshot, TailTracker};
-use stampede_protocol::client::{RequestBody, Response, ResponseBody};
-use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
-use stampede_protocol::image::{ImageAction, ImageMessage, ImagePart, ImageRequest};
+use stampede_client::machine::Reply;
+use stampede_core::transaction::Snapshot;
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::decode;
+use stampede_protocol::id::{ClusterId, LogIndex, PartitionId, ServerId};
 use stampede_protocol::mutation::{Space, VersionedMutation};
-use stampede_protocol::transaction::{MARKER_GROUP, TransactionRequest};
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::transaction::TransactionRequest;
 
-use super::start_call;
-use crate::{Body, Simulation, Verdict};
+use super::CLIENT_INDEX;
+use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How often [`CaptureDriver::run_for`] passes the replies on.
+const STEP_DURATION: Duration = Duration::from_millis(1);
+/// The timeout of each request, and the silence after which a source of images counts as failed.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// The settled state of one partition.
 pub struct PartitionImage {
@@ -21,11 +32,11 @@ pub struct PartitionImage {
     pub partition: PartitionId,
     /// Its records.
     pub snapshot: Snapshot,
-    /// The index of its marker.
+    /// Exceeds the index of every captured entry.
     pub cut_index: LogIndex,
 }
 
-/// A complete backup.
+/// The state of a cluster at one cut.
 pub struct Backup {
     /// The image of each partition.
     pub images: Vec<PartitionImage>,
@@ -33,140 +44,198 @@ pub struct Backup {
     pub intent_count: usize,
 }
 
-/// One partition's image stream, up to the end of the marker's tail.
-#[derive(Default)]
-struct Stream {
-    source: ServerId,
-    records: Vec<u8>,
-    tail_records: Vec<u8>,
-    tail_tracker: TailTracker,
-    received_bytes: u64,
-    is_following: bool,
-    is_broken: bool,
-    cut_index: Option<LogIndex>,
+/// A [`Capture`] that keeps its events in memory. It advances only during calls of its methods.
+pub struct CaptureDriver {
+    /// The events so far.
+    pub events: Vec<CaptureEvent>,
+    capture: Capture,
+    cluster_id: ClusterId,
+    /// The last saved position, and the number of events before it.
+    saved: (ResumePosition, usize),
+    /// The requests under way, each with its partition unless it fetches the routing table.
+    tickets: Vec<(Ticket, Option<PartitionId>)>,
+    /// When each source of images counts as failed.
+    source_deadlines: BTreeMap<ServerId, Timestamp>,
 }
 
-impl Stream {
-    fn has_ended(&self) -> bool {
-        self.cut_index.is_some_and(|index| self.tail_tracker.is_tail_complete(index))
-    }
-
-    fn apply_message(&mut self, ImageMessage { offset, part, .. }: ImageMessage, marker: u64) {
-        if self.has_ended() {
-            return;
-        }
-        self.is_broken |= offset != self.received_bytes || matches!(part, ImagePart::Aborted);
-        self.received_bytes += part.get_size();
-        self.is_following |= matches!(part, ImagePart::End(_));
-        let ImagePart::Records { mutations, .. } = part else { return };
-        for record in VersionedMutation::iterate(mutations) {
-            let record @ VersionedMutation { version, mutation } =
-                record.expect("the image is valid");
-            self.tail_tracker.apply_record(record);
-            if self.cut_index.is_some_and(|cut_index| cut_index != version) {
-                record.write(&mut self.tail_records);
-                continue;
-            }
-            record.write(&mut self.records);
-            let is_marker = (mutation.space, mutation.group) == (Space::Metadata, MARKER_GROUP);
-            let decode_marker = |value| stampede_protocol::frame::decode(value).ok();
-            if is_marker && mutation.value.and_then(decode_marker) == Some(marker) {
-                self.cut_index = Some(version);
-            }
+impl CaptureDriver {
+    /// Starts a capture of all partitions.
+    pub fn start(simulation: &mut Simulation) -> Self {
+        let position =
+            ResumePosition::new(simulation.get_digest(), simulation.get_options().partition_count);
+        let cluster_id = simulation.start_image_receiver();
+        Self {
+            events: Vec::new(),
+            capture: create_capture(simulation, cluster_id, &position),
+            cluster_id,
+            saved: (position, 0),
+            tickets: Vec::new(),
+            source_deadlines: BTreeMap::new(),
         }
     }
-}
 
-/// One attempt at a backup. It occupies the message filter of the simulation.
-pub struct Capture {
-    /// Above that of every earlier attempt. It is also the id of the streams.
-    marker: u64,
-    streams: Rc<RefCell<BTreeMap<PartitionId, Stream>>>,
-}
+    /// Makes the events so far durable.
+    pub fn save_position(&mut self) {
+        self.saved = (self.capture.get_position(), self.events.len());
+        self.capture.confirm_position(&self.saved.0);
+    }
 
-impl Capture {
-    /// Starts a stream of each partition from its server in `sources`.
-    pub fn start(
-        simulation: &mut Simulation,
-        marker: u64,
-        sources: &BTreeMap<PartitionId, ServerId>,
-    ) -> Self {
-        let create_stream =
-            |(&partition, &source)| (partition, Stream { source, ..Stream::default() });
-        let streams: BTreeMap<_, _> = sources.iter().map(create_stream).collect();
-        let capture = Self { marker, streams: Rc::new(RefCell::new(streams)) };
-        let streams = Rc::clone(&capture.streams);
-        simulation.set_filter(move |message| {
-            if let Body::Response(Response { body: ResponseBody::Image(image), .. }) = message.body
-                && image.stream_id == marker
-                && let Some(stream) = streams.borrow_mut().get_mut(&message.partition)
+    /// Kills the command, and starts it again at the last saved position.
+    pub fn restart_command(&mut self, simulation: &mut Simulation) {
+        simulation.restart_client(CLIENT_INDEX, 0);
+        self.capture = create_capture(simulation, self.cluster_id, &self.saved.0);
+        self.events.truncate(self.saved.1);
+        self.tickets.clear();
+        self.source_deadlines.clear();
+    }
+
+    /// Passes the replies to the capture, and sends its requests. No time passes.
+    pub fn exchange_messages(&mut self, simulation: &mut Simulation) {
+        let (now, capture) = (simulation.get_time(), &mut self.capture);
+        capture.handle_time(now);
+        for (server, partition, bytes) in simulation.take_image_messages() {
+            self.source_deadlines.insert(server, now + REQUEST_TIMEOUT);
+            capture.handle_image_message(partition, &decode(&bytes).expect("the message is valid"));
+        }
+        for (server, _) in self.source_deadlines.extract_if(.., |_, deadline| *deadline <= now) {
+            capture.handle_source_failure(
+                server,
+                &Error::new(ErrorCode::Unavailable, "the source is silent"),
+            );
+        }
+        let answered = self.tickets.extract_if(.., |(ticket, _)| simulation.has_reply(*ticket));
+        for (ticket, partition) in Vec::from_iter(answered) {
+            let Reply::Call(result) = simulation.wait_for_reply(ticket) else {
+                unreachable!("each ticket is that of a call")
+            };
+            match (partition, result.as_ref().map(|response| response.decode())) {
+                (Some(partition), body) => {
+                    capture.handle_log_reply(partition, body.map_err(Error::clone))
+                }
+                (None, Ok(ResponseBody::Routing(routing, ..))) => capture.handle_routing(routing),
+                (None, _) => {}
+            }
+        }
+        while let Some(action) = capture.poll_action() {
+            let mut start_call = |target, body: RequestBody| {
+                simulation.start_request(CLIENT_INDEX, |machine, token| {
+                    machine.call(target, &body, Some(REQUEST_TIMEOUT), token);
+                })
+            };
+            match action {
+                CaptureAction::ReadLog(partition, request) => {
+                    let body = RequestBody::Transaction(TransactionRequest::ReadLog(&request));
+                    self.tickets
+                        .push((start_call(Target::Primary(partition), body), Some(partition)));
+                }
+                CaptureAction::FetchRouting => {
+                    self.tickets
+                        .push((start_call(Target::AnyServer, RequestBody::GetRouting), None));
+                }
+                CaptureAction::SendToReplica(server, partition, body) => {
+                    self.source_deadlines.entry(server).or_insert(now + REQUEST_TIMEOUT);
+                    start_call(Target::Replica(server, partition), body);
+                }
+            }
+        }
+        while let Some(failure) = capture.poll_failure() {
+            assert!(failure.error.code.is_retryable(), "{failure:?}");
+        }
+        self.events.extend(std::iter::from_fn(|| capture.poll_event()));
+    }
+
+    /// Runs the cluster and the capture.
+    pub fn run_for(&mut self, simulation: &mut Simulation, duration: Duration) {
+        let end = simulation.get_time() + duration;
+        while simulation.get_time() < end {
+            simulation.run_for(STEP_DURATION);
+            self.exchange_messages(simulation);
+        }
+    }
+
+    /// Runs until a cut has reached `timestamp`, and returns it.
+    #[track_caller]
+    pub fn wait_for_cut(&mut self, simulation: &mut Simulation, timestamp: CommitTimestamp) -> Cut {
+        let deadline = simulation.get_time() + LIVENESS_TIMEOUT;
+        loop {
+            if let Some(cut) =
+                self.iterate_cuts().next_back().filter(|cut| cut.timestamp >= timestamp)
             {
-                stream.apply_message(image, marker);
+                return cut;
             }
-            Verdict::Deliver
-        });
-        capture.send_actions(simulation, |_| ImageAction::Start { is_following: true });
-        capture
+            assert!(
+                simulation.get_time() < deadline,
+                "timeout waiting for a cut of partition {}\n{}",
+                self.capture.find_slowest_partition(),
+                simulation.describe_cluster()
+            );
+            self.run_for(simulation, STEP_DURATION);
+        }
     }
 
-    /// Opens the window of each stream.
-    pub fn acknowledge_parts(&self, simulation: &mut Simulation) {
-        self.send_actions(simulation, |stream| ImageAction::Acknowledge(stream.received_bytes));
+    /// Runs until there is a cut, and loads the last one.
+    #[track_caller]
+    pub fn finish_backup(mut self, simulation: &mut Simulation) -> Backup {
+        let cut = self.wait_for_cut(simulation, CommitTimestamp::ZERO);
+        self.load_backup(cut.timestamp)
     }
 
-    /// Returns whether every stream has completed its pass, so that the markers may be logged.
-    pub fn is_following(&self) -> bool {
-        self.streams.borrow().values().all(|stream| stream.is_following)
+    /// Iterates over the cuts so far.
+    pub fn iterate_cuts(&self) -> impl DoubleEndedIterator<Item = Cut> {
+        self.events.iter().filter_map(|event| match event {
+            CaptureEvent::Cut(cut) => Some(*cut),
+            _ => None,
+        })
     }
 
-    /// Asks the primary of `partition` to log the marker.
-    pub fn request_marker(&self, simulation: &mut Simulation, partition: PartitionId) {
-        let body = RequestBody::Transaction(TransactionRequest::LogMarker(self.marker));
-        start_call(simulation, Target::Primary(partition), &body);
+    /// Returns whether the primary of each partition has continued its image.
+    pub fn has_all_positions(&self) -> bool {
+        self.capture.get_position().partitions.iter().all(Option::is_some)
     }
 
-    /// Returns whether every stream has reached the marker without a gap.
-    pub fn is_complete(&self) -> bool {
-        self.streams.borrow().values().all(|stream| stream.has_ended() && !stream.is_broken)
+    /// Returns the number of images that have begun.
+    pub fn count_images(&self) -> usize {
+        self.events.iter().filter(|event| matches!(event, CaptureEvent::ImageStarted(_))).count()
     }
 
-    /// Settles the transactions that were in flight at the cut, which must be complete.
-    pub fn finish(self) -> Backup {
-        let load_image = |(&partition, stream): (&PartitionId, &Stream)| {
-            let cut_index = stream.cut_index.expect("the capture is complete");
+    /// Returns the state at `timestamp`, from the events up to the first cut that includes it.
+    #[track_caller]
+    pub fn load_backup(&self, timestamp: CommitTimestamp) -> Backup {
+        let is_last = |event: &CaptureEvent| matches!(event, CaptureEvent::Cut(cut) if (cut.min_timestamp..=cut.timestamp).contains(&timestamp));
+        let event_count = self.events.iter().position(is_last).expect("a cut includes timestamp");
+        let mut records = BTreeMap::<PartitionId, [Vec<u8>; 2]>::new();
+        for event in &self.events[..event_count] {
+            match event {
+                CaptureEvent::ImageStarted(id) => _ = records.insert(*id, Default::default()),
+                CaptureEvent::Image(id, bytes) => records.entry(*id).or_default()[0].extend(bytes),
+                CaptureEvent::Log(id, bytes) => records.entry(*id).or_default()[1].extend(bytes),
+                CaptureEvent::Cut(_) => {}
+            }
+        }
+        let mut backup = Backup { images: Vec::new(), intent_count: 0 };
+        for (partition, [image, log]) in records {
+            let all_records =
+                VersionedMutation::iterate(&image).chain(VersionedMutation::iterate(&log));
+            let cut_index =
+                all_records.flatten().map(|record| record.version).fold(0, u64::max) + 1;
             let mut snapshot = Snapshot::new(partition, cut_index, 0);
-            for record in VersionedMutation::iterate(&stream.records).flatten() {
-                snapshot.apply_record(record).expect("the record is valid");
-            }
-            (VersionedMutation::iterate(&stream.tail_records).flatten())
-                .for_each(|record| snapshot.apply_tail_record(record));
-            PartitionImage { partition, snapshot, cut_index }
-        };
-        let mut images: Vec<_> = self.streams.borrow().iter().map(load_image).collect();
-        let snapshots = images.iter().map(|image| &image.snapshot);
-        let records = snapshots.clone().flat_map(|snapshot| snapshot.iterate_records());
-        let intent_count = records.filter(|record| record.mutation.space == Space::Intents).count();
-        let committed: BTreeSet<_> = snapshots
-            .flat_map(|snapshot| snapshot.list_committed_intents().expect("decisions are valid"))
-            .collect();
-        for image in &mut images {
-            image.snapshot.settle_intents(&committed, &[]).expect("committed intents apply");
+            snapshot.apply_records(&image).expect("the image is valid");
+            snapshot.apply_log(&log, timestamp).expect("the log is valid");
+            let is_intent = |record: &VersionedMutation| record.mutation.space == Space::Intents;
+            backup.intent_count += snapshot.iterate_records().filter(is_intent).count();
+            snapshot.settle_intents(&BTreeSet::new(), &[]).expect("late commits apply");
+            backup.images.push(PartitionImage { partition, snapshot, cut_index });
         }
-        Backup { images, intent_count }
+        backup
     }
+}
 
-    fn send_actions(
-        &self,
-        simulation: &mut Simulation,
-        get_action: impl Fn(&Stream) -> ImageAction,
-    ) {
-        let list_request = |(&partition, stream): (&PartitionId, &Stream)| {
-            (Target::Replica(stream.source, partition), get_action(stream))
-        };
-        let requests: Vec<_> = self.streams.borrow().iter().map(list_request).collect();
-        for (target, action) in requests {
-            let request = ImageRequest { stream_id: self.marker, action };
-            start_call(simulation, target, &RequestBody::Image(request));
-        }
-    }
+fn create_capture(
+    simulation: &Simulation,
+    cluster_id: ClusterId,
+    position: &ResumePosition,
+) -> Capture {
+    let options =
+        CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
+    Capture::new(cluster_id, options, position, simulation.get_digest())
 }

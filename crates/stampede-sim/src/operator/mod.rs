@@ -13,7 +13,7 @@ use std::time::Duration;
 use stampede_client::Target;
 use stampede_protocol::client::RequestBody;
 
-pub use self::backup::{Backup, Capture, PartitionImage};
+pub use self::backup::{Backup, CaptureDriver, PartitionImage};
 pub use self::feed::{
     FeedContent, call_feed, create_feed, drain_feed, is_feed_suspended, issue_fencing_token,
     resume_feed,

@@ -2,6 +2,7 @@
 
 mod audit;
 mod faults;
+mod image_streams;
 mod inspection;
 mod invariants;
 mod placement;
@@ -51,6 +52,7 @@ pub struct Simulation {
     servers: Vec<Server>,
     clients: Vec<Client>,
     workload: Option<Workload>,
+    image_stream_input: Option<image_streams::ImageStreamInput>,
     /// The replies to the script's requests, by ticket number.
     replies: Vec<Option<Reply>>,
     /// When each of them arrived.
@@ -87,6 +89,7 @@ impl Simulation {
             servers: Vec::new(),
             clients: Vec::new(),
             workload: None,
+            image_stream_input: None,
             replies: Vec::new(),
             reply_times: Vec::new(),
             retired_marks: BTreeMap::new(),
@@ -274,6 +277,11 @@ impl Simulation {
                 self.servers[get_index(server)].handle_packet(socket, packet, io)
             }
             Node::Client(client_index) => {
+                if let (crate::operator::CLIENT_INDEX, Some(input)) =
+                    (client_index, &mut self.image_stream_input)
+                {
+                    input.handle_packet(socket, &packet);
+                }
                 self.clients[client_index].handle_packet(socket, packet, io)
             }
         }

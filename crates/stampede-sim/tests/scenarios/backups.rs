@@ -5,10 +5,11 @@ use stampede_client::machine::Reply;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{Backup, Capture, RestoreStream, recover_partition};
+use stampede_sim::operator::{Backup, CaptureDriver, RestoreStream, recover_partition};
 use stampede_sim::{DiskDamage, Options, Simulation, Ticket};
 
 mod additions;
+mod continuous;
 mod feeds;
 mod forced_elections;
 mod restores;
@@ -56,7 +57,7 @@ fn capture_backup(seed: u64) -> (Backup, i64) {
     capture_backup_of(&mut create_source_cluster(seed), seed)
 }
 
-/// Takes a backup under load. The primary of `HOME` dies between two of the markers. Also returns
+/// Takes a backup under load. The primary of `HOME` dies close to the cut. Also returns
 /// the number of deposits that were acknowledged before the backup began.
 fn capture_backup_of(simulation: &mut Simulation, seed: u64) -> (Backup, i64) {
     let mut tickets = start_deposits(simulation, 100);
@@ -66,25 +67,22 @@ fn capture_backup_of(simulation: &mut Simulation, seed: u64) -> (Backup, i64) {
     }
     let earlier_count = count_commits(simulation, tickets);
 
-    let (partitions, victim) = (simulation.list_partitions(), simulation.get_members(HOME)[0]);
-    let choose_source = |&partition: &PartitionId| {
-        let members = simulation.get_members(partition);
-        (partition, members.into_iter().find(|&server| server != victim).unwrap())
-    };
-    let sources = partitions.iter().map(choose_source).collect();
-    let capture = Capture::start(simulation, 1, &sources);
-    while !capture.is_following() {
+    let (mut capture, victim) = (CaptureDriver::start(simulation), simulation.get_members(HOME)[0]);
+    let mut tickets = Vec::new();
+    while !capture.has_all_positions() {
         start_deposits(simulation, 4);
+        capture.exchange_messages(simulation);
     }
-    for &partition in &partitions {
-        capture.request_marker(simulation, partition);
-        start_deposits(simulation, 12);
-        if u64::from(partition.0) == seed % 4 {
+    for step in 0..4 {
+        capture.exchange_messages(simulation);
+        tickets.extend(start_deposits(simulation, 12));
+        if step == seed % 4 {
             simulation.kill_server(victim);
         }
     }
-    simulation.wait_until("every stream has its marker", |_| capture.is_complete());
-    (capture.finish(), earlier_count)
+    let timestamp = simulation.wait_for_transaction(tickets[seed as usize]).unwrap().timestamp;
+    capture.wait_for_cut(simulation, timestamp);
+    (capture.load_backup(timestamp), earlier_count)
 }
 
 /// Returns whether the request of a restore succeeds. If not, its stream has been cancelled.
@@ -150,12 +148,7 @@ fn backup_of_an_idle_partition_has_the_remaining_lifetimes() {
     transaction.put((TABLE, &simulation.find_key(HOME)), &Row::new()).set_ttl_ms(TTL_MS);
     simulation.execute(0, &transaction).unwrap();
     simulation.run_for(to_millis(5000));
-    let sources = [(HOME, simulation.get_members(HOME)[1])].into();
-    let capture = Capture::start(&mut simulation, 1, &sources);
-    simulation.wait_until("the stream follows the log", |_| capture.is_following());
-    capture.request_marker(&mut simulation, HOME);
-    simulation.wait_until("the stream has its marker", |_| capture.is_complete());
-    let backup = capture.finish();
+    let backup = CaptureDriver::start(&mut simulation).finish_backup(&mut simulation);
     let ttl_ms = backup.images[0].snapshot.iterate_rows().next().unwrap().unwrap().ttl_ms.unwrap();
     assert!((TTL_MS - 5050..=TTL_MS - 5000).contains(&ttl_ms), "ttl_ms is {ttl_ms}");
 }

@@ -3,7 +3,6 @@
 mod floods;
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use stampede_client::machine::Reply;
@@ -16,11 +15,11 @@ use stampede_protocol::limits::MAX_KEY_BYTES;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::result::read_get_result;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{
     DirectPrepare, Execute, Priority, TransactionRequest, TransactionResponse,
 };
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::Capture;
 use stampede_sim::{Body, Options, Simulation, Ticket, Verdict};
 
 use crate::support::*;
@@ -384,31 +383,23 @@ fn repeated_read_does_not_use_a_released_vote() {
 }
 
 #[test]
-fn backup_holds_all_or_nothing_of_an_attempt_wherever_the_first_marker_falls() {
-    for (first_partition, is_before_prepare) in
-        [(HOME, false), (HOME, true), (PARTICIPANT, false), (PARTICIPANT, true)]
-    {
-        let mut simulation = create_split_cluster(Options::new(1, 6));
-        let script = ScriptedAttempt::new(&mut simulation);
-        let sources =
-            BTreeMap::from([HOME, PARTICIPANT].map(|id| (id, simulation.get_members(id)[0])));
-        let capture = Capture::start(&mut simulation, 1, &sources);
-        simulation.wait_until("the passes end", |_| capture.is_following());
-        if !is_before_prepare {
-            script.send_prepare(&mut simulation);
-        }
-        capture.request_marker(&mut simulation, first_partition);
-        simulation.run_for(to_millis(5));
-        if is_before_prepare {
-            script.send_prepare(&mut simulation);
-        }
-        script.send_execute(&mut simulation).unwrap();
-        simulation.run_for(to_millis(300));
-        sources.keys().for_each(|&partition| capture.request_marker(&mut simulation, partition));
-        simulation.wait_until("every stream has its marker", |_| capture.is_complete());
-        let images = capture.finish().images;
-        assert_eq!(images[0].snapshot.get_row_count(), images[1].snapshot.get_row_count());
-    }
+fn backup_holds_all_or_nothing_of_an_attempt_wherever_the_cut_falls() {
+    let mut simulation = create_split_cluster(Options::new(1, 6));
+    let script = ScriptedAttempt::new(&mut simulation);
+    let mut capture = start_capture(&mut simulation);
+    script.send_prepare(&mut simulation);
+    capture.run_for(&mut simulation, to_millis(5));
+    script.send_execute(&mut simulation).unwrap();
+    capture.run_for(&mut simulation, to_millis(300));
+    let cut = capture.iterate_cuts().next_back().unwrap();
+    let count_rows = |timestamp| {
+        let images = capture.load_backup(CommitTimestamp(timestamp)).images;
+        [0, 1].map(|index| images[index].snapshot.get_row_count())
+    };
+    let mut row_counts =
+        Vec::from_iter((cut.min_timestamp.0..cut.timestamp.0).step_by(50_000).map(count_rows));
+    row_counts.dedup();
+    assert_eq!(row_counts, [[0; 2], [1; 2]]);
 }
 
 #[test]

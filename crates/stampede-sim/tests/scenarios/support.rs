@@ -4,14 +4,16 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{Request, RequestBody, Response, ResponseBody};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::Append;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
+use stampede_protocol::{Row, Transaction};
+use stampede_sim::operator::{Backup, CaptureDriver};
 use stampede_sim::{Body, FAILOVER_LIMIT, Message, Options, Simulation, Verdict, WorkloadOptions};
 
 /// The home of [`create_transfer`], because it holds the first row that the transfer writes.
@@ -141,4 +143,26 @@ pub fn is_execute_request(message: &Message) -> bool {
 
 pub fn is_transaction_response(message: &Message) -> bool {
     matches!(message.body, Body::Response(Response { body: ResponseBody::Transaction(_), .. }))
+}
+
+/// Starts a capture, and runs it until its first cut.
+pub fn start_capture(simulation: &mut Simulation) -> CaptureDriver {
+    let mut capture = CaptureDriver::start(simulation);
+    capture.wait_for_cut(simulation, CommitTimestamp::ZERO);
+    capture
+}
+
+/// Takes a backup whose cut precedes the end of the message filter, which this function clears.
+pub fn capture_before_clearing_filter(simulation: &mut Simulation) -> Backup {
+    let mut capture = CaptureDriver::start(simulation);
+    while !capture.has_all_positions() {
+        capture.run_for(simulation, to_millis(1));
+    }
+    // A later entry ends the part of the participant's log that the cut takes as it is.
+    let mut put = Transaction::new();
+    put.put(("later_rows", &simulation.find_key(PARTICIPANT)), &Row::new());
+    let timestamp = simulation.execute(1, &put).unwrap().timestamp;
+    simulation.clear_filter();
+    capture.wait_for_cut(simulation, timestamp);
+    capture.load_backup(CommitTimestamp(timestamp.0 - 1))
 }

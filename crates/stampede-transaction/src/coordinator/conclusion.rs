@@ -43,7 +43,7 @@ pub(super) fn check_deadline(context: &Context, deadline: Option<Timestamp>) -> 
 /// Orders a request after its client's `min_timestamp` (R29), unless that is far ahead. Then a cut
 /// fetches the clocks of the other servers, so that a retry succeeds if one of them has issued it.
 #[inline]
-pub(super) fn adopt_min_timestamp(
+pub(crate) fn adopt_min_timestamp(
     context: &mut Context,
     min_timestamp: CommitTimestamp,
 ) -> Result<(), Error> {

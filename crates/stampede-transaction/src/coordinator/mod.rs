@@ -38,9 +38,9 @@ use stampede_protocol::transaction::{
 use stampede_state::Decision;
 
 use self::bindings::bind_transaction;
+pub(crate) use self::conclusion::adopt_min_timestamp;
 use self::conclusion::{
-    Identity, adopt_min_timestamp, check_deadline, conclude_transaction, finish_trace,
-    pace_callers, start_trace,
+    Identity, check_deadline, conclude_transaction, finish_trace, pace_callers, start_trace,
 };
 use self::decision::PendingDecision;
 use self::early::EarlyMessages;

@@ -29,7 +29,7 @@ use stampede_protocol::feed::{
 };
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::split_group;
 use stampede_protocol::quote_bytes;
 use stampede_protocol::time::CommitTimestamp;
@@ -295,11 +295,6 @@ pub fn check_restored_feeds(state: &PartitionState, image: &PartitionState) -> R
         );
         Err(Error::new(ErrorCode::InvalidRequest, message))
     })
-}
-
-/// Returns whether `mutation` writes or deletes the cursor of a feed.
-pub(crate) fn is_cursor_record(mutation: Mutation) -> bool {
-    (mutation.space, mutation.group) == (Space::Metadata, CURSOR_GROUP)
 }
 
 /// Returns whether a metadata record of a restored image has the form that this module reads, if it does.

@@ -14,7 +14,6 @@ use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
-use stampede_protocol::transaction::MARKER_GROUP;
 use stampede_replication::PrimaryHandle;
 use stampede_store::prefetch::{prefetch_bytes, prefetch_value};
 
@@ -28,6 +27,7 @@ use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::FeedSlot;
 use crate::keys::{KEY_FLOOR_GROUP, KeyFloor};
+use crate::log_readers::LogLease;
 use crate::records::read_metadata;
 
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
@@ -44,16 +44,18 @@ pub(crate) enum Timer {
     KeyExpiry,
     Outcomes,
     FeedRetention,
+    LogLeases,
 }
 
 impl Timer {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Reservations,
         Self::Scheduler,
         Self::Expiry,
         Self::KeyExpiry,
         Self::Outcomes,
         Self::FeedRetention,
+        Self::LogLeases,
     ];
 }
 
@@ -81,8 +83,6 @@ pub struct PartitionService {
     pub(crate) is_awaiting_restore: bool,
     pub(crate) feeds: FeedSlot,
     pub(crate) epoch: Epoch,
-    /// The newest logged backup marker.
-    pub(crate) marker: u64,
     pub(crate) attempt_count: u64,
     /// Until then, the home tests its operations before it sends `Prepare`s.
     pub(crate) early_test_deadline: Timestamp,
@@ -101,6 +101,7 @@ pub struct PartitionService {
     pub(crate) key_floor: Box<KeyFloor>,
     /// The worker's clock when the partition was attached. The row history starts there.
     pub(crate) attach_timestamp: CommitTimestamp,
+    pub(crate) log_leases: Vec<LogLease>,
 }
 
 impl PartitionService {
@@ -115,7 +116,6 @@ impl PartitionService {
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
             feeds: FeedSlot::load(primary),
             epoch: primary.get_epoch(),
-            marker: read_metadata(primary.get_state(), MARKER_GROUP).unwrap_or_default(),
             attempt_count: 0,
             early_test_deadline: Timestamp::default(),
             load: PartitionLoad {
@@ -131,6 +131,7 @@ impl PartitionService {
             interactive: None,
             key_floor: read_metadata(primary.get_state(), KEY_FLOOR_GROUP).unwrap_or_default(),
             attach_timestamp: CommitTimestamp::MAX,
+            log_leases: Vec::new(),
             deadlines: [now; _],
         }
     }

@@ -1,50 +1,18 @@
-//! The tail of a cut: the entries after its marker, until the intents at the cut are resolved.
+//! The tail of a cut: the entries after it, until the intents at the cut are resolved.
 //!
-//! A restore applies none of them. They tell which versions the source gave to the rows
-//! of those intents, which a consumer of its feeds may have seen.
+//! They tell which versions the source gave to the rows of those intents,
+//! which a consumer of its feeds may have seen.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use stampede_protocol::id::LogIndex;
-use stampede_protocol::mutation::{Space, VersionedMutation};
-use stampede_state::{Intent, LogRecord};
-
-use crate::feed::is_cursor_record;
+use stampede_protocol::mutation::VersionedMutation;
+use stampede_state::LogRecord;
 
 /// The distance from the cut to the versions of rows that may differ from the source's. It exceeds what the
 /// source can have logged. A restore skips 2^43 indexes, which is this plus [`MAX_TAIL_ENTRY_COUNT`].
 const DIVERGED_VERSION_OFFSET: u64 = (1 << 43) - MAX_TAIL_ENTRY_COUNT;
 const MAX_TAIL_ENTRY_COUNT: u64 = 1 << 36;
-
-/// Follows an image stream, and tells where the tail of each of its markers ends.
-#[derive(Default)]
-pub struct TailTracker {
-    has_feeds: bool,
-    /// The indexes of the unresolved intents that write.
-    intent_indexes: BTreeSet<LogIndex>,
-}
-
-impl TailTracker {
-    /// Takes the next record of the stream.
-    pub fn apply_record(&mut self, record: VersionedMutation) {
-        self.has_feeds |= is_cursor_record(record.mutation);
-        if record.mutation.space != Space::Intents {
-            return;
-        }
-        if let Some(index) = decode_resolved_index(record) {
-            self.intent_indexes.remove(&index);
-        } else if let Some(LogRecord::Intent(payload)) = LogRecord::from_image(record.mutation)
-            && Intent::iterate_written_keys(payload).next().is_some()
-        {
-            self.intent_indexes.insert(record.version);
-        }
-    }
-
-    /// Returns whether the records so far include the tail of the marker at `cut_index`.
-    pub fn is_tail_complete(&self, cut_index: LogIndex) -> bool {
-        !self.has_feeds || self.intent_indexes.first().is_none_or(|&index| index > cut_index)
-    }
-}
 
 /// What a tail says about the intents at its cut.
 pub(super) struct Tail {
@@ -66,6 +34,10 @@ impl Tail {
         {
             self.resolution_indexes.insert(intent_index, record.version);
         }
+    }
+
+    pub fn set_resolution_index(&mut self, intent_index: LogIndex, index: LogIndex) {
+        self.resolution_indexes.insert(intent_index, index);
     }
 
     pub fn get_resolution_index(&self, intent_index: LogIndex) -> Option<LogIndex> {

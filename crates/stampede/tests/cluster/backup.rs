@@ -1,11 +1,10 @@
 //! `backup`, `restore` and `export`.
 
 mod feed_positions;
-mod markers;
 mod other_releases;
-mod paused_streams;
 mod repeated_restores;
 mod slow_readers;
+mod table_streams;
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -145,20 +145,11 @@ async fn backup_takes_nothing_from_another_cluster_at_the_address_of_a_dead_serv
     }
     cluster.kill_server(0);
     let templates = [&cluster.get_servers()[..1], &unused.get_servers()[1..]].concat();
-    let staging = OtherCluster::start(&templates).await;
-    // The markers of the other cluster would complete the streams from its server.
-    let log_markers = async {
-        loop {
-            staging.run_command(&["export"]).await;
-        }
-    };
+    let _staging = OtherCluster::start(&templates).await;
     let (options, file) =
         (ClientOptions::new(&cluster.get_addresses()[1..]), tempfile::tempfile().unwrap());
     let report = &|_, _, _| ();
-    let (info, _) = tokio::select! {
-        result = capture_backup(&options, &[], file.try_clone().unwrap(), report) => result.unwrap(),
-        () = log_markers => unreachable!(),
-    };
+    let (info, _) = capture_backup(&options, &[], file.try_clone().unwrap(), report).await.unwrap();
     assert_eq!(Backup::open(file, report).unwrap().count_rows(report).await.unwrap(), 100);
     let connection = Connection::connect(&options.addresses[0], &options).await.unwrap();
     assert_eq!(Some(info.cluster), connection.get_identity().cluster);

@@ -27,10 +27,7 @@ pub(in crate::worker) fn decode_request(
 }
 
 /// A reserved table holds the outcomes of idempotency keys, so reading it is a status query.
-pub(in crate::worker) fn check_table_access(
-    access: AccessLevel,
-    table: &[u8],
-) -> Result<(), Error> {
+fn check_table_access(access: AccessLevel, table: &[u8]) -> Result<(), Error> {
     if is_reserved_table(table) { access.require_level(AccessLevel::ReadWrite) } else { Ok(()) }
 }
 

@@ -5,75 +5,64 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use stampede_backup::capture::Cut;
 use stampede_client::machine::Reply;
 use stampede_protocol::mutation::{Space, VersionedMutation};
 
 use super::orders::{OrderRows, parse_order_number};
 use super::race::Race;
 use crate::Ticket;
-use crate::operator::{Backup, Capture, PartitionImage, RestoreStream};
+use crate::operator::{Backup, CaptureDriver, PartitionImage, RestoreStream};
 
-const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(10);
+/// The number of cuts that are compared with the orders, each at two timestamps.
+const CHECKED_CUT_COUNT: usize = 12;
 /// The attempts after which the faults end, and those after which a command counts as stuck.
 const FAULTY_ATTEMPT_COUNT: u64 = 4;
 const MAX_ATTEMPT_COUNT: u64 = 12;
 /// The steps after which an attempt is abandoned: at least 3 seconds.
 const MAX_STEP_COUNT: usize = 100;
 
-/// Takes a backup, and asserts that it holds whole orders, and all that were acknowledged before it.
+/// Runs a continuous backup, which is killed and resumed. Asserts that each cut holds exactly the orders up to
+/// its timestamp (R32), and all that were acknowledged before the capture began. Returns one of the cuts.
 pub fn capture_backup(race: &mut Race) -> Backup {
-    for marker in 1..=MAX_ATTEMPT_COUNT {
-        if marker > FAULTY_ATTEMPT_COUNT {
-            race.end_faults();
-            race.simulation.wait_until_healthy();
+    let mut capture = CaptureDriver::start(race.simulation);
+    race.run_steps(10);
+    let earlier_numbers = race.orders.list_committed();
+    for _ in 0..race.rng.random_range(0..MAX_STEP_COUNT) {
+        for _ in 0..4 {
+            race.orders.start_order(race.simulation, &mut race.rng);
+            capture.run_for(race.simulation, Duration::from_millis(race.rng.random_range(0..5)));
         }
-        race.run_steps(10);
-        let expected_numbers = race.orders.list_committed();
-        let backup = try_capture(race, marker);
-        race.interrupt_command();
-        if let Some(backup) = backup {
-            race.audit_orders();
-            race.orders.check_rows(&collect_order_rows(&backup), &expected_numbers);
-            return backup;
-        }
-    }
-    panic!(
-        "{MAX_ATTEMPT_COUNT} attempts at a backup failed\n{}",
-        race.simulation.describe_cluster()
-    );
-}
-
-fn try_capture(race: &mut Race, marker: u64) -> Option<Backup> {
-    let partitions = race.simulation.list_partitions();
-    let choose_source = |&partition| {
-        let has_copy = |&server: &_| {
-            let status = race.simulation.get_replica_status(server, partition);
-            status.is_some_and(|status| status.configuration.is_some())
-        };
-        let sources = race.simulation.list_servers().into_iter().filter(has_copy);
-        Some((partition, sources.choose(&mut race.rng)?))
-    };
-    let sources = partitions.iter().map(choose_source).collect::<Option<_>>()?;
-    let capture = Capture::start(race.simulation, marker, &sources);
-    let wait_for_streams = |race: &mut Race, condition: fn(&Capture) -> bool| {
-        race.run_steps_until(MAX_STEP_COUNT, |simulation| {
-            // The command acknowledges each part when it arrives, not once in a step.
-            for _ in 0..4 {
-                capture.acknowledge_parts(simulation);
-                simulation.run_for(ACKNOWLEDGEMENT_INTERVAL);
-            }
-            condition(&capture)
-        })
-    };
-    if !wait_for_streams(race, Capture::is_following) {
-        return None;
-    }
-    for partition in partitions {
-        (0..4).for_each(|_| race.orders.start_order(race.simulation, &mut race.rng));
         race.run_step();
-        capture.request_marker(race.simulation, partition);
+        match race.rng.random_range(0..16) {
+            0 => capture.restart_command(race.simulation),
+            1..8 => capture.save_position(),
+            _ => {}
+        }
     }
-    wait_for_streams(race, Capture::is_complete).then(|| capture.finish())
+    race.end_faults();
+    capture.save_position();
+    capture.restart_command(race.simulation);
+    race.audit_orders();
+    capture
+        .wait_for_cut(race.simulation, race.orders.iterate_timestamps().max().unwrap_or_default());
+    race.interrupt_command();
+    let cuts = capture.iterate_cuts().choose_multiple(&mut race.rng, CHECKED_CUT_COUNT);
+    let mut backups = Vec::new();
+    for Cut { min_timestamp, timestamp, .. } in cuts {
+        let included = race
+            .orders
+            .iterate_timestamps()
+            .filter(|order| (min_timestamp..=timestamp).contains(order));
+        for timestamp in [included.choose(&mut race.rng).unwrap_or(min_timestamp), timestamp] {
+            let backup = capture.load_backup(timestamp);
+            let rows = collect_order_rows(&backup);
+            race.orders.check_rows(&rows, &earlier_numbers);
+            race.orders.check_prefix(&rows, timestamp);
+            backups.push(backup);
+        }
+    }
+    backups.into_iter().choose(&mut race.rng).expect("the capture has a cut")
 }
 
 fn collect_order_rows(backup: &Backup) -> OrderRows {

@@ -6,6 +6,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::operation::split_group;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::{OperationResult, Row, Transaction};
 
 use crate::{Simulation, Ticket};
@@ -29,6 +30,8 @@ struct Order {
     is_committed: Option<bool>,
     /// The id under which it committed, once that is acknowledged.
     id: Option<TransactionId>,
+    /// Its commit timestamp, if the acknowledgement has held that.
+    timestamp: Option<CommitTimestamp>,
 }
 
 #[derive(Default)]
@@ -65,7 +68,7 @@ impl Orders {
         }
         let ticket = simulation.start_transaction(CLIENT_INDEX, &transaction);
         self.pending.push((number, transaction, ticket));
-        self.orders.push(Order { partitions, is_committed: None, id: None });
+        self.orders.push(Order { partitions, is_committed: None, id: None, timestamp: None });
     }
 
     /// Records the replies that have arrived, and asserts that no version is issued twice.
@@ -79,6 +82,7 @@ impl Orders {
                 result => Some(result.is_ok()),
             };
             order.id = result.as_ref().ok().and_then(|commit| commit.transaction_id);
+            order.timestamp = result.as_ref().ok().and_then(|commit| commit.get_exact_timestamp());
             let results = result.ok().and_then(|commit| commit.decode_results(&transaction).ok());
             if let Some([_, OperationResult::Get { version, .. }, ..]) = results.as_deref() {
                 let is_new = self.versions.entry(order.partitions[0]).or_default().insert(*version);
@@ -99,6 +103,23 @@ impl Orders {
         (0..self.orders.len())
             .filter(|&number| self.orders[number].is_committed == Some(true))
             .collect()
+    }
+
+    /// Iterates over the known commit timestamps.
+    pub fn iterate_timestamps(&self) -> impl Iterator<Item = CommitTimestamp> {
+        self.orders.iter().filter_map(|order| order.timestamp)
+    }
+
+    /// Asserts that `rows` hold the orders at or below `cut`, and no later one.
+    #[track_caller]
+    pub fn check_prefix(&self, rows: &OrderRows, cut: CommitTimestamp) {
+        for (number, Order { partitions, timestamp, .. }) in self.orders.iter().enumerate() {
+            let is_present = rows.contains(&(partitions[0], number));
+            assert!(
+                timestamp.is_none_or(|timestamp| is_present == (timestamp <= cut)),
+                "order {number} at {timestamp:?} has is_present {is_present} in the cut {cut:?}"
+            );
+        }
     }
 
     /// Asserts that `id` can be that of the commit of the order `number`.

@@ -9,10 +9,9 @@ use stampede_protocol::frame::decode;
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{
-    Capture, FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended,
-    resume_feed,
+    FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended, resume_feed,
 };
-use stampede_sim::{DiskDamage, Options, Simulation, Verdict};
+use stampede_sim::{DiskDamage, Options, Simulation, Ticket, Verdict};
 
 use super::{
     capture_backup_of, count_whole_deposits, create_source_cluster, force_recovery, send_image,
@@ -56,18 +55,8 @@ fn transaction_in_flight_at_the_cut_keeps_its_position() {
         matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
     });
     source.execute(1, &create_transfer(&source)).unwrap();
-    // The capture replaces the filter, so it must end between two resends of the `Commit`.
-    source.run_for(to_millis(1500));
-    let sources =
-        [HOME, PARTICIPANT].map(|partition| (partition, source.get_members(partition)[1]));
-    let capture = Capture::start(&mut source, 1, &sources.into());
-    source.wait_until("the streams follow the logs", |_| capture.is_following());
-    for (partition, _) in sources {
-        capture.request_marker(&mut source, partition);
-    }
-    source.wait_until("the streams have their markers", |_| capture.is_complete());
-    let backup = capture.finish();
-    source.clear_filter();
+    let backup = capture_before_clearing_filter(&mut source);
+    assert_eq!(backup.intent_count, 1);
     assert_eq!(read_balances(&mut source), [1; 2]);
     let expected_positions = drain_feed(&mut source, PARTICIPANT, "deposits").positions;
 
@@ -80,7 +69,8 @@ fn transaction_in_flight_at_the_cut_keeps_its_position() {
 }
 
 /// Starts 12 deposits on two partitions, each of which also stores two receipts in both.
-fn start_deposits_with_receipts(simulation: &mut Simulation, first_number: u16) {
+fn start_deposits_with_receipts(simulation: &mut Simulation, first_number: u16) -> Vec<Ticket> {
+    let mut tickets = Vec::new();
     for number in first_number..first_number + 12 {
         let partitions = [number, number + 1].map(|index| PartitionId(index % 4));
         let mut deposit = create_deposit(simulation, &partitions);
@@ -91,9 +81,10 @@ fn start_deposits_with_receipts(simulation: &mut Simulation, first_number: u16) 
                 deposit.put(("receipts", &key, &sort_key), &row);
             }
         }
-        simulation.start_transaction(1, &deposit);
+        tickets.push(simulation.start_transaction(1, &deposit));
         simulation.run_for(to_millis(1));
     }
+    tickets
 }
 
 /// Returns the row, the version and the transaction of each change in `partition`.
@@ -113,45 +104,47 @@ fn read_changes(
 
 #[test]
 fn position_names_the_same_change_in_the_source_and_after_a_restore() {
-    let (mut gap_count, mut diverged_count) = (0, 0);
+    let mut intent_count = 0;
     for seed in 0..8 {
         let mut source = create_source_cluster(seed);
         let partitions = source.list_partitions();
         source.execute(1, &create_deposit(&source, &partitions)).unwrap();
         create_feed(&mut source, "deposits", &[TABLE, "receipts"], u64::MAX);
-        let choose_source = |&partition: &_| (partition, source.get_members(partition)[1]);
-        let sources = partitions.iter().map(choose_source).collect();
+        let mut capture = start_capture(&mut source);
         // These deposits stay in flight until their `Commit`s are resent, so later ones overtake them.
         intercept(&mut source, Verdict::Drop, |message| {
             matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
         });
         start_deposits_with_receipts(&mut source, 0);
-        let capture = Capture::start(&mut source, 1, &sources);
-        start_deposits_with_receipts(&mut source, 12);
-        source.wait_until("the streams follow the logs", |_| capture.is_following());
+        source.clear_filter();
+        let tickets = start_deposits_with_receipts(&mut source, 12);
         for &partition in &partitions {
-            capture.request_marker(&mut source, partition);
             start_deposits_with_receipts(&mut source, 24 + 12 * partition.0);
         }
-        source.wait_until("the streams have their tails", |_| capture.is_complete());
-        let (backup, mut target) = (capture.finish(), create_cluster(Options::new(seed, 3)));
+        let timestamp = source.wait_for_transaction(tickets[seed as usize]).unwrap().timestamp;
+        capture.wait_for_cut(&mut source, timestamp);
+        let (backup, mut target) =
+            (capture.load_backup(timestamp), create_cluster(Options::new(seed, 3)));
+        intent_count += backup.intent_count;
         for image in &backup.images {
             assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
             resume_feed(&mut target, image.partition, "deposits");
             let source_changes = read_changes(&mut source, image.partition);
             let changes = read_changes(&mut target, image.partition);
-            let first_lost =
-                source_changes.keys().find(|&position| !changes.contains_key(position));
+            // A cut is a prefix of the feed (R32).
+            assert!(source_changes.keys().take(changes.len()).eq(changes.keys()), "seed {seed}");
             for (position, change) in &changes {
                 let source_change = &source_changes[position];
-                gap_count += usize::from(first_lost.is_some_and(|lost| lost < position));
                 if change.0.get_integer(FIELD).is_none() {
                     assert_eq!(change, source_change, "seed {seed}");
                     continue;
                 }
-                // A balance can lack an addition from after the cut.
-                assert_eq!(change.2, source_change.2, "seed {seed}");
-                diverged_count += usize::from(change.0 != source_change.0);
+                // The version of an addition depends on those after the cut that have passed it.
+                assert_eq!(
+                    (&change.0, change.2),
+                    (&source_change.0, source_change.2),
+                    "seed {seed}"
+                );
                 let mut same_versions = (source_changes.values())
                     .filter(|other| other.0.get_integer(FIELD).is_some() && other.1 == change.1);
                 assert!(same_versions.all(|other| other.0 == change.0), "seed {seed}");
@@ -167,7 +160,7 @@ fn position_names_the_same_change_in_the_source_and_after_a_restore() {
             assert!(versions.is_sorted_by(|first, second| first < second), "seed {seed}");
         }
     }
-    assert!(gap_count > 0 && diverged_count > 0, "{gap_count} gaps, {diverged_count} diverged");
+    assert!(intent_count > 0);
 }
 
 #[test]

@@ -10,7 +10,6 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::{PageRow, PartitionPage, TableScanRequest};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_protocol::{Comparison, Row, RowRef, Transaction};
-use stampede_sim::operator::Capture;
 use stampede_sim::{Options, Simulation, Verdict};
 use stampede_state::select_table_records;
 
@@ -136,14 +135,8 @@ fn scan_and_export_have_a_row_whose_renewal_is_prepared_at_its_expiry_time() {
         sort_keys.extend(read_page(&mut simulation, PARTICIPANT, &mut cursor));
     }
 
-    // The cut lacks the decision.
-    let sources = [(PARTICIPANT, simulation.get_members(PARTICIPANT)[1])].into();
-    let capture = Capture::start(&mut simulation, 1, &sources);
-    simulation.wait_until("the stream follows the log", |_| capture.is_following());
-    capture.request_marker(&mut simulation, PARTICIPANT);
-    simulation.wait_until("the stream has its marker", |_| capture.is_complete());
-    let backup = capture.finish();
-    let rows = backup.images[0].snapshot.iterate_rows();
+    let backup = capture_before_clearing_filter(&mut simulation);
+    let rows = backup.images[1].snapshot.iterate_rows();
     let exported_keys = Vec::from_iter(rows.map(|row| row.unwrap().key.sort_key));
     assert_eq!((sort_keys.concat(), exported_keys.concat()), (b"ab".into(), b"b".into()));
 }

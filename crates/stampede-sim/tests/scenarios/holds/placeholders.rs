@@ -5,7 +5,7 @@ use stampede_protocol::error::ErrorCode;
 use stampede_protocol::limits::{MAX_RETAINED_RESULT_BYTES, MAX_ROW_BYTES};
 use stampede_protocol::{Comparison, Placeholder, Row, Transaction};
 use stampede_sim::Options;
-use stampede_sim::operator::{Capture, RestoreStream};
+use stampede_sim::operator::RestoreStream;
 
 use super::Shop;
 use crate::support::*;
@@ -38,15 +38,7 @@ fn new_primaries_bind_the_values_of_the_decision() {
 fn restore_binds_an_intent_of_its_backup() {
     let mut shop = Shop::new([0, 1]);
     shop.commit_without_applying(&shop.create_hold("1", 3000));
-    let source = &mut shop.simulation;
-    let partitions = source.list_partitions();
-    let sources =
-        partitions.iter().map(|&partition| (partition, source.get_members(partition)[1])).collect();
-    let capture = Capture::start(source, 1, &sources);
-    source.wait_until("every stream follows the log", |_| capture.is_following());
-    partitions.iter().for_each(|&partition| capture.request_marker(source, partition));
-    source.wait_until("every stream has its marker", |_| capture.is_complete());
-    let backup = capture.finish();
+    let backup = capture_before_clearing_filter(&mut shop.simulation);
     assert_eq!(backup.intent_count, 1);
     shop.simulation = create_cluster(Options::new(2, 3));
     for image in &backup.images {

@@ -3,7 +3,6 @@
 use stampede_protocol::mutation::Space;
 use stampede_protocol::result::read_scan_result;
 use stampede_protocol::time::Timestamp;
-use stampede_sim::operator::Capture;
 
 use super::*;
 
@@ -178,18 +177,7 @@ fn mass_of_locked_overdue_rows_does_not_block_the_deletion_of_later_ones() {
 #[test]
 fn backup_settles_an_intent_that_has_skipped_rows() {
     let (mut simulation, _) = create_intent_with_skipped_rows();
-    let sources = [HOME, PARTICIPANT].map(|id| (id, simulation.get_members(id)[1]));
-    let capture = Capture::start(&mut simulation, 1, &sources.into());
-    while !capture.is_following() {
-        simulation.run_for(to_millis(5));
-        capture.acknowledge_parts(&mut simulation);
-    }
-    sources.iter().for_each(|&(id, _)| capture.request_marker(&mut simulation, id));
-    while !capture.is_complete() {
-        simulation.run_for(to_millis(5));
-        capture.acknowledge_parts(&mut simulation);
-    }
-    let backup = capture.finish();
+    let backup = capture_before_clearing_filter(&mut simulation);
     let rows = backup.images.iter().flat_map(|image| image.snapshot.iterate_rows());
     // The deposit, the receipt, `x` and `y`.
     assert_eq!(rows.map(Result::unwrap).count(), 4);

@@ -13,7 +13,7 @@ use stampede_protocol::idempotency::{DIGEST_FIELD, GeneratedKey, KEY_TABLE};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::{Execute, TransactionRequest, TransactionResponse};
 use stampede_protocol::{Row, Transaction};
-use stampede_sim::operator::{Capture, RestoreStream, recover_partition};
+use stampede_sim::operator::{CaptureDriver, RestoreStream, recover_partition};
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use super::delayed_requests::skip_time;
@@ -281,12 +281,8 @@ fn key_whose_outcome_a_restore_has_lost_never_executes() {
     // No clock separates the lineages of a generated key, here not even the cluster.
     for (create_key, clock_offset_h) in KEY_FACTORIES.into_iter().zip([-5, 0]) {
         let mut simulation = create_cluster(Options::new(1, 3));
-        let sources = [(HOME, simulation.get_members(HOME)[1])].into();
-        let capture = Capture::start(&mut simulation, 1, &sources);
-        simulation.wait_until("the stream follows the log", |_| capture.is_following());
-        capture.request_marker(&mut simulation, HOME);
-        simulation.wait_until("the stream has its marker", |_| capture.is_complete());
-        let (backup, key) = (capture.finish(), create_key(&mut simulation));
+        let backup = CaptureDriver::start(&mut simulation).finish_backup(&mut simulation);
+        let key = create_key(&mut simulation);
         assert_eq!(get_status(&mut simulation, &key), "aborted");
 
         // This is the smallest advance that `restore` makes.

@@ -1,0 +1,398 @@
+//! Polls the logs of all partitions, and derives the cuts (R32).
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stampede_protocol::client::ResponseBody;
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::{decode, encode};
+use stampede_protocol::id::{ClusterId, Lineage, LogIndex, PartitionId, ServerId};
+use stampede_protocol::image::{ImageMessage, ImagePart};
+use stampede_protocol::log_read::{LogPage, LogRead, MAX_LOG_PAGE_BYTES};
+use stampede_protocol::mutation::VersionedMutation;
+use stampede_protocol::routing::RoutingTable;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
+use stampede_protocol::transaction::TransactionResponse;
+
+use super::images::ImageStreams;
+use super::{
+    CaptureAction, CaptureEvent, CaptureFailure, CaptureOptions, Cut, PartitionPosition,
+    ResumePosition,
+};
+use crate::error::create_response_error;
+
+/// The partitions are polled in this many groups, so that no worker answers many polls in one turn.
+const POLL_GROUP_COUNT: usize = 61;
+/// The limit of a page, unless the partition's last one was large.
+const MIN_PAGE_BYTES: u32 = 64 << 10;
+/// A larger page holds what this rate delivers in the shortest round trip.
+const PARTITION_BYTES_PER_S: f64 = 100e6;
+/// The sum of the limits of all requested pages.
+const MAX_REQUESTED_BYTES: u64 = 256 << 20;
+
+/// How far the log of one partition is known.
+#[derive(Clone, Copy)]
+enum Progress {
+    /// It needs an image.
+    Copying,
+    /// Its image is complete, and no primary has confirmed that the log continues it.
+    Copied(Lineage),
+    /// A primary with this recovery index has continued it.
+    Following(LogIndex),
+}
+
+struct PendingRead {
+    max_bytes: u32,
+    sent_at: Timestamp,
+    /// Whether another image has begun since.
+    is_obsolete: bool,
+}
+
+struct Partition {
+    progress: Progress,
+    /// The last entry that has been emitted.
+    index: LogIndex,
+    /// The last entry that a restart does not need again.
+    confirmed_index: LogIndex,
+    resolved_timestamp: Option<CommitTimestamp>,
+    pending_read: Option<PendingRead>,
+    is_due: bool,
+    has_large_pages: bool,
+}
+
+/// The capture protocol, as a state machine.
+pub struct Capture {
+    cluster_id: ClusterId,
+    options: CaptureOptions,
+    reader_id: u64,
+    partitions: Vec<Partition>,
+    images: ImageStreams,
+    /// The timestamp of the last cut, and the other fields of the next one.
+    cut: Cut,
+    max_clock: CommitTimestamp,
+    now: Timestamp,
+    next_poll_at: Timestamp,
+    next_group_index: usize,
+    due_partitions: VecDeque<PartitionId>,
+    requested_bytes: u64,
+    min_round_trip: Duration,
+    is_paused: bool,
+    events: VecDeque<CaptureEvent>,
+    failures: VecDeque<CaptureFailure>,
+}
+
+impl Capture {
+    /// Starts to capture the cluster `cluster_id` at `position`. `seed` must be random.
+    pub fn new(
+        cluster_id: ClusterId,
+        options: CaptureOptions,
+        position: &ResumePosition,
+        seed: u64,
+    ) -> Self {
+        let mut images = ImageStreams::new(options.tables.clone(), seed);
+        let create_partition = |(position, id): (&Option<PartitionPosition>, u16)| {
+            if position.is_none() {
+                images.request_stream(PartitionId(id), None);
+            }
+            let index = position.map_or(0, |position| position.index);
+            Partition {
+                progress: position.map_or(Progress::Copying, |position| {
+                    Progress::Following(position.recovery_index)
+                }),
+                index,
+                confirmed_index: index,
+                resolved_timestamp: None,
+                pending_read: None,
+                is_due: false,
+                has_large_pages: false,
+            }
+        };
+        Self {
+            cluster_id,
+            options,
+            reader_id: position.reader_id,
+            partitions: position.partitions.iter().zip(0..).map(create_partition).collect(),
+            images,
+            cut: Cut { min_timestamp: position.min_timestamp, ..Cut::default() },
+            max_clock: position.min_timestamp,
+            now: Timestamp::default(),
+            next_poll_at: Timestamp::default(),
+            next_group_index: 0,
+            due_partitions: VecDeque::new(),
+            requested_bytes: 0,
+            min_round_trip: Duration::MAX,
+            is_paused: false,
+            events: VecDeque::new(),
+            failures: VecDeque::new(),
+        }
+    }
+
+    /// Returns when [`Self::handle_time`] is due.
+    pub fn get_deadline(&self) -> Timestamp {
+        self.next_poll_at
+    }
+
+    /// Advances the time. The other inputs use the time of the last call.
+    pub fn handle_time(&mut self, now: Timestamp) {
+        self.now = now;
+        if now < self.next_poll_at {
+            return;
+        }
+        self.next_poll_at = self.next_poll_at.max(now - self.options.poll_interval / 4);
+        while self.next_poll_at <= now {
+            for index in (self.next_group_index..self.partitions.len()).step_by(POLL_GROUP_COUNT) {
+                self.schedule_read(PartitionId(index as u16));
+            }
+            self.next_group_index = (self.next_group_index + 1) % POLL_GROUP_COUNT;
+            self.next_poll_at =
+                self.next_poll_at + self.options.poll_interval / POLL_GROUP_COUNT as u32;
+        }
+        self.images.handle_time(now);
+        self.emit_cut();
+    }
+
+    /// Takes the answer to [`CaptureAction::FetchRouting`].
+    pub fn handle_routing(&mut self, routing: RoutingTable) {
+        self.images.routing = routing;
+    }
+
+    /// Returns the last routing table.
+    pub fn get_routing(&self) -> &RoutingTable {
+        &self.images.routing
+    }
+
+    /// Takes the answer to [`CaptureAction::ReadLog`].
+    pub fn handle_log_reply(&mut self, id: PartitionId, reply: Result<ResponseBody, Error>) {
+        let Some(read) = self.partitions[usize::from(id.0)].pending_read.take() else { return };
+        self.requested_bytes -= u64::from(read.max_bytes);
+        match reply.and_then(|body| self.decode_page(body)) {
+            Ok(_) if read.is_obsolete => {}
+            Ok(page) => {
+                self.min_round_trip = self.min_round_trip.min(self.now - read.sent_at);
+                self.handle_page(id, page);
+            }
+            Err(error) => {
+                self.failures.push_back(CaptureFailure { partition: id, is_image: false, error })
+            }
+        }
+    }
+
+    /// Takes a part of an image stream of the partition `id`.
+    pub fn handle_image_message(&mut self, id: PartitionId, message: &ImageMessage) {
+        if !self.images.accept_message(id, message) {
+            return;
+        }
+        let partition = &mut self.partitions[usize::from(id.0)];
+        match (message.part, partition.progress) {
+            (ImagePart::Begin { .. }, _) => {
+                self.discard_partition(id);
+                self.events.push_back(CaptureEvent::ImageStarted(id));
+            }
+            (ImagePart::Records { mutations: [], .. }, Progress::Copying) => {}
+            (ImagePart::Records { mutations, .. }, Progress::Copying) => {
+                self.events.push_back(CaptureEvent::Image(id, mutations.to_vec()));
+            }
+            (ImagePart::End(end), Progress::Copying) => {
+                partition.progress = Progress::Copied(end.position.epoch.get_lineage());
+                (partition.index, partition.confirmed_index) =
+                    (end.position.index, end.position.index);
+                self.schedule_read(id);
+            }
+            (ImagePart::Records { index, mutations }, _) => self.emit_log(id, index, mutations),
+            (ImagePart::End(_) | ImagePart::Aborted, _) => {}
+        }
+    }
+
+    /// Records that the connection to `server` has failed, and with it all of its streams.
+    pub fn handle_source_failure(&mut self, server: ServerId, error: &Error) {
+        self.images.handle_source_failure(server, error);
+    }
+
+    /// Stops or resumes all reading. The requests that are under way still yield events.
+    pub fn set_paused(&mut self, is_paused: bool) {
+        self.is_paused = is_paused;
+        self.images.set_paused(is_paused);
+    }
+
+    /// Returns the next request to send.
+    pub fn poll_action(&mut self) -> Option<CaptureAction> {
+        self.images.actions.pop_front().or_else(|| self.poll_read())
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<CaptureEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns whether [`Self::poll_event`] or [`Self::poll_failure`] would return something.
+    pub fn has_output(&self) -> bool {
+        !(self.events.is_empty() && self.failures.is_empty() && self.images.failures.is_empty())
+    }
+
+    /// Returns the next failure.
+    pub fn poll_failure(&mut self) -> Option<CaptureFailure> {
+        self.failures.pop_front().or_else(|| self.images.failures.pop_front())
+    }
+
+    /// Returns the position after all events so far, including those that [`Self::poll_event`] has yet to return.
+    pub fn get_position(&self) -> ResumePosition {
+        let get_position = |partition: &Partition| match partition.progress {
+            Progress::Following(recovery_index) => {
+                Some(PartitionPosition { index: partition.index, recovery_index })
+            }
+            Progress::Copying | Progress::Copied(_) => None,
+        };
+        ResumePosition {
+            reader_id: self.reader_id,
+            min_timestamp: self.cut.min_timestamp,
+            partitions: self.partitions.iter().map(get_position).collect(),
+        }
+    }
+
+    /// Records that no restart will resume before `position`, so the servers may trim their logs.
+    pub fn confirm_position(&mut self, position: &ResumePosition) {
+        for (partition, position) in self.partitions.iter_mut().zip(&position.partitions) {
+            let index = position.map_or(0, |position| position.index.min(partition.index));
+            partition.confirmed_index = partition.confirmed_index.max(index);
+        }
+    }
+
+    /// Returns the number of partitions whose image is complete.
+    pub fn count_copied_partitions(&self) -> usize {
+        self.partitions
+            .iter()
+            .filter(|partition| !matches!(partition.progress, Progress::Copying))
+            .count()
+    }
+
+    /// Returns the partition with the lowest resolved timestamp, for which the next cut waits.
+    pub fn find_slowest_partition(&self) -> PartitionId {
+        let timestamps = self.partitions.iter().map(|partition| partition.resolved_timestamp);
+        PartitionId(timestamps.zip(0..).min().expect("a cluster has a partition").1)
+    }
+
+    fn emit_cut(&mut self) {
+        let slowest = &self.partitions[usize::from(self.find_slowest_partition().0)];
+        if let Some(timestamp) = slowest.resolved_timestamp
+            && timestamp >= self.cut.min_timestamp
+            && timestamp > self.cut.timestamp
+        {
+            self.cut.timestamp = timestamp;
+            self.events.push_back(CaptureEvent::Cut(self.cut));
+        }
+    }
+
+    fn schedule_read(&mut self, id: PartitionId) {
+        if !std::mem::replace(&mut self.partitions[usize::from(id.0)].is_due, true) {
+            self.due_partitions.push_back(id);
+        }
+    }
+
+    fn poll_read(&mut self) -> Option<CaptureAction> {
+        while !self.is_paused && self.requested_bytes < MAX_REQUESTED_BYTES {
+            let id = self.due_partitions.pop_front()?;
+            let partition = &mut self.partitions[usize::from(id.0)];
+            partition.is_due = false;
+            if partition.pending_read.is_some() || matches!(partition.progress, Progress::Copying) {
+                continue;
+            }
+            let large_bytes = (self.min_round_trip.as_secs_f64() * PARTITION_BYTES_PER_S) as u32;
+            let max_bytes = if partition.has_large_pages { large_bytes } else { 0 };
+            let Partition { index, confirmed_index, .. } = *partition;
+            let request = LogRead {
+                reader_id: self.reader_id,
+                after_index: index,
+                retained_index: if self.options.is_resumable { confirmed_index } else { index },
+                max_bytes: max_bytes.clamp(MIN_PAGE_BYTES, MAX_LOG_PAGE_BYTES),
+                min_timestamp: self.max_clock,
+                tables: self.options.tables.clone(),
+            };
+            partition.pending_read = Some(PendingRead {
+                max_bytes: request.max_bytes,
+                sent_at: self.now,
+                is_obsolete: false,
+            });
+            self.requested_bytes += u64::from(request.max_bytes);
+            let mut bytes = Vec::new();
+            encode(&mut bytes, &request);
+            return Some(CaptureAction::ReadLog(id, bytes));
+        }
+        None
+    }
+
+    fn decode_page<'a>(&self, body: ResponseBody<'a>) -> Result<LogPage<'a>, Error> {
+        let page: LogPage = match body {
+            ResponseBody::Transaction(TransactionResponse::Committed { results })
+                if let Ok(page) = decode(results) =>
+            {
+                page
+            }
+            body => return Err(create_response_error(&body)),
+        };
+        // A client follows its cluster to a restored copy, whose log is another.
+        if page.cluster_id != self.cluster_id {
+            let message =
+                format!("cluster {} was replaced by cluster {}", self.cluster_id, page.cluster_id);
+            return Err(Error::new(ErrorCode::InvalidRequest, message));
+        }
+        Ok(page)
+    }
+
+    fn handle_page(&mut self, id: PartitionId, page: LogPage) {
+        self.max_clock = self.max_clock.max(page.clock);
+        self.cut.client_generation = self.cut.client_generation.max(page.client_generation);
+        let partition = &mut self.partitions[usize::from(id.0)];
+        // A forced recovery may have lost entries that were emitted.
+        let is_same_log = match partition.progress {
+            Progress::Following(recovery_index) => page.recovery_index == recovery_index,
+            Progress::Copied(lineage) => {
+                page.recovery_index <= partition.index
+                    && page.position.is_none_or(|position| position.epoch.get_lineage() == lineage)
+            }
+            Progress::Copying => false,
+        };
+        if !is_same_log {
+            self.discard_partition(id);
+            return self.images.replace_stream(id);
+        }
+        let Some(position) = page.position else {
+            // The primary may be new, and another copy may still have the entries.
+            return self.images.request_stream(id, Some(partition.index));
+        };
+        if let Progress::Copied(_) = partition.progress {
+            self.cut.min_timestamp = self.cut.min_timestamp.max(page.clock);
+        }
+        partition.progress = Progress::Following(page.recovery_index);
+        partition.resolved_timestamp = partition.resolved_timestamp.max(page.resolved_timestamp);
+        partition.has_large_pages = page.records.len() >= MIN_PAGE_BYTES as usize / 2;
+        self.images.close_stream(id);
+        self.emit_log(id, position.index, page.records);
+        if page.resolved_timestamp.is_none() {
+            self.schedule_read(id);
+        }
+    }
+
+    /// Emits those of `records`, which end at `index`, that are new. A page and a stream can overlap.
+    fn emit_log(&mut self, id: PartitionId, index: LogIndex, mut records: &[u8]) {
+        let partition = &mut self.partitions[usize::from(id.0)];
+        let mut remainder = records;
+        while VersionedMutation::read(&mut remainder)
+            .is_ok_and(|record| record.version <= partition.index)
+        {
+            records = remainder;
+        }
+        partition.index = partition.index.max(index);
+        if !records.is_empty() {
+            self.events.push_back(CaptureEvent::Log(id, records.to_vec()));
+        }
+    }
+
+    /// Stops the cuts until the partition `id` has a new image.
+    fn discard_partition(&mut self, id: PartitionId) {
+        let partition = &mut self.partitions[usize::from(id.0)];
+        (partition.progress, partition.resolved_timestamp) = (Progress::Copying, None);
+        if let Some(read) = &mut partition.pending_read {
+            read.is_obsolete = true;
+        }
+    }
+}

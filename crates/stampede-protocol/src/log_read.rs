@@ -1,0 +1,50 @@
+//! The request with which a backup or an export reads the committed log of a partition (R32).
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ClientGeneration, ClusterId, LogIndex, LogPosition};
+use crate::time::CommitTimestamp;
+
+/// How long after a reader's last request a partition may keep its log for that reader.
+pub const LOG_LEASE_DURATION: Duration = Duration::from_secs(60);
+/// The highest [`LogRead::max_bytes`] that has an effect.
+pub const MAX_LOG_PAGE_BYTES: u32 = 4 << 20;
+
+/// Asks a primary for its next entries, and renews the reader's lease.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRead {
+    /// A random number that names the lease.
+    pub reader_id: u64,
+    /// The reader has the log up to this index.
+    pub after_index: LogIndex,
+    /// All copies should keep the entries after this index, because the reader may restart from there.
+    pub retained_index: LogIndex,
+    /// The page ends with the entry that reaches this size.
+    pub max_bytes: u32,
+    /// The primary raises its clock to this timestamp, so that a slow clock delays no cut (R27).
+    pub min_timestamp: CommitTimestamp,
+    /// The only tables whose rows are returned. If it is empty, all records are, which needs the admin token.
+    pub tables: Vec<String>,
+}
+
+/// The answer to a [`LogRead`]. It leaves under R2, so its entries are committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LogPage<'a> {
+    /// The cluster of the primary.
+    pub cluster_id: ClusterId,
+    /// The client generation that the primary knows.
+    pub client_generation: ClientGeneration,
+    /// The index of the partition's last restore or forced recovery, or 0.
+    pub recovery_index: LogIndex,
+    /// The primary's clock, which no timestamp in its log exceeds.
+    pub clock: CommitTimestamp,
+    /// The log up to `position` holds every commit at or below this timestamp. It is `None` if more entries follow.
+    pub resolved_timestamp: Option<CommitTimestamp>,
+    /// The last entry of the page, or `None` if the primary lacks the entries after [`LogRead::after_index`].
+    pub position: Option<LogPosition>,
+    /// The changes of whole entries, as concatenated [`VersionedMutation`](crate::mutation::VersionedMutation)s.
+    #[serde(with = "serde_bytes")]
+    pub records: &'a [u8],
+}
