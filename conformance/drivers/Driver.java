@@ -242,9 +242,9 @@ public final class Driver {
     runTasks(index -> client.transact(transaction -> {
       String shopper = index.toString();
       var coupon = transaction.write(createDebit(shopper)).get(RowKey.of(table, shopper, "coupon"));
-      return coupon.thenCombine(
-          transaction.get(locateRow(shopper)),
-          (ignored, account) -> transaction.write(Operation.put(locateRow(shopper), account)));
+      // More functions block here at once than the common pool allows.
+      var account = transaction.get(locateRow(shopper)).join();
+      return coupon.thenRun(() -> transaction.write(Operation.put(locateRow(shopper), account)));
     }, UNTIL_SETTLED));
   }
 

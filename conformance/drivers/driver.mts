@@ -165,8 +165,12 @@ const scenarios: Record<string, () => Promise<void>> = {
       const [, account] = await Promise.all([coupon, transaction.get(table, shopper)]);
       transaction.put(table, shopper, { row: account ?? {} });
     };
+    const { signal } = new AbortController();
     await runTasks((index) =>
-      client.transact((attempt) => rewriteAccount(attempt, `${index}`), { untilSettled: true }),
+      client.transact((attempt) => rewriteAccount(attempt, `${index}`), {
+        untilSettled: true,
+        signal,
+      }),
     );
   },
 
@@ -256,6 +260,7 @@ const scenarios: Record<string, () => Promise<void>> = {
   },
 };
 
+process.on("warning", () => (process.exitCode = 1));
 // The client stays open: an idle one must not keep the process alive.
 await scenarios[scenario]();
 input.close();

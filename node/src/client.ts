@@ -16,6 +16,7 @@ import {
   Transaction,
   WriteBuffer,
   encodeOptions,
+  requireObject,
 } from "./operations.js";
 import {
   Commit,
@@ -200,8 +201,9 @@ export class InteractiveTransaction extends WriteBuffer {
   async get(
     table: string,
     key: Key,
-    { signal, ...options }: GetOptions & Cancellable = {},
+    allOptions: GetOptions & Cancellable = {},
   ): Promise<Row | null> {
+    const { signal, ...options } = requireObject(allOptions);
     return (await this.read(new Transaction().get(table, key, options), { signal })).getRow(0);
   }
 
@@ -297,7 +299,7 @@ export class Client {
 
   /** Reads a row, or null if it is absent. */
   async get(table: string, key: Key, options: GetOptions & ReadOptions = {}): Promise<Row | null> {
-    const { consistency, signal, timeoutMs, ...getOptions } = options;
+    const { consistency, signal, timeoutMs, ...getOptions } = requireObject(options);
     const read = new Transaction({ consistency }).get(table, key, getOptions);
     return (await this.execute(read, { signal, timeoutMs })).getRow(0);
   }

@@ -117,10 +117,14 @@ export function encodeOptions(options: object): string {
   return members;
 }
 
+/** @internal */
+export function requireObject<T extends object>(options: T): T {
+  if (typeof options === "object") return options;
+  throw new TypeError(`options is a ${typeof options}: expected an object, such as { sortKey }`);
+}
+
 function encodeOperation(name: string, table: string, key: Key, options: object): string {
-  if (typeof options !== "object")
-    throw new TypeError(`the options of ${name} must be an object, such as { sortKey }`);
-  return `{"op":"${name}","table":${encodeValue(table)},"key":${encodeValue(key)}${encodeOptions(options)}}`;
+  return `{"op":"${name}","table":${encodeValue(table)},"key":${encodeValue(key)}${encodeOptions(requireObject(options))}}`;
 }
 
 /** The operations without a result. Each method copies its arguments, and returns `this`. */

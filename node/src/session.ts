@@ -34,6 +34,7 @@ export interface Header {
 export class Session {
   readonly #native: NativeSession;
   readonly #resolvers = new Map<number, (response: string) => void>();
+  readonly #idsBySignal = new WeakMap<AbortSignal, Set<number>>();
   /** Keeps the event loop alive while requests run. */
   #timer?: NodeJS.Timeout;
   #lastId = 0;
@@ -71,16 +72,15 @@ export class Session {
     const immediateResponse = this.#native.submitRequest(id, `${JSON.stringify(header)}\n${body}`);
     if (immediateResponse !== null) return parseResponse(immediateResponse) as T;
     if (this.#resolvers.size === 0) this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
-    const cancelRequest = () => this.releaseRequest(id);
-    if (signal?.aborted) cancelRequest();
-    signal?.addEventListener("abort", cancelRequest);
+    if (signal?.aborted) this.releaseRequest(id);
+    const signalIds = signal && this.#watchSignal(signal).add(id);
     try {
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
       if (signal?.aborted) (error as Error).cause = signal.reason;
       throw error;
     } finally {
-      signal?.removeEventListener("abort", cancelRequest);
+      signalIds?.delete(id);
     }
   }
 
@@ -91,6 +91,18 @@ export class Session {
 
   close(): void {
     this.#native.close();
+  }
+
+  /** Returns the requests that `signal` cancels. They share a listener, because Node warns of more than ten. */
+  #watchSignal(signal: AbortSignal): Set<number> {
+    const knownIds = this.#idsBySignal.get(signal);
+    if (knownIds) return knownIds;
+    const ids = new Set<number>();
+    this.#idsBySignal.set(signal, ids);
+    signal.addEventListener("abort", () => ids.forEach((id) => this.releaseRequest(id)), {
+      once: true,
+    });
+    return ids;
   }
 
   #handleResponse(id: number, response: string): void {

@@ -119,3 +119,17 @@ def test_lasting_transient_exception_ends_the_call_once_its_commit_is_known_to_h
         client.transact(
             pay_with_a_false_condition, idempotency_key=payment.key, until_settled=True, timeout=20
         )
+
+
+def test_cancelled_call_is_not_resent(payment):
+    async def cancel_call():
+        client = stampede.AsyncClient(payment.addresses, timeout=30)
+        for process_id in payment.process_ids:
+            pause_process(process_id)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(client.execute(payment.initial_write, until_settled=True), 0.1)
+        payment.resume_servers()
+        await client.execute(Transaction().delete("carts", "ada"), until_settled=True)
+        return await client.get("accounts", "ada")
+
+    assert asyncio.run(cancel_call()) is None

@@ -35,6 +35,14 @@ fn create_invalid_error(message: impl Into<String>) -> stampede_client::Error {
     stampede_client::Error::new(stampede_client::ErrorCode::InvalidRequest, message)
 }
 
+/// Parses a part of a message. The application has not written that text, so an error omits its position.
+fn parse_json<'a, T: serde::Deserialize<'a>>(text: &'a [u8]) -> Result<T, stampede_client::Error> {
+    stampede_json::parse_json(text).map_err(|mut error| {
+        error.message.truncate(error.message.rfind(" at line ").unwrap_or(usize::MAX));
+        error
+    })
+}
+
 /// Locks a mutex whose value stays valid even if a holder panicked.
 fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(std::sync::PoisonError::into_inner)

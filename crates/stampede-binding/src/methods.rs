@@ -9,15 +9,13 @@ use rustc_hash::FxHashMap;
 use stampede_client::{
     Attempt, CallStep, Client, Error, Failure, TablePage, TableScan, Transaction,
 };
-use stampede_json::{
-    JsonOperation, TableScanRequest, TransactionRequest, decode_cursor, parse_json,
-};
+use stampede_json::{JsonOperation, TableScanRequest, TransactionRequest, decode_cursor};
 
 use crate::cancellation::Cancellation;
 use crate::request::{Header, Method};
 use crate::response::Response;
 use crate::session::RunningSession;
-use crate::{RequestId, create_invalid_error, lock_mutex};
+use crate::{RequestId, create_invalid_error, lock_mutex, parse_json};
 
 /// What a request id stands for.
 pub(crate) enum Resource {

@@ -3,7 +3,6 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use stampede_client::{Client, Error, ErrorCode};
-use stampede_json::parse_json;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
@@ -11,7 +10,7 @@ use crate::cancellation::Cancellation;
 use crate::methods::{Outcome, Resource, Resources, start_request};
 use crate::options::JsonOptions;
 use crate::response::{IntegerFormat, Response};
-use crate::{create_invalid_error, lock_mutex};
+use crate::{create_invalid_error, lock_mutex, parse_json};
 
 /// Identifies a request within its session. The package chooses it, and never repeats it.
 pub type RequestId = u64;

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
@@ -18,6 +18,9 @@ import java.util.function.Function;
  * Cancelling it ends the resends, but its transaction may still commit.
  */
 public final class Client implements AutoCloseable {
+  /** The common pool would fail once 256 functions wait for their reads. */
+  private static final Executor DEFAULT_EXECUTOR = Executors.newWorkStealingPool();
+
   private final Session session;
 
   /** Creates a client for a connection string, {@code NAME@HOST:PORT,HOST:PORT}. */
@@ -27,7 +30,7 @@ public final class Client implements AutoCloseable {
 
   /** Creates a client, which connects at its first request. */
   public Client(ClientOptions options) {
-    Executor executor = Objects.requireNonNullElse(options.executor(), ForkJoinPool.commonPool());
+    Executor executor = Objects.requireNonNullElse(options.executor(), DEFAULT_EXECUTOR);
     session = new Session(options.encodeJson(), executor);
   }
 

@@ -47,7 +47,7 @@ public record ClientOptions(
     return new ClientOptions(cluster, token, tokenFile, caFile, timeout, keyRetention, executor);
   }
 
-  /** Sets what completes the futures and runs the functions. Defaults to the common pool. */
+  /** Sets what completes the futures and runs the functions. Defaults to a fork-join pool. */
   public ClientOptions withExecutor(Executor executor) {
     return new ClientOptions(cluster, token, tokenFile, caFile, timeout, keyRetention, executor);
   }
