@@ -87,6 +87,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [shutdown-delay](shutdown-delay.md) | A stop keeps HTTP open until load balancers have seen the probe fail |
 | [readiness-and-signals](readiness-and-signals.md) | Ready means that the next server may be stopped |
 | [client](client.md) | One state machine that probes instead of resending. A blocking Python request went from 140 to 79 us of CPU |
+| [client-core](client-core.md) | One `Call` for five languages, which the simulator runs; JSON messages as the boundary of the bindings |
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [long-turns](long-turns.md) | The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps |
