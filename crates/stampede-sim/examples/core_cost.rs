@@ -43,7 +43,6 @@ const TURN_DURATION: Duration = Duration::from_micros(500);
 /// The Unix time at which the virtual time starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
 const HOLD_TIME: Duration = Duration::from_secs(600);
-const FEED_NAME: &str = "orders";
 const FEED_POLL_INTERVAL_US: u64 = 250_000;
 const CLIENT: Origin =
     Origin::Client(ClientHandle { worker_index: 0, access: AccessLevel::Admin, connection_id: 1 });
@@ -56,6 +55,9 @@ struct Arguments {
     /// The number of stock rows, and of shoppers
     #[arg(long, default_value_t = 143_000)]
     rows: u32,
+    /// Sell only this many of the stock rows
+    #[arg(long)]
+    hot_row_count: Option<u32>,
     /// The new transactions in each turn, over all servers
     #[arg(long, default_value_t = 150)]
     batch: u32,
@@ -80,7 +82,7 @@ struct Arguments {
     /// Also keep a change feed of the orders, and read each partition's four times a second
     #[arg(long)]
     feed: bool,
-    /// The production mix has one feed for both of its tables, and no TLS.
+    /// The production mix has no TLS.
     #[command(flatten)]
     features: SaleFeatures,
 }
@@ -102,10 +104,10 @@ fn get_type(request: &SaleRequest) -> TransactionType {
     }
 }
 
-/// The totals of all servers.
+/// The CPU time of each server, and the totals of all.
 #[derive(Default)]
 struct Cost {
-    time: Duration,
+    times: [Duration; SERVER_COUNT],
     frame_count: u64,
     network_bytes: usize,
     disk_bytes: usize,
@@ -179,12 +181,12 @@ struct Cluster {
     workers: Vec<Worker>,
     inputs: Inputs,
     responses: Vec<u8>,
-    /// The token of a feed request is its partition.
-    client: ClientMachine<u16>,
+    /// The token of a feed request is its index in `feed_partitions`.
+    client: ClientMachine<usize>,
     connections: [Option<ConnectionId>; SERVER_COUNT],
     cost: Cost,
-    /// The number of partitions whose feed is read.
-    feed_partition_count: u16,
+    /// Each partition of each feed, with the feed's name.
+    feed_partitions: Vec<(PartitionId, String)>,
 }
 
 impl Cluster {
@@ -229,7 +231,7 @@ impl Cluster {
             client: ClientMachine::new(options, Timestamp(0)),
             connections: [None; SERVER_COUNT],
             cost: Cost::default(),
-            feed_partition_count: 0,
+            feed_partitions: Vec::new(),
         }
     }
 
@@ -253,53 +255,57 @@ impl Cluster {
             self.client.handle_connected(id, &self.workers[index].get_identity());
         }
         let mut receipts = Vec::new();
-        while let Some((partition, reply)) = self.client.poll_completion() {
+        while let Some((index, reply)) = self.client.poll_completion() {
             match reply {
                 Reply::Transaction(Ok(_)) => {}
                 Reply::Call(Ok(response)) => {
-                    receipts.extend(decode_receipt(&response).map(|receipt| (partition, receipt)))
+                    receipts.extend(decode_receipt(&response).map(|receipt| (index, receipt)))
                 }
                 reply => panic!("a request failed: {reply:?}"),
             }
         }
         self.client.begin_turn(self.now);
-        receipts
-            .into_iter()
-            .for_each(|(partition, receipt)| self.advance_feed(partition, Some(receipt)));
+        for (index, (receipt, has_more)) in receipts {
+            self.advance_feed(index, Some(receipt), has_more);
+        }
     }
 
     /// Reads the feeds of the partitions that are due in this turn.
     fn poll_feeds(&mut self) {
-        let turn_index = self.now.0 % FEED_POLL_INTERVAL_US / TURN_DURATION.as_micros() as u64;
-        for partition in (0..self.feed_partition_count).skip(8 * turn_index as usize).take(8) {
-            self.advance_feed(partition, None);
+        let turn_us = TURN_DURATION.as_micros() as u64;
+        let count = self.feed_partitions.len().div_ceil((FEED_POLL_INTERVAL_US / turn_us) as usize);
+        let turn_index = (self.now.0 % FEED_POLL_INTERVAL_US / turn_us) as usize;
+        for index in (0..self.feed_partitions.len()).skip(count * turn_index).take(count) {
+            self.advance_feed(index, None, true);
         }
     }
 
-    /// Acknowledges the page of `receipt`, or else reads one.
-    fn advance_feed(&mut self, partition: u16, receipt: Option<Receipt>) {
-        let (name, needs_page) = (FEED_NAME.to_owned(), receipt.is_none());
+    fn advance_feed(&mut self, index: usize, receipt: Option<Receipt>, needs_page: bool) {
+        let name = self.feed_partitions[index].1.clone();
         self.send_feed_request(
-            partition,
+            index,
             &FeedRequest::Advance { name, receipt, needs_page, options: Default::default() },
         );
     }
 
-    fn create_feed(&mut self, tables: Vec<String>, partition_count: u16) {
-        let name = FEED_NAME.to_owned();
+    /// Creates a feed with the name of its only table.
+    fn create_feed(&mut self, table: &str, partition_count: u16) {
+        let (name, tables) = (table.to_owned(), vec![table.to_owned()]);
         let request = FeedRequest::Create(
             FeedDefinition { name, tables, max_bytes: u64::MAX },
             Default::default(),
         );
-        (0..partition_count).for_each(|partition| self.send_feed_request(partition, &request));
-        self.feed_partition_count = partition_count;
+        for partition in (0..partition_count).map(PartitionId) {
+            self.feed_partitions.push((partition, table.to_owned()));
+            self.send_feed_request(self.feed_partitions.len() - 1, &request);
+        }
     }
 
-    fn send_feed_request(&mut self, partition: u16, request: &FeedRequest) {
+    fn send_feed_request(&mut self, index: usize, request: &FeedRequest) {
         let mut bytes = Vec::new();
         encode(&mut bytes, request);
         let body = RequestBody::Transaction(TransactionRequest::Feed(&bytes));
-        self.client.call(Target::Primary(PartitionId(partition)), &body, None, partition);
+        self.client.call(Target::Primary(self.feed_partitions[index].0), &body, None, index);
     }
 
     #[inline(never)]
@@ -321,7 +327,7 @@ impl Cluster {
         if let Some(sequence) = io.synced_sequence {
             worker.handle_synced(SyncReport { sequence, ..SyncReport::default() });
         }
-        self.cost.time += start.elapsed();
+        self.cost.times[index] += start.elapsed();
         self.cost.frame_count += worker.get_frame_count() - initial_frame_count;
         if let Some(connection) = self.connections[index] {
             self.cost.network_bytes += self.responses.len();
@@ -341,7 +347,7 @@ impl Cluster {
         &mut self,
         count: u32,
         batch: u32,
-        mut send: impl FnMut(u32, &mut ClientMachine<u16>),
+        mut send: impl FnMut(u32, &mut ClientMachine<usize>),
     ) {
         for index in 0..count {
             send(index, &mut self.client);
@@ -355,20 +361,21 @@ impl Cluster {
     }
 }
 
-/// Returns the receipt of `response`, if that is a page of a feed with changes.
-fn decode_receipt(response: &CallResponse) -> Option<Receipt> {
+/// Returns the receipt of `response` and whether more changes follow, if it is a page with changes.
+fn decode_receipt(response: &CallResponse) -> Option<(Receipt, bool)> {
     let ResponseBody::Transaction(TransactionResponse::Committed { results }) = response.decode()
     else {
         panic!("a feed request failed");
     };
     let page: ChangePage = decode(results).ok()?;
-    (!page.changes.is_empty()).then_some(page.receipt)
+    (!page.changes.is_empty()).then_some((page.receipt, page.has_more))
 }
 
 fn main() {
     let Arguments {
         partitions,
         rows,
+        hot_row_count,
         batch,
         transactions,
         idempotency_keys,
@@ -393,19 +400,20 @@ fn main() {
         }
         client.execute(&put, &options, 0);
     });
-    let has_order_feed = feed || features.has_feature(Feature::OrderFeed);
-    let mut feed_tables = Vec::from_iter(has_order_feed.then(|| tables.orders.clone()));
-    feed_tables.extend(features.has_feature(Feature::StockFeed).then(|| tables.stock.clone()));
-    if !feed_tables.is_empty() {
-        cluster.create_feed(feed_tables, partitions);
+    if feed || features.has_feature(Feature::OrderFeed) {
+        cluster.create_feed(&tables.orders, partitions);
     }
-    let mut mix = SaleMix::new(Population::First(rows), 0.99, Population::First(rows));
+    if features.has_feature(Feature::StockFeed) {
+        cluster.create_feed(&tables.stock, partitions);
+    }
+    let items = Population::First(hot_row_count.unwrap_or(rows));
+    let mut mix = SaleMix::new(items, 0.99, Population::First(rows));
     mix.basket_size = basket_size;
     mix.features = features.clone();
     let mut encoder = RequestEncoder::with_features(tables.clone(), &features);
     let mut orders = OrderLog::from_seed(1);
     let mut rng = SmallRng::seed_from_u64(1);
-    let mut send = |only: Option<TransactionType>, client: &mut ClientMachine<u16>| {
+    let mut send = |only: Option<TransactionType>, client: &mut ClientMachine<usize>| {
         let is_selected = |request: &SaleRequest| only.is_none_or(|only| get_type(request) == only);
         let request = std::iter::repeat_with(|| mix.draw_request(&mut rng)).find(is_selected);
         let request = request.expect("the iterator is endless");
@@ -439,12 +447,14 @@ fn main() {
     cluster.start_measurement();
     let start = ThreadTime::now();
     cluster.run_transactions(transactions, batch, |_, client| send(only, client));
-    let Cost { time, frame_count, network_bytes, disk_bytes } = cluster.cost;
+    let Cost { times, frame_count, network_bytes, disk_bytes } = cluster.cost;
+    let time = times.into_iter().sum();
     let to_average_us = |total: Duration| total.as_secs_f64() * 1e6 / f64::from(transactions);
     println!(
-        "per transaction: servers {:.2} us, client and generator {:.2} us, {:.1} frames received, \
-         {} network bytes, {} disk bytes",
+        "per transaction: servers {:.2} us (the busiest {:.2}), client and generator {:.2} us, \
+         {:.1} frames received, {} network bytes, {} disk bytes",
         to_average_us(time),
+        to_average_us(times.into_iter().max().unwrap_or_default()),
         to_average_us(start.elapsed() - time),
         frame_count as f64 / f64::from(transactions),
         network_bytes / transactions as usize,
