@@ -22,7 +22,7 @@ use crate::hash_index::{HashIndex, KeyHash};
 use crate::history::{add_to_field, decode_stored_row};
 
 /// What indexing or undoing one change adds to the work of a turn.
-const WORK_BYTES_PER_CHANGE: usize = 128;
+pub(super) const WORK_BYTES_PER_CHANGE: usize = 128;
 
 /// Where a [`StoredChange`] is.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -16,6 +16,7 @@ mod prefetch;
 mod queue;
 mod record;
 mod retention;
+mod short_backlog;
 mod slot;
 mod small_queue;
 

@@ -12,9 +12,10 @@ use stampede_state::{Intent, PartitionState};
 use stampede_store::Key;
 
 use super::cursor::FeedCursor;
-use super::index::ChangeIndex;
+use super::index::{ChangeIndex, WORK_BYTES_PER_CHANGE};
 use super::queue::{StepLimit, count_change_bytes};
 use super::record::QueuePoint;
+use super::short_backlog::ShortBacklog;
 use crate::context::Context;
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -49,13 +50,14 @@ impl PageChange<'_> {
 }
 
 /// The changes of one page.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 struct PageChanges {
     bytes: Vec<u8>,
     count: usize,
     last_position: ChangePosition,
     /// The position and the size of the first resolved change that does not fit.
     next_change: Option<(ChangePosition, usize)>,
+    has_unresolved_change: bool,
 }
 
 impl PageChanges {
@@ -95,30 +97,12 @@ impl FeedCursor {
         let mut resolved_timestamp = first_intent.map_or(clock, |(_, vote)| vote);
         let end =
             ChangePosition::find_last(context.service.feeds.data_loss_index, resolved_timestamp);
-        let (mut changes, mut is_indexed) = (PageChanges::default(), true);
-        let mut has_unresolved_change = false;
-        if self.points[..] != *queue_ends {
-            let mut index =
-                self.index.take().unwrap_or_else(|| ChangeIndex::new(self.points.clone()).into());
-            is_indexed =
-                index.extend_index(context.primary.get_state(), queue_ends, StepLimit::REQUEST)
-                    && self.skip_dropped_changes(context, &index, end);
-            if is_indexed {
-                changes.bytes.reserve(self.backlog_bytes.min(PAGE_BYTES as u64) as usize);
-                let (state, start) = (context.primary.get_state(), self.acknowledged_position);
-                index.visit_changes(state, start, end, |position, change| {
-                    changes.add_change(position, change, max_bytes)
-                });
-            }
-            context.policies.budget.charge_work(std::mem::take(&mut index.work_bytes));
-            has_unresolved_change = index.iterate_positions(end).next().is_some();
-            // Indexing the remaining changes again takes less than removing those of the page.
-            self.index =
-                (!is_indexed || !index.is_mostly_below(changes.last_position)).then_some(index);
-        }
-        if !is_indexed {
-            changes.next_change = Some(Default::default());
-        }
+        let changes = if self.points[..] == *queue_ends {
+            PageChanges::default()
+        } else {
+            self.read_short_backlog(context, queue_ends, end, max_bytes)
+                .unwrap_or_else(|| self.read_indexed_backlog(context, queue_ends, end, max_bytes))
+        };
         if let Some((position, _)) = changes.next_change {
             let timestamp = position.get_timestamp().unwrap_or_default();
             resolved_timestamp =
@@ -134,7 +118,7 @@ impl FeedCursor {
             feed_id: self.incarnation.id,
             next_change_bytes: changes.next_change.map_or(0, |(_, byte_count)| byte_count as u32),
             backlog_bytes: self.backlog_bytes,
-            first_intent_index: has_unresolved_change
+            first_intent_index: (changes.has_unresolved_change)
                 .then_some(0)
                 .or(first_intent.map(|(index, _)| index)),
             next_index: context.primary.get_next_index(),
@@ -144,6 +128,93 @@ impl FeedCursor {
         let mut bytes = Vec::with_capacity(changes.bytes.len() + size_of::<ChangePage>());
         encode(&mut bytes, &page);
         bytes
+    }
+
+    /// Returns the changes up to `end`, unless the backlog is longer than about one page or has losses.
+    fn read_short_backlog(
+        &self,
+        context: &mut Context,
+        queue_ends: &[QueuePoint],
+        end: ChangePosition,
+        max_bytes: Option<u32>,
+    ) -> Option<PageChanges> {
+        let page_bytes =
+            max_bytes.map_or(PAGE_BYTES, |bytes| bytes.min(MAX_CHANGE_PAGE_BYTES) as usize);
+        let (state, start) = (context.primary.get_state(), self.acknowledged_position);
+        if self.index.is_some()
+            || self.backlog_bytes > 2 * page_bytes as u64
+            || self.dropped_position > start
+        {
+            return None;
+        }
+        let mut backlog = ShortBacklog::default();
+        backlog.read_records(state, &self.points, queue_ends)?;
+        let mut changes = PageChanges {
+            bytes: Vec::with_capacity(page_bytes.min(self.backlog_bytes as usize)),
+            has_unresolved_change: backlog.has_change_above(end),
+            ..PageChanges::default()
+        };
+        (backlog.iterate_changes()).skip_while(|&(position, _)| position <= start).all(
+            |(position, change)| position <= end && changes.add_change(position, change, max_bytes),
+        );
+        if cfg!(debug_assertions) {
+            let mut index = ChangeIndex::new(self.points.clone());
+            while !index.extend_index(state, queue_ends, StepLimit::REQUEST) {}
+            assert_eq!(changes, self.read_index(state, &mut index, end, max_bytes));
+        }
+        let work_bytes = backlog.get_change_count() * WORK_BYTES_PER_CHANGE;
+        drop(backlog);
+        context.policies.budget.charge_work(work_bytes);
+        Some(changes)
+    }
+
+    /// Returns the changes up to `end`, or none until the index is complete.
+    #[inline(never)]
+    fn read_indexed_backlog(
+        &mut self,
+        context: &mut Context,
+        queue_ends: &[QueuePoint],
+        end: ChangePosition,
+        max_bytes: Option<u32>,
+    ) -> PageChanges {
+        let mut index =
+            self.index.take().unwrap_or_else(|| ChangeIndex::new(self.points.clone()).into());
+        let is_indexed =
+            index.extend_index(context.primary.get_state(), queue_ends, StepLimit::REQUEST)
+                && self.skip_dropped_changes(context, &index, end);
+        let changes = if is_indexed {
+            self.read_index(context.primary.get_state(), &mut index, end, max_bytes)
+        } else {
+            PageChanges {
+                next_change: Some(Default::default()),
+                has_unresolved_change: index.iterate_positions(end).next().is_some(),
+                ..PageChanges::default()
+            }
+        };
+        context.policies.budget.charge_work(std::mem::take(&mut index.work_bytes));
+        // Indexing the remaining changes again takes less than removing those of the page.
+        self.index =
+            (!is_indexed || !index.is_mostly_below(changes.last_position)).then_some(index);
+        changes
+    }
+
+    /// Returns the changes of the complete `index` up to `end`.
+    fn read_index(
+        &self,
+        state: &PartitionState,
+        index: &mut ChangeIndex,
+        end: ChangePosition,
+        max_bytes: Option<u32>,
+    ) -> PageChanges {
+        let mut changes = PageChanges {
+            bytes: Vec::with_capacity(self.backlog_bytes.min(PAGE_BYTES as u64) as usize),
+            has_unresolved_change: index.iterate_positions(end).next().is_some(),
+            ..PageChanges::default()
+        };
+        index.visit_changes(state, self.acknowledged_position, end, |position, change| {
+            changes.add_change(position, change, max_bytes)
+        });
+        changes
     }
 
     /// Counts the changes up to `end` that sort below a dropped one as lost, because their rows may depend

@@ -109,6 +109,14 @@ impl<'a> StoredChange<'a> {
         output[start] = tag;
     }
 
+    /// Like [`Self::read`], with the whole key. `group` is that of the previous change, and is updated.
+    #[inline(always)]
+    pub fn read_with_group(input: &mut &'a [u8], group: &mut &'a [u8]) -> Option<Self> {
+        let change = Self::read(input)?;
+        *group = if change.key.group.is_empty() { group } else { change.key.group };
+        Some(Self { key: Key { group, ..change.key }, ..change })
+    }
+
     /// Removes the first change from `input`. Returns `None` at the end or if it is malformed.
     #[inline(always)]
     pub fn read(input: &mut &'a [u8]) -> Option<Self> {
@@ -160,13 +168,7 @@ impl<'a> QueueRecord<'a> {
     /// Returns the encoded `Option<TransactionId>`, and the changes.
     #[inline]
     pub fn split_body(&self) -> (&[u8], &[u8]) {
-        let mut changes = &self.body[..];
-        match read_byte(&mut changes) {
-            Some(1) if TransactionId::read(&mut changes).is_some() => {
-                self.body.split_at(self.body.len() - changes.len())
-            }
-            _ => (&[0], changes),
-        }
+        split_body(&self.body)
     }
 
     /// Iterates over the position, the offset in [`Self::body`] and the row key of each change.
@@ -174,9 +176,8 @@ impl<'a> QueueRecord<'a> {
         let (mut input, mut group) = (self.split_body().1, &[][..]);
         (0..self.change_count).map_while(move |number| {
             let offset = (self.body.len() - input.len()) as u32;
-            let key = StoredChange::read(&mut input)?.key;
-            group = if key.group.is_empty() { group } else { key.group };
-            Some((self.get_position(number), offset, Key { group, ..key }))
+            let key = StoredChange::read_with_group(&mut input, &mut group)?.key;
+            Some((self.get_position(number), offset, key))
         })
     }
 
@@ -199,7 +200,7 @@ impl<'a> QueueRecord<'a> {
         QueuePoint { sequence: self.point.sequence - 1, offset }
     }
 
-    fn get_position(&self, number: u8) -> ChangePosition {
+    pub fn get_position(&self, number: u8) -> ChangePosition {
         ChangePosition::from_number(self.position.to_number().saturating_add(number.into()))
     }
 
@@ -215,6 +216,18 @@ impl<'a> QueueRecord<'a> {
             change_count: header.change_count,
             body: body.into(),
         })
+    }
+}
+
+/// Splits a [`QueueRecord::body`] into the encoded `Option<TransactionId>` and the changes.
+#[inline]
+pub(super) fn split_body(body: &[u8]) -> (&[u8], &[u8]) {
+    let mut changes = body;
+    match read_byte(&mut changes) {
+        Some(1) if TransactionId::read(&mut changes).is_some() => {
+            body.split_at(body.len() - changes.len())
+        }
+        _ => (&[0], changes),
     }
 }
 
