@@ -1,10 +1,11 @@
-//! The queued changes of feeds, in one append-only buffer for each queue.
+//! The queued changes of feeds, in append-only buffers.
 //!
 //! A queued change is a metadata record whose group holds its sequence number. Most live for less than a second,
-//! and are appended and deleted in order, which a buffer does without hashing or allocation. Any other record,
-//! and a long backlog, stays in the store. A record never moves between the two, and copies may differ in where
+//! and are appended and deleted in order, which a buffer does without hashing or allocation. Any other record
+//! stays in the store. A record never moves between the two, and copies may differ in where
 //! they keep it. See `journal/cost-of-feeds.md`.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use smallvec::SmallVec;
@@ -17,8 +18,8 @@ use stampede_store::{Key, Record};
 /// The bits of a sequence number above these hold the id of its queue.
 pub const QUEUE_ID_SHIFT: u32 = 56;
 /// Bounds the copying when a buffer grows or is compacted, and its unused capacity.
-const MAX_BUFFER_BYTES: usize = 512 << 10;
-/// A buffer grows by this much or by an eighth, because its capacity counts toward the memory limit.
+const MAX_BUFFER_BYTES: usize = 32 << 10;
+/// A buffer grows by this much or by an eighth of its queue, because its capacity counts toward the memory limit.
 const MIN_GROWTH_BYTES: usize = 1 << 10;
 /// The capacity that an empty buffer keeps. A server holds thousands.
 const MAX_IDLE_BYTES: usize = 2 << 10;
@@ -74,6 +75,29 @@ impl ChangeBuffer {
         })
     }
 
+    fn count_bytes(&self) -> usize {
+        self.bytes.capacity() + self.ranges.capacity() * size_of::<Range<u32>>()
+    }
+
+    /// Like [`ChangeBuffers::delete_records`].
+    #[inline]
+    fn delete_records(
+        &mut self,
+        sequences: &Range<u64>,
+        on_delete: &mut impl FnMut(u64, Record),
+    ) -> u64 {
+        let (held, mut deleted_count) = (self.get_sequences(), 0);
+        for sequence in sequences.start.max(held.start)..sequences.end.min(held.end) {
+            if let Some(record) = self.find_record(sequence) {
+                on_delete(sequence, record);
+                let range = &mut self.ranges[(sequence - self.first_sequence) as usize];
+                (range.end, deleted_count) = (range.start, deleted_count + 1);
+            }
+        }
+        self.reclaim_memory();
+        deleted_count
+    }
+
     /// Drops the deleted records at both ends, the first ones once they take half of the buffer.
     fn reclaim_memory(&mut self) {
         while self.ranges.pop_if(|range| range.start == range.end).is_some() {}
@@ -99,46 +123,120 @@ impl ChangeBuffer {
     }
 }
 
+/// The buffers of one queue, in the order of their sequence numbers.
+#[derive(Default)]
+struct QueueBuffers {
+    /// It is empty only if there is no other.
+    last: ChangeBuffer,
+    /// None is empty.
+    earlier: VecDeque<ChangeBuffer>,
+    /// The memory of `earlier`.
+    earlier_bytes: usize,
+}
+
+impl QueueBuffers {
+    /// Returns the number of buffers in `earlier` that end before `sequence`.
+    fn count_buffers_before(&self, sequence: u64) -> usize {
+        self.earlier.partition_point(|buffer| buffer.get_sequences().end <= sequence)
+    }
+
+    /// Returns the only buffer that may have the record `sequence`.
+    #[inline(always)]
+    fn find_buffer(&self, sequence: u64) -> &ChangeBuffer {
+        if sequence >= self.last.first_sequence {
+            return &self.last;
+        }
+        self.earlier.get(self.count_buffers_before(sequence)).unwrap_or(&self.last)
+    }
+
+    /// Makes room in `last` for the record `sequence` of `byte_count` bytes.
+    #[inline(never)]
+    fn reserve_record(&mut self, sequence: u64, byte_count: usize) {
+        if self.last.bytes.len() + byte_count > MAX_BUFFER_BYTES {
+            self.earlier_bytes += self.last.count_bytes();
+            self.earlier.push_back(std::mem::take(&mut self.last));
+            self.last.first_sequence = sequence;
+        }
+        let length = self.last.bytes.len();
+        let growth_bytes = MIN_GROWTH_BYTES.max((self.earlier_bytes + length) / 8);
+        self.last.bytes.reserve_exact(growth_bytes.clamp(byte_count, MAX_BUFFER_BYTES - length));
+    }
+
+    #[inline(never)]
+    fn delete_earlier_records(
+        &mut self,
+        sequences: &Range<u64>,
+        on_delete: &mut impl FnMut(u64, Record),
+    ) -> u64 {
+        let (mut index, mut deleted_count) = (self.count_buffers_before(sequences.start), 0);
+        while let Some(buffer) = self.earlier.get_mut(index)
+            && buffer.first_sequence < sequences.end
+        {
+            self.earlier_bytes -= buffer.count_bytes();
+            deleted_count += buffer.delete_records(sequences, on_delete);
+            if buffer.ranges.is_empty() {
+                self.earlier.remove(index);
+            } else {
+                self.earlier_bytes += buffer.count_bytes();
+                index += 1;
+            }
+        }
+        if let Some(buffer) = self.earlier.pop_back_if(|_| self.last.ranges.is_empty()) {
+            self.earlier_bytes -= buffer.count_bytes();
+            self.last = buffer;
+        }
+        if self.earlier.is_empty() {
+            self.earlier = VecDeque::new();
+        }
+        deleted_count
+    }
+}
+
 /// The buffers of one partition.
 #[derive(Default)]
 pub(crate) struct ChangeBuffers {
-    buffers: SmallVec<[ChangeBuffer; 2]>,
+    queues: SmallVec<[QueueBuffers; 2]>,
 }
 
 impl ChangeBuffers {
     #[inline(always)]
-    fn find_buffer_index(&self, sequence: u64) -> Option<usize> {
-        self.buffers
-            .iter()
-            .position(|buffer| (buffer.first_sequence ^ sequence) >> QUEUE_ID_SHIFT == 0)
+    fn find_queue_index(&self, sequence: u64) -> Option<usize> {
+        (self.queues.iter())
+            .position(|queue| (queue.last.first_sequence ^ sequence) >> QUEUE_ID_SHIFT == 0)
+    }
+
+    #[inline(always)]
+    fn find_buffer(&self, sequence: u64) -> Option<&ChangeBuffer> {
+        Some(self.queues[self.find_queue_index(sequence)?].find_buffer(sequence))
     }
 
     #[inline(always)]
     pub fn find_record(&self, sequence: u64) -> Option<Record<'_>> {
-        self.buffers[self.find_buffer_index(sequence)?].find_record(sequence)
+        self.find_buffer(sequence)?.find_record(sequence)
     }
 
-    /// Adds the record `sequence` if it continues the buffer of its queue and fits. Returns whether it did.
+    /// Adds the record `sequence` if it continues the buffers of its queue and is small. Returns whether it did.
     #[inline]
     pub fn try_append(&mut self, sequence: u64, version: LogIndex, value: &[u8]) -> bool {
         // The end of a buffer must be a sequence number of its queue too.
         if value.len() > MAX_VALUE_BYTES || sequence.trailing_ones() >= QUEUE_ID_SHIFT {
             return false;
         }
-        let index = self.find_buffer_index(sequence).unwrap_or_else(|| {
-            self.buffers.push(ChangeBuffer::default());
-            self.buffers.len() - 1
+        let index = self.find_queue_index(sequence).unwrap_or_else(|| {
+            self.queues.push(QueueBuffers::default());
+            self.queues.len() - 1
         });
-        let buffer = &mut self.buffers[index];
-        let (start, end) = (buffer.bytes.len(), buffer.bytes.len() + HEADER_BYTES + value.len());
-        if buffer.ranges.is_empty() {
-            buffer.first_sequence = sequence;
-        } else if sequence != buffer.get_sequences().end || end > MAX_BUFFER_BYTES {
+        let (queue, byte_count) = (&mut self.queues[index], HEADER_BYTES + value.len());
+        if queue.last.ranges.is_empty() {
+            queue.last.first_sequence = sequence;
+        } else if sequence != queue.last.get_sequences().end {
             return false;
         }
-        if end > buffer.bytes.capacity() {
-            buffer.bytes.reserve_exact((end - start).max(MIN_GROWTH_BYTES).max(start / 8));
+        if queue.last.bytes.len() + byte_count > queue.last.bytes.capacity() {
+            queue.reserve_record(sequence, byte_count);
         }
+        let buffer = &mut queue.last;
+        let (start, end) = (buffer.bytes.len(), buffer.bytes.len() + byte_count);
         buffer.bytes.extend_from_slice(&encode_change_group(sequence));
         buffer.bytes.extend_from_slice(&version.to_le_bytes());
         append_bytes(&mut buffer.bytes, value);
@@ -153,55 +251,51 @@ impl ChangeBuffers {
         sequences: Range<u64>,
         mut on_delete: impl FnMut(u64, Record),
     ) -> u64 {
-        let Some(index) = self.find_buffer_index(sequences.start) else { return 0 };
-        let (buffer, mut deleted_count) = (&mut self.buffers[index], 0);
-        let held = buffer.get_sequences();
-        for sequence in sequences.start.max(held.start)..sequences.end.min(held.end) {
-            if let Some(record) = buffer.find_record(sequence) {
-                on_delete(sequence, record);
-                let range = &mut buffer.ranges[(sequence - buffer.first_sequence) as usize];
-                (range.end, deleted_count) = (range.start, deleted_count + 1);
-            }
+        let Some(index) = self.find_queue_index(sequences.start) else { return 0 };
+        let queue = &mut self.queues[index];
+        let mut deleted_count = queue.last.delete_records(&sequences, &mut on_delete);
+        if !queue.earlier.is_empty() {
+            deleted_count += queue.delete_earlier_records(&sequences, &mut on_delete);
         }
-        buffer.reclaim_memory();
         deleted_count
     }
 
     /// Returns ranges that include the sequence numbers of all records.
     pub fn list_sequences(&self) -> Vec<Range<u64>> {
-        self.buffers.iter().map(ChangeBuffer::get_sequences).collect()
+        let get_sequences = |QueueBuffers { earlier, last, .. }: &QueueBuffers| {
+            earlier.front().unwrap_or(last).get_sequences().start..last.get_sequences().end
+        };
+        self.queues.iter().map(get_sequences).collect()
     }
 
     pub fn iterate_records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.buffers.iter().flat_map(|buffer| {
-            buffer.get_sequences().filter_map(|sequence| buffer.find_record(sequence))
-        })
+        self.list_sequences()
+            .into_iter()
+            .flatten()
+            .filter_map(|sequence| self.find_record(sequence))
     }
 
     /// Returns the memory of the buffers that hold records.
     pub fn get_byte_count(&self) -> usize {
-        let buffers = self.buffers.iter().filter(|buffer| !buffer.ranges.is_empty());
-        buffers
-            .map(|buffer| {
-                buffer.bytes.capacity() + buffer.ranges.capacity() * size_of::<Range<u32>>()
-            })
-            .sum()
+        let queues = self.queues.iter().filter(|queue| !queue.last.ranges.is_empty());
+        queues.map(|queue| queue.earlier_bytes + queue.last.count_bytes()).sum()
     }
 
     /// Starts to load the room for the next record of each queue.
     #[inline]
     pub fn prefetch_ends(&self) {
-        for ChangeBuffer { ranges, bytes, .. } in &self.buffers {
+        for QueueBuffers { last: ChangeBuffer { ranges, bytes, .. }, .. } in &self.queues {
             prefetch_elements(ranges, ranges.len(), 1);
             prefetch_elements(bytes, bytes.len(), TYPICAL_RECORD_BYTES);
         }
     }
 
-    /// Starts to load the records `sequences`. Returns whether a buffer has them.
+    /// Starts to load those of the records `sequences` that share a buffer with the first. Returns whether
+    /// there is such a buffer.
     pub fn prefetch_records(&self, sequences: Range<u64>) -> bool {
         let find_bytes = || {
-            let buffer = &self.buffers[self.find_buffer_index(sequences.start)?];
-            let [start, end] = [sequences.start, sequences.end]
+            let buffer = self.find_buffer(sequences.start)?;
+            let [start, end] = [sequences.start, sequences.end.min(buffer.get_sequences().end)]
                 .map(|sequence| sequence.wrapping_sub(buffer.first_sequence) as usize);
             let ranges = buffer.ranges.get(start..end)?;
             Some(&buffer.bytes[ranges.first()?.start as usize..ranges.last()?.end as usize])

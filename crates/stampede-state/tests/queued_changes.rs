@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::mutation::Space;
 use stampede_state::{
     EntryWriter, ImageReader, PartitionState, QUEUE_ID_SHIFT, write_image_changes,
 };
@@ -85,5 +86,47 @@ fn undo_image_and_digest_agree_with_a_map() {
         image.apply_image_records(&records).unwrap();
         [&follower, &image].into_iter().for_each(|state| assert_changes(state, &expected));
         assert_eq!(digest, stored.advance_digest(&mut { usize::MAX }), "seed {seed}");
+    }
+}
+
+#[test]
+fn long_backlog_stays_out_of_the_store_through_trims_and_undos() {
+    for seed in 0..5 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (mut state, mut expected, mut sequences) =
+            (PartitionState::new(1), Changes::new(), 1..1);
+        for index in 1..12 {
+            let mut payload = Vec::new();
+            let mut writer = EntryWriter::new(&mut state, &mut payload, index, index - 1);
+            if index % 3 == 0 {
+                let start = rng.random_range(sequences.start..=sequences.end);
+                writer.trim_changes(std::mem::replace(&mut sequences.start, start)..start);
+                expected = expected.split_off(&start);
+            } else {
+                let added = sequences.end..sequences.end + rng.random_range(1..3000);
+                let mut changes = Changes::new();
+                for sequence in added.clone() {
+                    let value = vec![rng.random(); rng.random_range(0..600)];
+                    writer.write_change(sequence, &value);
+                    changes.insert(sequence, (index, value));
+                }
+                if rng.random_bool(0.3) {
+                    state.undo_entries(index - 1);
+                } else {
+                    expected.append(&mut changes);
+                    sequences.end = added.end;
+                }
+            }
+            assert_changes(&state, &expected);
+            assert!(state.get_store(Space::Metadata).is_empty());
+            let value_bytes: u64 = expected.values().map(|(_, value)| value.len() as u64).sum();
+            let byte_count = state.get_byte_count();
+            assert!((value_bytes..value_bytes * 5 / 4 + (96 << 10)).contains(&byte_count));
+        }
+        let (mut reader, mut records) = (ImageReader::default(), Vec::new());
+        while !reader.read_chunk(&state, &mut records, 0) {}
+        let mut image = PartitionState::new(2);
+        image.apply_image_records(&records).unwrap();
+        assert_changes(&image, &expected);
     }
 }
