@@ -3,9 +3,7 @@
 //! The queues are in the order of application, in which an addition can pass one with a lower timestamp.
 //! The index is derived state, which a primary builds when the feed is read.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
-
+use itertools::Itertools;
 use slab::Slab;
 use smallvec::SmallVec;
 use stampede_base::prefetch::Lookups;
@@ -45,8 +43,19 @@ impl Location {
     }
 }
 
+/// Returns the number of the sorted `changes` below `position`. Most calls concern one of the ends.
+#[inline]
+fn find_rank<T>(changes: &[(ChangePosition, T)], position: ChangePosition) -> usize {
+    match changes {
+        [.., (last, _)] if *last < position => changes.len(),
+        [(first, _), ..] if *first >= position => 0,
+        _ => changes.partition_point(|&(other, _)| other < position),
+    }
+}
+
 /// The indexed changes of one row. The two orders differ only within runs of additions.
 struct RowChanges {
+    table_index: usize,
     /// The group and the sort key.
     key_bytes: SmallVec<[u8; 48]>,
     group_length: usize,
@@ -61,16 +70,6 @@ impl RowChanges {
     fn get_key(&self) -> Key<'_> {
         let (group, sort_key) = self.key_bytes.split_at(self.group_length);
         Key { group, sort_key }
-    }
-
-    /// Returns the number of changes below `position`.
-    fn find_rank(&self, position: ChangePosition) -> usize {
-        match self.sorted.last() {
-            Some(&(last, _)) if last >= position => {
-                self.sorted.partition_point(|&(other, _)| other < position)
-            }
-            _ => self.sorted.len(),
-        }
     }
 
     /// Writes the row after the change `rank` to `row`, by undoing the additions that follow it. Returns
@@ -104,12 +103,32 @@ impl RowChanges {
     }
 }
 
-/// The changes between a feed's cursor and `ends`.
+/// The indexed changes of one table.
+struct TableChanges {
+    /// The last indexed record.
+    end: QueuePoint,
+    /// The position of each change, and the key of its row in [`ChangeIndex::rows`]. A queue is almost in this
+    /// order, so changes enter near the end and leave near the start.
+    sorted: SmallQueue<(ChangePosition, u32)>,
+}
+
+impl TableChanges {
+    fn get_changes_above(&self, start: ChangePosition) -> &[(ChangePosition, u32)] {
+        &self.sorted[self.sorted.partition_point(|&(position, _)| position <= start)..]
+    }
+}
+
+/// Iterates over the changes of `tables` above `start`, in the order of their positions.
+fn merge_changes(
+    tables: &[TableChanges],
+    start: ChangePosition,
+) -> impl Iterator<Item = &(ChangePosition, u32)> + Clone {
+    tables.iter().map(move |table| table.get_changes_above(start)).kmerge()
+}
+
+/// The changes after a feed's cursor.
 pub(super) struct ChangeIndex {
-    /// The last indexed record of each table.
-    ends: SmallVec<[QueuePoint; 1]>,
-    /// The key in `rows` of each change.
-    changes: BTreeMap<ChangePosition, u32>,
+    tables: SmallVec<[TableChanges; 1]>,
     rows: Slab<RowChanges>,
     row_keys: HashIndex<u32>,
     /// The work that the budget of the turn has yet to be charged.
@@ -118,8 +137,10 @@ pub(super) struct ChangeIndex {
 
 impl ChangeIndex {
     pub fn new(points: SmallVec<[QueuePoint; 1]>) -> Self {
-        let (changes, rows, row_keys) = Default::default();
-        Self { ends: points, changes, rows, row_keys, work_bytes: 0 }
+        let (rows, row_keys) = Default::default();
+        let tables =
+            points.into_iter().map(|end| TableChanges { end, sorted: SmallQueue::default() });
+        Self { tables: tables.collect(), rows, row_keys, work_bytes: 0 }
     }
 
     /// Indexes records up to `queue_ends`, within `limit`. Returns whether none is left.
@@ -130,17 +151,19 @@ impl ChangeIndex {
         mut limit: StepLimit,
     ) -> bool {
         for (table_index, &end) in queue_ends.iter().enumerate() {
-            let start = self.ends[table_index];
+            let start = self.tables[table_index].end;
             prefetch_records(state, start, end);
             for (count, record) in (1..).zip(QueueRecord::iterate_between(state, start, end)) {
                 let previous_work_bytes = self.work_bytes;
                 for (position, offset, key) in record.iterate_keys() {
                     let location = Location { sequence: record.point.sequence, offset };
-                    self.insert_change(state, key, position, location);
+                    self.insert_change(state, table_index, key, position, location);
                 }
-                self.ends[table_index] = record.point;
+                self.tables[table_index].end = record.point;
                 let work_bytes = (self.work_bytes - previous_work_bytes) as u64;
-                if !limit.charge_record(work_bytes) && self.ends[..] != *queue_ends {
+                if !limit.charge_record(work_bytes)
+                    && self.tables.iter().map(|table| &table.end).ne(queue_ends)
+                {
                     return false;
                 }
                 if count % PREFETCHED_COUNT == 0 {
@@ -154,18 +177,20 @@ impl ChangeIndex {
     /// Removes the changes of `record`, the first of its table, if they are indexed.
     pub fn remove_record(&mut self, record: &QueueRecord) {
         let queue_id = record.point.get_queue_id();
-        for end in self.ends.iter_mut().filter(|end| end.get_queue_id() == queue_id) {
-            *end = record.point.max(*end);
-        }
+        let table = self.tables.iter_mut().find(|table| table.end.get_queue_id() == queue_id);
+        let Some(table) = table else { return };
+        table.end = table.end.max(record.point);
         for number in record.position.to_number()..=record.get_last_position().to_number() {
             let position = ChangePosition::from_number(number);
-            let Some(&row_key) = self.changes.get(&position) else { continue };
+            let table_rank = find_rank(&table.sorted, position);
+            let change = table.sorted.get(table_rank).filter(|(other, _)| *other == position);
+            let Some(&(_, row_key)) = change else { continue };
             let row = &mut self.rows[row_key as usize];
-            let rank = row.find_rank(position);
+            let rank = find_rank(&row.sorted, position);
             if row.sorted[rank].1.sequence != record.point.sequence {
                 continue;
             }
-            self.changes.remove(&position);
+            table.sorted.remove_item(table_rank);
             row.sorted.remove_item(rank);
             row.applied.remove_item(0);
             row.cached_row.take_if(|(cached_position, _)| *cached_position < position);
@@ -177,14 +202,13 @@ impl ChangeIndex {
 
     /// Returns whether at least half of the changes are at or below `position`.
     pub fn is_mostly_below(&self, position: ChangePosition) -> bool {
-        self.changes.range(..=position).count() * 2 >= self.changes.len()
+        let above_counts = self.tables.iter().map(|table| table.get_changes_above(position).len());
+        2 * above_counts.sum::<usize>() <= self.tables.iter().map(|table| table.sorted.len()).sum()
     }
 
     /// Iterates over the positions above `start`.
     pub fn iterate_positions(&self, start: ChangePosition) -> impl Iterator<Item = ChangePosition> {
-        self.changes
-            .range((Bound::Excluded(start), Bound::Unbounded))
-            .map(|(&position, _)| position)
+        merge_changes(&self.tables, start).map(|&(position, _)| position)
     }
 
     /// Passes the changes above `start` and at or below `end` to `visitor`, until it returns false. The index
@@ -197,19 +221,21 @@ impl ChangeIndex {
         mut visitor: impl FnMut(ChangePosition, PageChange) -> bool,
     ) {
         let mut changes =
-            self.changes.range((Bound::Excluded(start), Bound::Included(end.max(start))));
-        let mut spare_buffer = Vec::new();
+            merge_changes(&self.tables, start).take_while(|(position, _)| *position <= end);
+        let (mut spare_buffer, mut previous_change) = (Vec::new(), None);
         for count in 0.. {
             if count % PREFETCHED_COUNT == 0 {
-                let row_keys = changes.clone().take(PREFETCHED_COUNT);
-                prefetch_rows(
-                    state,
-                    row_keys.map(|(_, &row_key)| self.rows[row_key as usize].get_key()),
-                );
+                let row_keys =
+                    changes.clone().take(PREFETCHED_COUNT).map(|&(_, row_key)| row_key).dedup();
+                prefetch_rows(state, row_keys.map(|row_key| self.rows[row_key as usize].get_key()));
             }
-            let Some((&position, &row_key)) = changes.next() else { return };
+            let Some(&(position, row_key)) = changes.next() else { return };
             let row = &mut self.rows[row_key as usize];
-            let rank = row.find_rank(position);
+            let rank = match previous_change {
+                Some((previous_key, previous_rank)) if previous_key == row_key => previous_rank + 1,
+                _ => find_rank(&row.sorted, position),
+            };
+            previous_change = Some((row_key, rank));
             let (location, applied_location) = (row.sorted[rank].1, row.applied[rank]);
             let record = location.read_record(state);
             let StoredChange { kind, version, terms, .. } = record.read_change(location.offset);
@@ -262,33 +288,53 @@ impl ChangeIndex {
     fn insert_change(
         &mut self,
         state: &PartitionState,
+        table_index: usize,
         key: Key,
         position: ChangePosition,
         location: Location,
     ) {
+        let changes = &self.tables[table_index].sorted;
+        let table_rank = find_rank(changes, position);
         // Only an edited backup repeats a position.
-        let std::collections::btree_map::Entry::Vacant(entry) = self.changes.entry(position) else {
+        if changes.get(table_rank).is_some_and(|&(other, _)| other == position) {
             return;
-        };
+        }
+        let row_key = (changes.last().map(|&(_, row_key)| row_key))
+            .filter(|&row_key| self.rows[row_key as usize].get_key() == key)
+            .unwrap_or_else(|| self.find_or_insert_row(state, table_index, key));
+        let (changes, row) =
+            (&mut self.tables[table_index].sorted, &mut self.rows[row_key as usize]);
+        // The insertion shifts the later changes.
+        self.work_bytes += WORK_BYTES_PER_CHANGE + (changes.len() - table_rank);
+        changes.insert_item(table_rank, (position, row_key));
+        row.sorted.insert_item(find_rank(&row.sorted, position), (position, location));
+        row.applied.insert_item(row.applied.len(), location);
+    }
+
+    /// Returns the key in `rows` of the row `key` of the queue `table_index`.
+    #[inline]
+    fn find_or_insert_row(&mut self, state: &PartitionState, table_index: usize, key: Key) -> u32 {
         let hash_bytes = |bytes| state.get_store(Space::Rows).hash_group(bytes).to_bits();
         let hash = KeyHash::from_key((hash_bytes(key.group), hash_bytes(key.sort_key)));
-        let row_key =
-            self.row_keys.find_value(hash, |other| self.rows[other as usize].get_key() == key);
-        let row_key = row_key.unwrap_or_else(|| {
+        let is_match = |row: &RowChanges| row.table_index == table_index && row.get_key() == key;
+        let row_key = self.row_keys.find_value(hash, |other| is_match(&self.rows[other as usize]));
+        row_key.unwrap_or_else(|| {
             let (mut key_bytes, group_length) = (SmallVec::from_slice(key.group), key.group.len());
             key_bytes.extend_from_slice(key.sort_key);
             let (sorted, applied, cached_row) = Default::default();
-            let row = RowChanges { key_bytes, group_length, hash, sorted, applied, cached_row };
+            let row = RowChanges {
+                table_index,
+                key_bytes,
+                group_length,
+                hash,
+                sorted,
+                applied,
+                cached_row,
+            };
             let row_key = self.rows.insert(row) as u32;
             self.row_keys.insert_value(hash, row_key);
             row_key
-        });
-        let row = &mut self.rows[*entry.insert(row_key) as usize];
-        let rank = row.find_rank(position);
-        // The insertion shifts the later changes.
-        self.work_bytes += WORK_BYTES_PER_CHANGE + (row.sorted.len() - rank);
-        row.sorted.insert_item(rank, (position, location));
-        row.applied.insert_item(row.applied.len(), location);
+        })
     }
 }
 
