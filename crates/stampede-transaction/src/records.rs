@@ -7,6 +7,8 @@ use stampede_replication::PrimaryHandle;
 use stampede_state::PartitionState;
 use stampede_store::Key;
 
+const TYPICAL_RECORD_BYTES: usize = 256;
+
 /// Returns the key of a record that is alone in its group.
 pub(crate) fn to_key(group: &[u8]) -> Key<'_> {
     Key { group, sort_key: &[] }
@@ -36,7 +38,7 @@ pub(crate) fn write_record(
     key: Key,
     value: &impl Serialize,
 ) {
-    let mut bytes = Vec::new();
+    let mut bytes = Vec::with_capacity(TYPICAL_RECORD_BYTES);
     encode(&mut bytes, value);
     let Key { group, sort_key } = key;
     primary.open_entry().write_mutation(Mutation { space, group, sort_key, value: Some(&bytes) });

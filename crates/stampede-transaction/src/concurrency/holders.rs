@@ -27,7 +27,7 @@ pub(crate) enum Holder {
 /// The locks of one intent or reservation.
 #[derive(Debug, Default)]
 pub(crate) struct HeldLocks {
-    claims: SmallVec<[(u32, LockId); 2]>,
+    claims: SmallVec<[(u32, LockId); 3]>,
     is_stalled: bool,
 }
 

@@ -20,7 +20,7 @@ pub(super) struct PendingDecision {
     /// `None` if the decision was read from the log.
     decider: Option<Incarnation>,
     /// Present until the commit may be reported (R39).
-    pub report: Option<Box<PendingReport>>,
+    pub report: Option<PendingReport>,
 }
 
 impl PendingDecision {
@@ -29,7 +29,7 @@ impl PendingDecision {
         index: LogIndex,
         decision: Decision,
         decider: Option<Incarnation>,
-        report: Option<Box<PendingReport>>,
+        report: Option<PendingReport>,
         now: Timestamp,
     ) -> Self {
         Self { index, decision, timer: RetryTimer::new(now), decider, report }

@@ -101,17 +101,29 @@ impl SpareBuffers {
     /// Keeps the buffer of `plan`, which must not be used again.
     #[inline]
     pub fn recycle_plan(&mut self, plan: &mut Plan) {
-        if self.0.len() < Self::MAX_COUNT && plan.operations.capacity() <= Self::MAX_CAPACITY_BYTES
+        self.recycle_buffer(std::mem::take(&mut plan.operations));
+    }
+
+    #[inline]
+    pub fn recycle_buffer(&mut self, mut buffer: Vec<u8>) {
+        if self.0.len() < Self::MAX_COUNT
+            && (1..=Self::MAX_CAPACITY_BYTES).contains(&buffer.capacity())
         {
-            plan.operations.clear();
-            self.0.push(std::mem::take(&mut plan.operations));
+            buffer.clear();
+            self.0.push(buffer);
         }
+    }
+
+    /// Returns an empty buffer.
+    #[inline]
+    pub fn take_buffer(&mut self) -> Vec<u8> {
+        self.0.pop().unwrap_or_default()
     }
 
     /// Returns a copy of `operations`.
     #[inline]
     pub fn copy_operations(&mut self, operations: &[u8]) -> Vec<u8> {
-        let mut buffer = self.0.pop().unwrap_or_default();
+        let mut buffer = self.take_buffer();
         buffer.reserve_exact(operations.len().next_multiple_of(64));
         buffer.extend_from_slice(operations);
         buffer
@@ -216,14 +228,13 @@ impl Plan {
         error
     }
 
-    /// Concatenates the `results` of all partitions, which are sorted by partition, in the client's order.
-    pub fn merge_results(&self, results: &mut [(PartitionId, &[u8])]) -> Vec<u8> {
-        let mut merged = Vec::with_capacity(results.iter().map(|(_, bytes)| bytes.len()).sum());
+    /// Appends the `results` of all partitions, which are sorted by partition, to `merged` in the client's order.
+    pub fn merge_results(&self, results: &mut [(PartitionId, &[u8])], merged: &mut Vec<u8>) {
+        merged.reserve(results.iter().map(|(_, bytes)| bytes.len()).sum());
         for (partition, _) in self.iterate_partitions().filter(|&(_, has_result)| has_result) {
             let index = results.partition_point(|(other, _)| *other < partition);
             merged.extend_from_slice(split_result(&mut results[index].1).unwrap_or_default());
         }
-        merged
     }
 
     /// Returns the first error, in the client's order, that the `results` of some partitions hold (R44).
@@ -292,7 +303,9 @@ mod tests {
             shares.iter().map(|share| create_results(plan.get_operations(share))).collect();
         let mut results: Vec<_> =
             (0..).map(PartitionId).zip(results.iter().map(Vec::as_slice)).collect();
-        let mut results = &plan.merge_results(&mut results)[..];
+        let mut merged = Vec::new();
+        plan.merge_results(&mut results, &mut merged);
+        let mut results = &merged[..];
         for key in (0..30).filter(|key| key % 3 != 0) {
             assert_eq!(read_get_result(&mut results).unwrap().unwrap().version, key);
         }

@@ -146,6 +146,8 @@ pub(super) struct Reads {
     next_demand_time: Timestamp,
     next_request_time: Timestamp,
     spare_buffers: SpareBuffers,
+    /// For [`Read::results`], and for merging them.
+    result_buffers: SpareBuffers,
 }
 
 impl Reads {
@@ -306,6 +308,9 @@ impl Reads {
             ReadMessage::Results { was_busy, results } => {
                 part.result_range = read.results.len()..read.results.len() + results.len();
                 if read.parts.len() > 1 {
+                    if read.results.capacity() == 0 {
+                        read.results = self.result_buffers.take_buffer();
+                    }
                     read.results.extend_from_slice(results);
                 }
                 if was_busy && is_strict && read.needs_cuts {
@@ -324,9 +329,12 @@ impl Reads {
                 }
                 if is_complete && let Some(error) = self.slots[slot].failure.take() {
                     self.finish_read(context, slot, Err(*error));
+                } else if is_complete && self.slots[slot].parts.len() > 1 {
+                    let mut merged = self.result_buffers.take_buffer();
+                    self.slots[slot].merge_results(&mut merged);
+                    self.finish_read(context, slot, Ok(&merged));
+                    self.result_buffers.recycle_buffer(merged);
                 } else if is_complete {
-                    let merged = self.slots[slot].merge_results();
-                    let results = merged.as_deref().unwrap_or(results);
                     self.finish_read(context, slot, Ok(results));
                 }
             }
@@ -544,7 +552,8 @@ impl Reads {
     }
 
     fn remove_read(&mut self, service: &mut PartitionService, slot: Slot) -> Read {
-        let read = self.slots.take_item(slot);
+        let mut read = self.slots.take_item(slot);
+        self.result_buffers.recycle_buffer(std::mem::take(&mut read.results));
         self.part_count -= read.parts.len();
         for _ in &read.callers {
             service.load.remove_request(read.plan.get_request_length());
@@ -561,15 +570,12 @@ impl Read {
         self.pass = pass;
     }
 
-    /// Returns the results of all parts in the client's order, unless there is only one part.
-    fn merge_results(&self) -> Option<Vec<u8>> {
-        (self.parts.len() > 1).then(|| {
-            let get_results =
-                |part: &Part| (part.share.partition, &self.results[part.result_range.clone()]);
-            self.plan.merge_results(
-                &mut self.parts.iter().map(get_results).collect::<SmallVec<[_; 8]>>(),
-            )
-        })
+    /// Appends the results of all parts to `merged`, in the client's order.
+    fn merge_results(&self, merged: &mut Vec<u8>) {
+        let get_results =
+            |part: &Part| (part.share.partition, &self.results[part.result_range.clone()]);
+        let mut results: SmallVec<[_; 16]> = self.parts.iter().map(get_results).collect();
+        self.plan.merge_results(&mut results, merged);
     }
 }
 

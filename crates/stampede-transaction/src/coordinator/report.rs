@@ -53,18 +53,11 @@ impl PendingReport {
         condition: &ReportCondition,
         timestamp: CommitTimestamp,
         awaited: AwaitedClocks,
-    ) -> Box<Self> {
+    ) -> Self {
         let (key_participant, key_lock, callers, results, late_callers) = Default::default();
         let id = condition.id;
-        let mut report = Box::new(Self {
-            id,
-            awaited,
-            key_participant,
-            key_lock,
-            callers,
-            results,
-            late_callers,
-        });
+        let mut report =
+            Self { id, awaited, key_participant, key_lock, callers, results, late_callers };
         match &condition.key {
             KeyLocation::None => {}
             &KeyLocation::Participant(partition) => {

@@ -84,6 +84,7 @@ impl Phase {
 
 /// What has become of a task in one step.
 #[must_use]
+#[expect(clippy::large_enum_variant, reason = "a box would cost each commit a cache miss")]
 pub(super) enum Progress {
     Running,
     Ended,
@@ -600,7 +601,8 @@ impl Task {
             voters.map(|voter| (voter.share.partition, &voter.results[..])).collect();
         let home = context.service.partition;
         parts.insert(parts.partition_point(|(other, _)| *other < home), (home, results));
-        let merged = self.plan.merge_results(&mut parts);
+        let mut merged = Vec::new();
+        self.plan.merge_results(&mut parts, &mut merged);
         drop(parts);
         *results = merged;
         Ok(())

@@ -52,7 +52,7 @@ impl StepLimit {
 
 /// The two ends of the queue of `table`.
 pub(super) struct Queue {
-    pub table: SmallVec<[u8; 16]>,
+    pub table: SmallVec<[u8; 32]>,
     /// The last record that was deleted.
     deleted_sequence: u64,
     pub end: QueuePoint,
