@@ -87,6 +87,7 @@ pub(crate) fn apply_batch<'a>(
 ) -> Option<()> {
     state.intents.prefetch_items();
     state.decisions.prefetch_items();
+    state.stores.changes.prefetch_ends();
     state.prefetch_expiry_start(EXPIRY_INDEX_BYTES);
     state.prefetch_expiry_end(EXPIRY_INDEX_BYTES);
     let (mut intents, mut decisions) = (TableChanges::default(), TableChanges::default());

@@ -290,6 +290,15 @@ impl ChangeBuffers {
         }
     }
 
+    /// Starts to load the first records of each short queue.
+    #[inline]
+    pub fn prefetch_starts(&self) {
+        for QueueBuffers { last: ChangeBuffer { ranges, bytes, .. }, .. } in &self.queues {
+            prefetch_elements(ranges, 0, ranges.len().min(1));
+            prefetch_elements(bytes, 0, bytes.len().min(TYPICAL_RECORD_BYTES));
+        }
+    }
+
     /// Starts to load those of the records `sequences` that share a buffer with the first. Returns whether
     /// there is such a buffer.
     pub fn prefetch_records(&self, sequences: Range<u64>) -> bool {

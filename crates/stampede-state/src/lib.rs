@@ -121,6 +121,12 @@ impl PartitionState {
         }
     }
 
+    /// Starts to load the start of each queue of changes. It reads their headers.
+    #[inline]
+    pub fn prefetch_first_changes(&self) {
+        self.stores.changes.prefetch_starts();
+    }
+
     /// Returns the encoded [`Intent`]s.
     #[inline]
     pub fn get_intents(&self) -> &PendingTable {

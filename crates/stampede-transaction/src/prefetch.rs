@@ -122,7 +122,7 @@ impl<'a> Prefetcher<'a> {
             }
             TransactionRequest::Feed(_) => {
                 state.prefetch_stores();
-                return Some(ENTRY_BYTES);
+                return Some(2 * ENTRY_BYTES);
             }
             _ => return None,
         };

@@ -97,7 +97,9 @@ impl Worker {
     }
 
     fn handle_window(&mut self, window: &mut Window<'_>) {
-        self.prefetch_window(window);
+        if !window.is_empty() {
+            self.prefetch_window(window);
+        }
         for &(frame, ref message) in window.iter() {
             // The partition may have moved to another worker since the frame was received.
             match *message {
@@ -122,6 +124,7 @@ impl Worker {
     }
 
     /// Makes the passes of the engine, and those of each partition and its primary between them.
+    #[inline(never)]
     fn prefetch_window(&self, window: &Window<'_>) {
         let partition_count =
             self.environment.view.cluster.map_or(1, |cluster| cluster.partition_count);
@@ -153,24 +156,29 @@ impl Worker {
                     }
                 ) | Message::Transaction(_, _, TransactionRequest::Feed(_))
             ) {
-                feed_users.push(partition);
+                feed_users.push((partition, matches!(message, Message::Transaction(..))));
             }
         }
         pending
             .iter()
             .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(1, logged_bytes));
         prefetcher.run_first_pass();
-        let prefetch_feeds = |partition: &Partition, depth| {
-            (partition.service.get_transactions())
-                .is_some_and(|service| service.prefetch_feeds(partition.replica.get_state(), depth))
+        let prefetch_feeds = |&(partition, is_consumer): &(&Partition, bool), depth| {
+            (partition.service.get_transactions()).is_some_and(|service| {
+                service.prefetch_feeds(partition.replica.get_state(), is_consumer, depth)
+            })
         };
-        feed_users.retain(|partition| prefetch_feeds(partition, 0));
+        feed_users.retain(|user| prefetch_feeds(user, 0));
         prefetcher.run_second_pass();
         pending
             .iter()
             .for_each(|&(replica, logged_bytes)| replica.prefetch_primary(2, logged_bytes));
-        feed_users.retain(|partition| prefetch_feeds(partition, 1));
+        feed_users.retain(|user| prefetch_feeds(user, 1));
         prefetcher.run_last_pass();
-        feed_users.retain(|partition| prefetch_feeds(partition, 2));
+        let mut depth = 2;
+        while !feed_users.is_empty() {
+            feed_users.retain(|user| prefetch_feeds(user, depth));
+            depth += 1;
+        }
     }
 }

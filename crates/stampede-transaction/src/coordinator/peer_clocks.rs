@@ -43,6 +43,16 @@ impl PeerClocks {
         }
     }
 
+    /// Iterates over the jobs of the waiters of `server` up to `floor`.
+    pub(super) fn iterate_due_jobs(
+        &self,
+        server: ServerId,
+        floor: CommitTimestamp,
+    ) -> impl Iterator<Item = Job> {
+        let waiters = self.waiters.get(&server).into_iter().flatten();
+        waiters.take_while(move |waiter| waiter.0 <= floor).map(|waiter| waiter.1)
+    }
+
     /// Removes the waiters of `server` up to `floor`, and queues the jobs of those for which `is_due` is true.
     pub(super) fn wake_waiters(
         &mut self,

@@ -24,6 +24,8 @@ use crate::slots::{Slot, Slots};
 const MAX_ATTEMPT_COUNT: u32 = 1 << 20;
 /// The memory for the messages of direct attempts that have not started.
 const MAX_EARLY_BYTES: usize = 16 << 20;
+/// The prefix of a slot that holds a decision.
+const DECISION_BYTES: usize = size_of::<u64>() + size_of::<PendingDecision>();
 
 #[expect(clippy::large_enum_variant, reason = "a decision takes over the slot of its task")]
 #[repr(u8)] // The tag comes first, so a prefix of the slot holds a whole decision.
@@ -92,7 +94,7 @@ impl AttemptTable {
     #[inline]
     pub fn prefetch_decision(&self, hash: KeyHash) {
         if let Some(slot) = self.index.predict_value(hash) {
-            self.slots.prefetch_slot(slot, size_of::<u64>() + size_of::<PendingDecision>());
+            self.slots.prefetch_slot(slot, DECISION_BYTES);
         }
     }
 
@@ -146,6 +148,9 @@ impl AttemptTable {
 
     /// Records that `server` issues only timestamps above `floor` (R39).
     pub fn record_clock_floor(&mut self, server: ServerId, floor: CommitTimestamp) {
+        for job in self.peer_clocks.iterate_due_jobs(server, floor) {
+            self.slots.prefetch_slot(job.slot, DECISION_BYTES);
+        }
         self.peer_clocks.wake_waiters(server, floor, |job| {
             if self.slots.get_item(job.partition, job.slot).is_some()
                 && let Attempt::Decided(PendingDecision { decision, report: Some(report), .. }) =

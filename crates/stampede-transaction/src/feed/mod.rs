@@ -169,7 +169,7 @@ impl Feeds {
                     let clock = context.messenger.turn.commit_clock.get_latest();
                     let end =
                         ChangePosition::find_last(context.service.feeds.data_loss_index, clock);
-                    cursor.apply_receipt(receipt, end, primary.get_recovery_index());
+                    cursor.apply_receipt(receipt, end, context.service.feeds.recovery_index);
                     for (&point, &end) in cursor.points.iter().zip(&queue_ends) {
                         prefetch_records(primary.get_state(), point, end);
                     }

@@ -109,7 +109,7 @@ impl FeedCursor {
                 resolved_timestamp.min(CommitTimestamp(timestamp.0.saturating_sub(1)));
         }
         context.close_through(resolved_timestamp);
-        let total_lost_count = context.primary.get_recovery_index().saturating_add(self.lost_count);
+        let total_lost_count = context.service.feeds.recovery_index.saturating_add(self.lost_count);
         let page = ChangePage {
             lost_count: self.lost_count.saturating_sub(self.acknowledged_lost_count),
             changes: &changes.bytes,

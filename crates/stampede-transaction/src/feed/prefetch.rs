@@ -1,20 +1,41 @@
 //! What queuing a change or answering a consumer will access, level by level.
 
 use stampede_base::prefetch::Depth;
+use stampede_protocol::mutation::Space;
 use stampede_state::PartitionState;
 use stampede_store::prefetch::prefetch_value;
 
+use super::cursor::CURSOR_GROUP;
 use crate::PartitionService;
 
 impl PartitionService {
-    /// Makes the pass `depth`, 0 or 1. Returns whether another one is due.
+    /// Makes the pass `depth` for a write, or for the request of a consumer. Returns whether another one is due.
     #[inline]
-    pub fn prefetch_feeds(&self, state: &PartitionState, depth: Depth) -> bool {
+    pub fn prefetch_feeds(&self, state: &PartitionState, is_consumer: bool, depth: Depth) -> bool {
         let Some(feeds) = self.feeds.get_feeds() else { return false };
-        if depth == 0 {
-            prefetch_value(feeds);
+        match depth {
+            0 => {
+                prefetch_value(feeds);
+                state.prefetch_change_buffers(false);
+            }
+            1 if is_consumer => state.prefetch_first_changes(),
+            1 => state.prefetch_change_buffers(true),
+            _ => {}
         }
-        state.prefetch_change_buffers(depth > 0);
-        depth == 0
+        if is_consumer { prefetch_cursor_record(state, depth) } else { depth == 0 }
     }
+}
+
+/// Makes the pass `depth` toward the record that a receipt replaces. Returns whether another one is due.
+fn prefetch_cursor_record(state: &PartitionState, depth: Depth) -> bool {
+    let store = state.get_store(Space::Metadata);
+    let hash = state.get_store(Space::Rows).hash_group(CURSOR_GROUP);
+    match depth {
+        0 => prefetch_value(store),
+        1 => store.prefetch_directory(hash),
+        2 => store.prefetch_bucket(hash),
+        3 => store.prefetch_record(hash),
+        _ => return store.prefetch_group_end(hash, depth - 4),
+    }
+    true
 }

@@ -30,12 +30,15 @@ pub(crate) struct FeedSlot {
     table_filter: u64,
     /// The partition's last restore or lossy recovery, or 0.
     pub data_loss_index: LogIndex,
+    /// Its last restore or forced recovery, or 0.
+    pub recovery_index: LogIndex,
 }
 
 impl FeedSlot {
     pub fn load(primary: &PrimaryHandle) -> Self {
         let data_loss_index = stampede_replication::get_data_loss_index(primary.get_state());
-        let mut slot = Self { feeds: None, table_filter: 0, data_loss_index };
+        let recovery_index = primary.get_recovery_index();
+        let mut slot = Self { feeds: None, table_filter: 0, data_loss_index, recovery_index };
         slot.set_feeds(Feeds::load(primary.get_state(), data_loss_index));
         slot
     }
