@@ -27,7 +27,6 @@ const MAX_EARLY_BYTES: usize = 16 << 20;
 /// The prefix of a slot that holds a decision.
 const DECISION_BYTES: usize = size_of::<u64>() + size_of::<PendingDecision>();
 
-#[expect(clippy::large_enum_variant, reason = "a decision takes over the slot of its task")]
 #[repr(u8)] // The tag comes first, so a prefix of the slot holds a whole decision.
 pub(super) enum Attempt {
     Early(EarlyMessages),
