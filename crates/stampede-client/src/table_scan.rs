@@ -45,6 +45,11 @@ pub struct TableQuery {
 }
 
 impl TableQuery {
+    /// Returns the `check` operation that selects the rows.
+    pub fn get_check(&self) -> &Transaction {
+        &self.check
+    }
+
     /// Selects the rows of `table` for which all `conditions` hold.
     pub fn new(table: &str, conditions: &[Condition]) -> Result<Self, Error> {
         let mut check = Transaction::new();

@@ -9,11 +9,9 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
-use stampede_protocol::handshake::TLS_SERVER_NAME;
+use stampede_protocol::handshake::{AccessLevel, TLS_SERVER_NAME};
 
-use crate::{
-    ACCESS_LEVELS, CA_FILE, CERTIFICATE_FILE, CredentialsError, KEY_FILE, get_token_file_name,
-};
+use crate::{CA_FILE, CERTIFICATE_FILE, CredentialsError, KEY_FILE, get_token_file_name};
 
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
@@ -31,7 +29,7 @@ pub fn generate_credentials(directory: &Path, hosts: &[String]) -> Result<(), Cr
         (CERTIFICATE_FILE, certificate.pem(), PUBLIC_MODE),
         (KEY_FILE, key.serialize_pem(), SECRET_MODE),
     ];
-    for access in ACCESS_LEVELS {
+    for access in AccessLevel::ALL {
         let [high, low]: [u128; 2] = rand::random();
         files.push((get_token_file_name(access), format!("{high:032x}{low:032x}\n"), SECRET_MODE));
     }

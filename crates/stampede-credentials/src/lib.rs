@@ -6,10 +6,12 @@
 mod certificates;
 mod generate;
 mod pki;
+mod principals;
 mod tls;
 mod tokens;
 
 use std::fmt;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -32,9 +34,9 @@ pub const CA_FILE: &str = "ca.pem";
 pub const CERTIFICATE_FILE: &str = "server.pem";
 /// The private key of [`CERTIFICATE_FILE`].
 pub const KEY_FILE: &str = "server.key";
+/// The optional file with further principals and their tokens.
+pub const PRINCIPALS_FILE: &str = "principals.toml";
 
-const ACCESS_LEVELS: [AccessLevel; 3] =
-    [AccessLevel::ReadOnly, AccessLevel::ReadWrite, AccessLevel::Admin];
 const MIN_TOKEN_BYTES: usize = 16;
 
 /// Returns the name of the file that holds the tokens of `access`, one per line.
@@ -63,6 +65,9 @@ pub enum CredentialsError {
     /// A token file is empty or has a short token.
     #[error("{0} must hold one token per line, each of at least {MIN_TOKEN_BYTES} bytes")]
     InvalidToken(PathBuf),
+    /// [`PRINCIPALS_FILE`] is malformed.
+    #[error("invalid {PRINCIPALS_FILE}: {0}")]
+    InvalidPrincipals(String),
     /// A file is not in the PEM format.
     #[error("{0} has no valid PEM section of the expected type")]
     InvalidPem(&'static str),
@@ -80,6 +85,7 @@ pub enum CredentialsError {
 /// The loaded content of a credentials directory. Its TLS configurations follow each reload.
 pub struct Credentials {
     directory: PathBuf,
+    initial_file_digest: u64,
     tokens: ArcSwap<Tokens>,
     certificates: Arc<CertificateStore>,
     tls: tls::Configs,
@@ -88,9 +94,11 @@ pub struct Credentials {
 impl Credentials {
     /// Loads and validates the files in `directory`.
     pub fn load(directory: &Path) -> Result<Self, CredentialsError> {
+        let initial_file_digest = compute_directory_digest(directory);
         let certificates = Arc::new(CertificateStore::new(Certificates::load(directory)?));
         Ok(Self {
             directory: directory.to_owned(),
+            initial_file_digest,
             tokens: ArcSwap::from_pointee(Tokens::load(directory)?),
             tls: tls::Configs::new(&certificates)?,
             certificates,
@@ -107,6 +115,16 @@ impl Credentials {
         Ok(())
     }
 
+    /// Returns a digest of the content of the files, which changes when one of them does.
+    pub fn compute_file_digest(&self) -> u64 {
+        compute_directory_digest(&self.directory)
+    }
+
+    /// Returns the result of [`Self::compute_file_digest`] from just before [`Self::load`] read the files.
+    pub fn get_initial_file_digest(&self) -> u64 {
+        self.initial_file_digest
+    }
+
     /// Returns the earliest expiry time of the certificates in [`CERTIFICATE_FILE`].
     pub fn get_expiry_unix_seconds(&self) -> u64 {
         self.certificates.get_expiry_unix_seconds()
@@ -117,7 +135,7 @@ impl Credentials {
         self.certificates.check_expiry()
     }
 
-    /// Grants the lowest access level that lists `token`. Comparisons take constant time.
+    /// Returns the principal of `token`, or the lowest access level that lists it. Comparisons take constant time.
     pub fn authenticate_token(&self, token: &str) -> Option<TokenGrant> {
         self.tokens.load().authenticate_token(token)
     }
@@ -147,6 +165,14 @@ impl Credentials {
     pub fn get_peer_tls_config(&self) -> Arc<ClientConfig> {
         Arc::clone(&self.tls.peer)
     }
+}
+
+fn compute_directory_digest(directory: &Path) -> u64 {
+    let names = [CA_FILE, CERTIFICATE_FILE, KEY_FILE, PRINCIPALS_FILE];
+    let names = names.into_iter().chain(AccessLevel::ALL.map(get_token_file_name));
+    let mut hasher = DefaultHasher::new();
+    names.for_each(|name| read_file(directory, name).ok().hash(&mut hasher));
+    hasher.finish()
 }
 
 fn read_file(directory: &Path, name: &str) -> Result<Vec<u8>, CredentialsError> {
@@ -180,9 +206,12 @@ mod tests {
     #[test]
     fn each_token_grants_its_own_level_only() {
         let credentials = Credentials::load(create_directory().path()).unwrap();
-        for access in ACCESS_LEVELS {
+        for access in AccessLevel::ALL {
             let token = credentials.get_token(access);
-            assert_eq!(credentials.authenticate_token(&token).unwrap().access, access);
+            assert_eq!(
+                credentials.authenticate_token(&token).unwrap().principal.name,
+                access.to_string()
+            );
             assert!(credentials.authenticate_token(&token[1..]).is_none());
             assert!(!format!("{credentials:?}").contains(&token));
         }
@@ -193,7 +222,7 @@ mod tests {
     fn reload_revokes_only_the_removed_token() {
         let directory = create_directory();
         let credentials = Credentials::load(directory.path()).unwrap();
-        let grants = ACCESS_LEVELS
+        let grants = AccessLevel::ALL
             .map(|access| credentials.authenticate_token(&credentials.get_token(access)).unwrap());
         std::fs::write(directory.path().join("admin.token"), "a-replacement-token").unwrap();
         credentials.reload_files().unwrap();
@@ -259,6 +288,16 @@ mod tests {
         assert!(matches!(result, Err(CredentialsError::AlreadyExists(_))));
         assert_eq!(std::fs::read(&key_path).unwrap(), key);
         assert_eq!(key_path.metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+
+    #[test]
+    fn token_of_two_principals_is_refused() {
+        let directory = create_directory();
+        let credentials = Credentials::load(directory.path()).unwrap();
+        let text = format!("[shop]\ntokens = ['{}']", credentials.get_token(AccessLevel::Admin));
+        std::fs::write(directory.path().join(PRINCIPALS_FILE), text).unwrap();
+        let message = credentials.reload_files().unwrap_err().to_string();
+        assert!(message.ends_with(r#""shop" repeats a token of "admin""#), "{message}");
     }
 
     #[test]

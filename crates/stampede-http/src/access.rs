@@ -13,7 +13,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue};
 use stampede_client::{Error, ErrorCode};
 use stampede_credentials::Credentials;
-use stampede_protocol::handshake::AccessLevel;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::quote_bytes;
 
 use crate::Gateway;
@@ -31,14 +31,14 @@ impl AccessPolicy {
         Self { credentials, is_loopback_host_required }
     }
 
-    pub fn authenticate_caller(&self, headers: &HeaderMap) -> Result<AccessLevel, Error> {
+    pub fn authenticate_caller(&self, headers: &HeaderMap) -> Result<Principal, Error> {
         self.check_origin(headers)?;
-        let Some(credentials) = &self.credentials else { return Ok(AccessLevel::Admin) };
+        let Some(credentials) = &self.credentials else { return Ok(Principal::ADMIN) };
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let message = match header.and_then(|header| header.split_once(' ')) {
             Some((scheme, token)) if scheme.eq_ignore_ascii_case("Bearer") => {
                 match credentials.authenticate_token(token.trim()) {
-                    Some(grant) => return Ok(grant.access),
+                    Some(grant) => return Ok(grant.principal),
                     None => "the bearer token is not valid",
                 }
             }
@@ -75,9 +75,8 @@ fn is_same_origin(origin: &HeaderValue, host: &HeaderValue) -> bool {
         .is_some_and(|(_, authority)| authority.as_bytes().eq_ignore_ascii_case(host.as_bytes()))
 }
 
-/// An authenticated caller, who has at least read-only access. A handler without this argument is
-/// public.
-pub(crate) struct Caller(pub AccessLevel);
+/// An authenticated caller. A handler without this argument is public.
+pub(crate) struct Caller(pub Principal);
 
 impl FromRequestParts<Arc<Gateway>> for Caller {
     type Rejection = ApiError;

@@ -114,10 +114,13 @@ impl FromRequest<Arc<Gateway>> for JsonBody {
     async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let Ok(account) = Account::from_request_parts(&mut parts, gateway).await;
-        let access = gateway.policy.authenticate_caller(&parts.headers)?;
+        let principal = gateway.policy.authenticate_caller(&parts.headers)?;
         let body = Self::read_request(&parts.headers, body, &account).await?;
         // The token may have been revoked while the body arrived.
-        gateway.policy.authenticate_caller(&parts.headers)?.require_level(access)?;
+        if gateway.policy.authenticate_caller(&parts.headers)? != principal {
+            let message = "the token's permissions changed during the request";
+            return Err(Error::new(ErrorCode::Unavailable, message).into());
+        }
         Ok(body)
     }
 }

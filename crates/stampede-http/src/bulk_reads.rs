@@ -10,7 +10,6 @@ use stampede_json::{
     FeedReadRequest, FeedReadResponse, FeedResumeRequest, FeedResumeResponse, TableScanRequest,
     TableScanResponse, TransactionResponse, parse_json,
 };
-use stampede_protocol::handshake::AccessLevel;
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -36,11 +35,12 @@ const PAGE_CHARGE_FACTOR: usize = 8;
 )]
 pub(crate) async fn scan_table(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    Caller(principal): Caller,
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
     let ((query, segment, cursor), _body_charge) = body.parse_with(parse_scan).await?;
+    principal.authorize_operations(query.get_check().as_bytes())?;
     let mut charge = account.create_charge();
     charge.try_resize(SCAN_CHARGE_BYTES)?;
     let page = gateway.client.read_table_page(&query, segment, cursor.as_deref()).await?;
@@ -58,8 +58,8 @@ fn parse_scan(body: &[u8]) -> Result<(TableQuery, Segment, Option<Vec<u8>>), Err
 
 /// Read the next changes of a feed
 ///
-/// Sending the returned `cursor` acknowledges them. Until then they are returned again. Requires a
-/// read-write token. After a restore or a lossy recovery it fails with `feed_suspended`.
+/// Sending the returned `cursor` acknowledges them. Until then they are returned again. Requires
+/// access to the feed. After a restore or a lossy recovery it fails with `feed_suspended`.
 #[utoipa::path(
     post,
     path = "/v1/feeds/read",
@@ -72,13 +72,13 @@ fn parse_scan(body: &[u8]) -> Result<(TableQuery, Segment, Option<Vec<u8>>), Err
 )]
 pub(crate) async fn read_feed(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
+    Caller(principal): Caller,
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    access.require_level(AccessLevel::ReadWrite)?;
     let (request, _body_charge) =
         body.parse_with(|body| parse_json::<FeedReadRequest>(body)).await?;
+    principal.require_feed(&request.feed)?;
     let mut charge = account.create_charge();
     let reserve_bytes = |page_bytes| {
         if page_bytes > MAX_SMALL_BYTES {
@@ -94,7 +94,7 @@ pub(crate) async fn read_feed(
 /// Resume a suspended feed
 ///
 /// A restore or a lossy recovery suspends a feed, because its consumer may hold changes that the cluster
-/// has lost. Correct the consumer's data from a scan of the tables first. Requires a read-write token.
+/// has lost. Correct the consumer's data from a scan of the tables first. Requires access to the feed.
 #[utoipa::path(
     post,
     path = "/v1/feeds/resume",
@@ -104,11 +104,11 @@ pub(crate) async fn read_feed(
 )]
 pub(crate) async fn resume_feed(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
+    Caller(principal): Caller,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    access.require_level(AccessLevel::ReadWrite)?;
     let (request, _body_charge) =
         body.parse_with(|body| parse_json::<FeedResumeRequest>(body)).await?;
+    principal.require_feed(&request.feed)?;
     Ok(create_json_response(StatusCode::OK, &request.resume_feed(&gateway.client).await?))
 }

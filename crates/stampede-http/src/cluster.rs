@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use stampede_client::{Error, ErrorCode};
 use stampede_json::{TransactionResponse, parse_json};
 use stampede_protocol::admin::status::ClusterStatus;
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::principal::Capability;
 use utoipa::ToSchema;
 
 use crate::Gateway;
@@ -34,12 +34,14 @@ const ESTIMATED_STATUS_BYTES: usize = 1 << 20;
 )]
 pub(crate) async fn get_cluster(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    Caller(principal): Caller,
     account: Account,
 ) -> Result<Response, ApiError> {
+    principal.require_capability(Capability::Status)?;
     let mut charge = account.create_charge();
     charge.try_resize(ESTIMATED_STATUS_BYTES)?;
-    let status = gateway.client.get_cluster_status().await?;
+    let mut status = gateway.client.get_cluster_status().await?;
+    principal.redact_status(&mut status);
     Ok(run_blocking(move || create_charged_response(&status, charge)).await)
 }
 
@@ -88,7 +90,7 @@ struct MigrateResponse {
 
 /// Make a server the primary of a partition
 ///
-/// Answers when the move has finished. Requires an admin token.
+/// Answers when the move has finished. Requires the `admin` capability.
 #[utoipa::path(
     post,
     path = "/v1/partitions/{partition}/migrate",
@@ -102,15 +104,16 @@ struct MigrateResponse {
 )]
 pub(crate) async fn migrate_partition(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
+    Caller(principal): Caller,
     partition: Result<Path<PartitionId>, PathRejection>,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    access.require_level(AccessLevel::Admin)?;
+    principal.require_capability(Capability::Admin)?;
     let Path(partition) = partition.map_err(|rejection| {
         Error::new(ErrorCode::InvalidRequest, format!("partition: {}", rejection.body_text()))
     })?;
     let (MigrateRequest { to }, _) = body.parse_with(|body| parse_json(body)).await?;
+    principal.log_command(format_args!("migrate partition {partition} to server {to}"));
     gateway.client.migrate_partition(partition, to, MIGRATION_TIMEOUT).await?;
     Ok(create_json_response(StatusCode::OK, &MigrateResponse { partition, primary: to }))
 }

@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use serde::Serialize;
 use stampede_client::{Client, Transaction, TransactionOptions};
+use stampede_protocol::principal::Capability;
 use tokio::task::JoinSet;
 use utoipa::ToSchema;
 
@@ -39,8 +40,9 @@ struct Latency {
 )]
 pub(crate) async fn measure_latency(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    Caller(principal): Caller,
 ) -> Result<Response, ApiError> {
+    principal.require_capability(Capability::Status)?;
     gateway.client.wait_until_ready(Some(PROBE_TIMEOUT)).await?;
     let probes = JoinSet::from_iter((0..PROBE_COUNT).map(|_| run_probe(gateway.client.clone())));
     let mut results = probes.join_all().await;

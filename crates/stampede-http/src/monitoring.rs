@@ -7,9 +7,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use stampede_protocol::principal::Capability;
 
 use crate::Gateway;
 use crate::access::Caller;
+use crate::response::ApiError;
 
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -85,7 +87,8 @@ fn create_probe_response(state_name: &str, result: Result<(), String>) -> (Statu
 )]
 pub(crate) async fn get_metrics(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
-) -> impl IntoResponse {
-    ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], gateway.monitor.render_metrics().await)
+    Caller(principal): Caller,
+) -> Result<impl IntoResponse, ApiError> {
+    principal.require_capability(Capability::Metrics)?;
+    Ok(([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], gateway.monitor.render_metrics().await))
 }

@@ -32,7 +32,10 @@ use crate::{
 const COMMON_ERRORS: [(&str, &str); 4] = [
     ("400", "`invalid_request`"),
     ("401", "`unauthenticated`: the token is missing or wrong"),
-    ("403", "`permission_denied`: the token's level is too low, or the origin is foreign"),
+    (
+        "403",
+        "`permission_denied`: the token's principal lacks a permission, or the origin is foreign",
+    ),
     ("503", "Safe to retry: `conflict`, `unavailable`, `overloaded`, `out_of_memory` or `timeout`"),
 ];
 /// The further errors of an endpoint that takes a body.

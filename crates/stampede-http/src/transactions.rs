@@ -6,9 +6,8 @@ use std::time::Instant;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use stampede_client::{Commit, Error, ErrorCode, Transaction, TransactionOptions};
+use stampede_client::{Commit, Error, ErrorCode, Status, Transaction, TransactionOptions};
 use stampede_json::{Outcome, StatusRequest, TransactionRequest, TransactionResponse, parse_json};
-use stampede_protocol::handshake::AccessLevel;
 
 use crate::Gateway;
 use crate::access::Caller;
@@ -23,7 +22,7 @@ const RESULT_COPY_COUNT: usize = 3;
 
 /// Run a transaction
 ///
-/// A transaction that could write requires an `idempotency_key` and a read-write token.
+/// A transaction that could write requires an `idempotency_key` and the actions for its operations.
 #[utoipa::path(
     post,
     path = TRANSACTIONS_PATH,
@@ -39,19 +38,17 @@ const RESULT_COPY_COUNT: usize = 3;
 )]
 pub(crate) async fn execute_transaction(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
+    Caller(principal): Caller,
     account: Account,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
     let ((transaction, options, started_at), charge) = body.parse_with(parse_transaction).await?;
 
-    if transaction.can_write() {
-        access.require_level(AccessLevel::ReadWrite)?;
-        if options.idempotency_key.is_none() {
-            let message = "a transaction that could write requires an `idempotency_key`, with which \
+    principal.authorize_operations(transaction.as_bytes())?;
+    if transaction.can_write() && options.idempotency_key.is_none() {
+        let message = "a transaction that could write requires an `idempotency_key`, with which \
                            its outcome can be queried if the response is lost";
-            return Err(Error::new(ErrorCode::InvalidRequest, message).into());
-        }
+        return Err(Error::new(ErrorCode::InvalidRequest, message).into());
     }
     gateway.event_loop.count_transaction();
     let is_large = charge.is_some();
@@ -107,7 +104,7 @@ fn parse_transaction(body: &[u8]) -> Result<(Transaction, TransactionOptions, In
 /// Settle the outcome of a transaction
 ///
 /// A transaction that has not committed is cancelled, so the answer stays true. Requires a
-/// read-write token. The `status` of a failed query is `unknown`.
+/// principal that may write. The `status` of a failed query is `unknown`.
 #[utoipa::path(
     post,
     path = STATUS_PATH,
@@ -124,10 +121,14 @@ pub(crate) async fn query_status(
     request: Request,
 ) -> Result<Response, ApiError> {
     let run_query = async {
-        caller?.0.require_level(AccessLevel::ReadWrite)?;
+        let Caller(principal) = caller?;
+        principal.require_writer()?;
         let body = JsonBody::from_request(request, &gateway).await?;
         let (query, _charge) = body.parse_with(|body| parse_json::<StatusRequest>(body)).await?;
-        let status = query.query_status(&gateway.client).await?;
+        let mut status = query.query_status(&gateway.client).await?;
+        if let Status::Aborted { error, .. } = &mut status {
+            principal.redact_error(error);
+        }
         Ok(create_json_response(StatusCode::OK, &TransactionResponse::from_status(&status)))
     };
     run_query.await.map_err(|error: ApiError| error.with_path(STATUS_PATH))

@@ -8,7 +8,7 @@ use axum::response::Response;
 use serde::Deserialize;
 use stampede_json::{TransactionResponse, parse_json};
 use stampede_protocol::admin::upgrade::UpgradeStatus;
-use stampede_protocol::handshake::AccessLevel;
+use stampede_protocol::principal::Capability;
 use utoipa::ToSchema;
 
 use crate::Gateway;
@@ -25,8 +25,9 @@ use crate::response::{ApiError, create_json_response};
 )]
 pub(crate) async fn get_upgrade_status(
     State(gateway): State<Arc<Gateway>>,
-    _: Caller,
+    Caller(principal): Caller,
 ) -> Result<Response, ApiError> {
+    principal.require_capability(Capability::Status)?;
     Ok(create_json_response(StatusCode::OK, &gateway.client.get_upgrade_status().await?))
 }
 
@@ -37,7 +38,7 @@ struct FinalizeRequest {}
 
 /// Activate the cluster version of the new release
 ///
-/// No server can be rolled back afterward. Requires an admin token.
+/// No server can be rolled back afterward. Requires the `admin` capability.
 #[utoipa::path(
     post,
     path = "/v1/upgrade/finalize",
@@ -50,10 +51,10 @@ struct FinalizeRequest {}
 )]
 pub(crate) async fn finalize_upgrade(
     State(gateway): State<Arc<Gateway>>,
-    Caller(access): Caller,
+    Caller(principal): Caller,
     body: JsonBody,
 ) -> Result<Response, ApiError> {
-    access.require_level(AccessLevel::Admin)?;
+    principal.authorize_command(Capability::Admin, "upgrade finalize")?;
     let (FinalizeRequest {}, _) = body.parse_with(|body| parse_json(body)).await?;
     Ok(create_json_response(StatusCode::OK, &gateway.client.finalize_upgrade().await?))
 }

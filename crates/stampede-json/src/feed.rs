@@ -12,7 +12,7 @@ use crate::{JsonBytes, JsonRow, RowView, decode_cursor, encode_cursor};
 #[serde(deny_unknown_fields, expecting = "an object with `feed`")]
 pub struct FeedReadRequest {
     /// The name of the feed.
-    feed: String,
+    pub feed: String,
     /// The `cursor` of the previous response for this segment. It acknowledges that response's changes.
     cursor: Option<String>,
     /// Which of the `segment_count` shares of the feed to read, from 0.
@@ -41,7 +41,7 @@ impl FeedReadRequest {
 #[serde(deny_unknown_fields, expecting = "an object with `feed`")]
 pub struct FeedResumeRequest {
     /// The name of the feed.
-    feed: String,
+    pub feed: String,
     /// Which of the `segment_count` shares of the feed to resume, from 0.
     #[serde(default)]
     segment: u16,

@@ -17,7 +17,6 @@ use crate::connection_string::ClusterName;
 use crate::control::ServerReport;
 use crate::error::Error;
 use crate::frame::read_trailing_field;
-use crate::handshake::AccessLevel;
 use crate::id::{ClientGeneration, Incarnation, PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::routing::{ClusterInfo, ServerInfo};
@@ -132,28 +131,4 @@ pub enum PlannerResponse {
     Failed(Error),
     /// The answer to [`PlannerRequest::GetUpgradeStatus`] and [`PlannerRequest::FinalizeUpgrade`].
     Upgrade(UpgradeStatus),
-}
-
-impl ServerRequest {
-    /// Returns the lowest access level that allows the request.
-    pub fn get_required_access(&self) -> AccessLevel {
-        match self {
-            Self::Initialize(_)
-            | Self::GetPlan
-            | Self::GetExpectedClusterName
-            | Self::AdvanceClientGeneration(_)
-            | Self::SetAddresses(_) => AccessLevel::Admin,
-            Self::GetReport => AccessLevel::ReadOnly,
-        }
-    }
-}
-
-impl PlannerRequest {
-    /// Returns the lowest access level that allows the request.
-    pub fn get_required_access(&self) -> AccessLevel {
-        match self {
-            Self::GetSnapshot | Self::GetUpgradeStatus => AccessLevel::ReadOnly,
-            _ => AccessLevel::Admin,
-        }
-    }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_version::ServerVersions;
-use crate::error::{Error, ErrorCode};
+use crate::error::Error;
 use crate::frame::read_trailing_field;
 use crate::frame::{FrameError, decode, decode_next};
 use crate::id::{Incarnation, ServerId};
@@ -158,7 +158,7 @@ pub fn decode_hello_reply(mut body: &[u8]) -> Result<HelloReply, FrameError> {
     Ok(reply.map(|identity| ServerIdentity { clock: decode(body).unwrap_or(None), ..identity }))
 }
 
-/// What a client connection may do. Each level includes the lower ones.
+/// The built-in [principals](crate::principal), each with a token file. Each includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AccessLevel {
     /// Transactions that cannot write, and cluster status.
@@ -170,17 +170,8 @@ pub enum AccessLevel {
 }
 
 impl AccessLevel {
-    /// Fails with `permission_denied` if this level does not include `required`.
-    #[inline]
-    pub fn require_level(self, required: Self) -> Result<(), Error> {
-        if self >= required { Ok(()) } else { Err(self.create_denial(required)) }
-    }
-
-    #[cold]
-    fn create_denial(self, required: Self) -> Error {
-        let message = format!("the request needs the {required} token, not the {self} token");
-        Error::new(ErrorCode::PermissionDenied, message)
-    }
+    /// Every level, in ascending order.
+    pub const ALL: [Self; 3] = [Self::ReadOnly, Self::ReadWrite, Self::Admin];
 }
 
 impl std::fmt::Display for AccessLevel {

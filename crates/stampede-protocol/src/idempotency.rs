@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 pub use self::date::{GeneratedKey, KeyDate};
 use crate::error::{Error, ErrorCode};
 
-use crate::RowRef;
 use crate::id::LogIndex;
+use crate::{Operation, RowRef};
 
 /// The reserved table that holds one row per key.
 pub const KEY_TABLE: &str = "$keys";
@@ -22,6 +22,8 @@ pub const PERIOD_START_CLOCK_FIELD: &str = "period_start_clock_ms";
 pub const DIGEST_FIELD: &str = "digest";
 /// The field with the encoded results of a commit under `retain_results`.
 pub const RESULTS_FIELD: &str = "results";
+/// The field that lists the tables of the retained results or returned rows. A reader needs `read` on each.
+pub const TABLES_FIELD: &str = "tables";
 /// The field with the encoded [`Error`] of a failure or a cancellation.
 pub const ERROR_FIELD: &str = "error";
 /// How far the time of a UUID may be ahead of the server that executes its key.
@@ -35,6 +37,14 @@ pub const KEY_GRACE_PERIOD: Duration = Duration::from_secs(60);
 #[inline]
 pub fn is_key_group(group: &[u8]) -> bool {
     group.starts_with(b"\x05$keys")
+}
+
+/// Returns whether `operations` only read the row of an idempotency key.
+#[inline]
+pub fn is_key_read(mut operations: &[u8]) -> bool {
+    Operation::read(&mut operations)
+        .is_some_and(|first| is_key_group(first.group) && first.kind.is_read())
+        && operations.is_empty()
 }
 
 /// Returns the error with which a status query closes an unused key.

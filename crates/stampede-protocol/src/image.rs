@@ -7,17 +7,16 @@
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, ErrorCode};
-use crate::handshake::AccessLevel;
 use crate::id::{LogIndex, LogPosition};
 use crate::limits::MAX_TABLE_NAME_BYTES;
 use crate::membership::Configuration;
-use crate::operation::is_reserved_table;
+use crate::principal::Principal;
 
 /// The most tables that an image can be limited to.
 pub const MAX_IMAGE_TABLE_COUNT: usize = 64;
 
-/// Fails unless a client with `access` may copy `tables`, or all records if that is empty.
-pub fn check_table_selection(tables: &[String], access: AccessLevel) -> Result<(), Error> {
+/// Fails unless `principal` may copy `tables`, or all records if that is empty.
+pub fn check_table_selection(tables: &[String], principal: Principal) -> Result<(), Error> {
     if tables.len() > MAX_IMAGE_TABLE_COUNT
         || tables.iter().any(|name| name.len() > MAX_TABLE_NAME_BYTES)
     {
@@ -27,12 +26,7 @@ pub fn check_table_selection(tables: &[String], access: AccessLevel) -> Result<(
         );
         return Err(Error::new(ErrorCode::LimitExceeded, message));
     }
-    access.require_level(match tables {
-        [] => AccessLevel::Admin,
-        // A reserved table holds the outcomes of idempotency keys, so reading it is a status query.
-        _ if tables.iter().any(|name| is_reserved_table(name.as_bytes())) => AccessLevel::ReadWrite,
-        _ => AccessLevel::ReadOnly,
-    })
+    principal.authorize_copy(tables)
 }
 
 /// Starts, acknowledges or cancels a stream. The receiver pulls, and so paces the source.

@@ -32,6 +32,7 @@ pub mod mutation;
 pub mod operation;
 pub mod peer;
 pub mod placeholder;
+pub mod principal;
 pub mod recovery;
 pub mod replication;
 pub mod result;

@@ -11,6 +11,7 @@
 mod allocator;
 mod budgets;
 mod compaction;
+mod credential_reload;
 mod data_directory;
 mod disk;
 mod error;

@@ -5,15 +5,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stampede_core::Durability;
-use stampede_credentials::Credentials;
 use stampede_wal::WalError;
-use tokio::signal::unix::Signal;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::allocator::purge_free_memory;
 use crate::compaction::compact_stores;
+use crate::credential_reload::reload_credentials;
 use crate::disk::{HEALTH_CHECK_INTERVAL, monitor_disk_space};
 use crate::error::ServerError;
 use crate::growth::{follow_memory_limit, monitor_memory};
@@ -131,21 +130,6 @@ fn spawn_permanent_task<F: Future<Output = ()> + Send>(
             sleep(TASK_RESTART_DELAY).await;
         }
     });
-}
-
-async fn reload_credentials(credentials: Option<Arc<Credentials>>, mut signal: Signal) {
-    while signal.recv().await.is_some() {
-        let Some(credentials) = credentials.clone() else {
-            tracing::info!("SIGHUP ignored: the server has no --credentials to reload");
-            continue;
-        };
-        // A slow file system must not delay handshakes.
-        let reload = tokio::task::spawn_blocking(move || credentials.reload_files());
-        match reload.await.expect("a panic aborts the process") {
-            Ok(()) => tracing::info!("credentials reloaded"),
-            Err(error) => tracing::error!(%error, "cannot reload the credentials; keeping the old"),
-        }
-    }
 }
 
 /// Like [`wait_for_disk_failure`], for a server that closes its log. A final checkpoint may be the only

@@ -21,8 +21,8 @@ use stampede_protocol::admin::layout::plan_cluster;
 use stampede_protocol::client::{Request, RequestBody, ResponseBody};
 use stampede_protocol::feed::{ChangePage, FeedDefinition, FeedRequest, Receipt};
 use stampede_protocol::frame::{decode, encode, write_frame};
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{ClusterId, Incarnation, PartitionId, ServerId};
+use stampede_protocol::principal::Principal;
 use stampede_protocol::routing::{ClusterInfo, ServerInfo};
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
@@ -45,7 +45,7 @@ const START_UNIX_US: u64 = 1_800_000_000_000_000;
 const HOLD_TIME: Duration = Duration::from_secs(600);
 const FEED_POLL_INTERVAL_US: u64 = 250_000;
 const CLIENT: Origin =
-    Origin::Client(ClientHandle { worker_index: 0, access: AccessLevel::Admin, connection_id: 1 });
+    Origin::Client(ClientHandle { worker_index: 0, principal: Principal::ADMIN, connection_id: 1 });
 
 #[derive(Parser)]
 struct Arguments {

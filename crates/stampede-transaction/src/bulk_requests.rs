@@ -4,7 +4,6 @@ use serde::de::DeserializeOwned;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
@@ -54,13 +53,7 @@ pub(crate) fn handle_feed_request(
     bytes: &[u8],
 ) -> Result<(), Error> {
     let request = decode_request(bytes, "feed")?;
-    caller.client.access.require_level(match request {
-        FeedRequest::Create(..) | FeedRequest::Delete(..) | FeedRequest::IssueToken => {
-            AccessLevel::Admin
-        }
-        FeedRequest::Advance { .. } | FeedRequest::Resume(_) => AccessLevel::ReadWrite,
-        FeedRequest::List => AccessLevel::ReadOnly,
-    })?;
+    caller.client.principal.authorize_feed_request(&request)?;
     // A feed that the backup lacks blocks its restore, so it must be possible to find and delete it.
     if !matches!(request, FeedRequest::List | FeedRequest::Delete(..) | FeedRequest::IssueToken) {
         check_restored(context)?;

@@ -6,7 +6,6 @@ use stampede_base::{Pressure, Turn};
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -195,87 +194,78 @@ impl Engine {
     ) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         let context = &mut context;
-        let result =
-            check_request(context, caller.client.access, request).and_then(|()| match *request {
-                TransactionRequest::Execute(ref execute) => {
-                    coordinator.handle_execute(context, caller, execute)
-                }
-                TransactionRequest::Prepare(ref prepare) => {
-                    participant.handle_direct_prepare(context, caller, prepare)
-                }
-                TransactionRequest::QueryStatus(id) => {
-                    coordinator.handle_status_query(context, caller, id)
-                }
-                TransactionRequest::Reserve(reserve) => {
-                    coordinator.handle_reserve(context, caller, reserve, Freshness::Current)
-                }
-                TransactionRequest::ReserveUnconfirmed(reserve) => {
-                    coordinator.handle_reserve(context, caller, reserve, Freshness::Committed)
-                }
-                TransactionRequest::Schedule(schedule) => {
-                    interactive::handle_schedule(context, caller, schedule)
-                }
-                TransactionRequest::GetKeyHorizon => {
-                    bulk_requests::hold_value(
-                        context,
-                        caller,
-                        keys::get_partition_horizon(context),
-                    );
-                    Ok(())
-                }
-                TransactionRequest::SettleKey(ref query) => {
-                    keys::settle_key(context, caller, query)
-                }
-                TransactionRequest::InspectKey(get) => keys::inspect_key(context, caller, get),
-                TransactionRequest::ScanTable(ref scan) => {
-                    bulk_requests::handle_table_scan(context, caller, scan)
-                }
-                TransactionRequest::Feed(bytes) => {
-                    bulk_requests::handle_feed_request(context, caller, bytes)
-                }
-                TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id } => {
-                    bulk_requests::set_awaiting_restore(context, caller, restore_id, last_stream_id)
-                }
-                TransactionRequest::RecordKeyLoss => {
-                    keys::record_loss(context);
-                    context.finish_entry();
-                    bulk_requests::hold_value(context, caller, ());
-                    Ok(())
-                }
-                TransactionRequest::RaiseKeyFloor(unix_ms) => {
-                    keys::raise_floor(context, unix_ms);
-                    context.finish_entry();
-                    bulk_requests::hold_value(context, caller, ());
-                    Ok(())
-                }
-                TransactionRequest::GetUnixTime => {
-                    bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
-                    Ok(())
-                }
-                TransactionRequest::HasCommittedKeys => {
-                    bulk_requests::hold_value(context, caller, false);
-                    Ok(())
-                }
-                TransactionRequest::RecordImport => {
-                    keys::record_earlier_loss(context);
-                    context.finish_entry();
-                    bulk_requests::hold_value(context, caller, ());
-                    Ok(())
-                }
-                TransactionRequest::LogMarker(_) | TransactionRequest::SendMarker(_) => {
-                    Err(log_readers::create_marker_error())
-                }
-                TransactionRequest::ReadLog(bytes) => {
-                    log_readers::handle_log_read(context, caller, bytes)
-                }
-                TransactionRequest::ReleaseLog(id) => {
-                    log_readers::release_lease(context, caller, id)
-                }
-                TransactionRequest::IsAwaitingRestore => {
-                    bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
-                    Ok(())
-                }
-            });
+        let result = check_request(context, request).and_then(|()| match *request {
+            TransactionRequest::Execute(ref execute) => {
+                coordinator.handle_execute(context, caller, execute)
+            }
+            TransactionRequest::Prepare(ref prepare) => {
+                participant.handle_direct_prepare(context, caller, prepare)
+            }
+            TransactionRequest::QueryStatus(id) => {
+                coordinator.handle_status_query(context, caller, id)
+            }
+            TransactionRequest::Reserve(reserve) => {
+                coordinator.handle_reserve(context, caller, reserve, Freshness::Current)
+            }
+            TransactionRequest::ReserveUnconfirmed(reserve) => {
+                coordinator.handle_reserve(context, caller, reserve, Freshness::Committed)
+            }
+            TransactionRequest::Schedule(schedule) => {
+                interactive::handle_schedule(context, caller, schedule)
+            }
+            TransactionRequest::GetKeyHorizon => {
+                bulk_requests::hold_value(context, caller, keys::get_partition_horizon(context));
+                Ok(())
+            }
+            TransactionRequest::SettleKey(ref query) => keys::settle_key(context, caller, query),
+            TransactionRequest::InspectKey(get) => keys::inspect_key(context, caller, get),
+            TransactionRequest::ScanTable(ref scan) => {
+                bulk_requests::handle_table_scan(context, caller, scan)
+            }
+            TransactionRequest::Feed(bytes) => {
+                bulk_requests::handle_feed_request(context, caller, bytes)
+            }
+            TransactionRequest::SetAwaitingRestore { restore_id, last_stream_id } => {
+                bulk_requests::set_awaiting_restore(context, caller, restore_id, last_stream_id)
+            }
+            TransactionRequest::RecordKeyLoss => {
+                keys::record_loss(context);
+                context.finish_entry();
+                bulk_requests::hold_value(context, caller, ());
+                Ok(())
+            }
+            TransactionRequest::RaiseKeyFloor(unix_ms) => {
+                keys::raise_floor(context, unix_ms);
+                context.finish_entry();
+                bulk_requests::hold_value(context, caller, ());
+                Ok(())
+            }
+            TransactionRequest::GetUnixTime => {
+                bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
+                Ok(())
+            }
+            TransactionRequest::HasCommittedKeys => {
+                bulk_requests::hold_value(context, caller, false);
+                Ok(())
+            }
+            TransactionRequest::RecordImport => {
+                keys::record_earlier_loss(context);
+                context.finish_entry();
+                bulk_requests::hold_value(context, caller, ());
+                Ok(())
+            }
+            TransactionRequest::LogMarker(_) | TransactionRequest::SendMarker(_) => {
+                Err(log_readers::create_marker_error())
+            }
+            TransactionRequest::ReadLog(bytes) => {
+                log_readers::handle_log_read(context, caller, bytes)
+            }
+            TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
+            TransactionRequest::IsAwaitingRestore => {
+                bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
+                Ok(())
+            }
+        });
         if let Err(error) = result {
             context.send_response(caller, ImmediateResponse::Refused(error));
         }
@@ -286,10 +276,8 @@ impl Engine {
         &self,
         mut messenger: Messenger,
         partition: PartitionId,
-        access: AccessLevel,
         prepare: &DirectPrepare,
     ) -> Result<(), Error> {
-        access.require_level(get_required_access(&TransactionRequest::Prepare(*prepare)))?;
         let partition_count = messenger.view.cluster.map_or(1, |cluster| cluster.partition_count);
         let home = messenger.locate_primary(prepare.home, prepare.attempt);
         let prepare = validate_prepare(prepare, partition, partition_count, &self.policies.period)?;
@@ -472,12 +460,7 @@ fn run_timers(context: &mut Context) {
 }
 
 #[inline]
-fn check_request(
-    context: &Context,
-    access: AccessLevel,
-    request: &TransactionRequest,
-) -> Result<(), Error> {
-    access.require_level(get_required_access(request))?;
+fn check_request(context: &Context, request: &TransactionRequest) -> Result<(), Error> {
     if matches!(
         request,
         TransactionRequest::SetAwaitingRestore { .. }
@@ -490,23 +473,4 @@ fn check_request(
         return Ok(());
     }
     bulk_requests::check_restored(context)
-}
-
-#[inline]
-fn get_required_access(request: &TransactionRequest) -> AccessLevel {
-    match request {
-        TransactionRequest::Execute(Execute { id: None, .. })
-        | TransactionRequest::Prepare(DirectPrepare { id: None, .. })
-        | TransactionRequest::GetKeyHorizon
-        | TransactionRequest::ScanTable(_)
-        | TransactionRequest::Feed(_)
-        | TransactionRequest::ReadLog(_)
-        | TransactionRequest::ReleaseLog(_)
-        | TransactionRequest::LogMarker(_)
-        | TransactionRequest::SendMarker(_) => AccessLevel::ReadOnly,
-        TransactionRequest::SetAwaitingRestore { .. } | TransactionRequest::IsAwaitingRestore => {
-            AccessLevel::Admin
-        }
-        _ => AccessLevel::ReadWrite,
-    }
 }

@@ -31,7 +31,7 @@ const MAX_LEASE_COUNT: usize = 8;
 /// A further reader takes the lease of one that has been silent for this long.
 const MIN_LEASE_DURATION: Duration = Duration::from_secs(2);
 
-/// The access level of a reader's token, and its id. So no token affects the lease of a higher one.
+/// The precedence of a reader's principal, and its id. So no token affects the lease of a higher one.
 pub(crate) type ReaderName = (AccessLevel, u64);
 
 /// Keeps the entries after `retained_index` for one reader.
@@ -48,9 +48,13 @@ pub(crate) fn handle_log_read(
     bytes: &[u8],
 ) -> Result<(), Error> {
     let request: LogRead = decode_request(bytes, "log")?;
-    check_table_selection(&request.tables, caller.client.access)?;
+    check_table_selection(&request.tables, caller.client.principal)?;
     check_capacity(context)?;
-    renew_lease(context, (caller.client.access, request.reader_id), request.retained_index)?;
+    renew_lease(
+        context,
+        (caller.client.principal.get_precedence(), request.reader_id),
+        request.retained_index,
+    )?;
     context.finish_entry();
     // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
     adopt_min_timestamp(context, request.min_timestamp).ok();
@@ -84,7 +88,9 @@ pub(crate) fn release_lease(
     caller: Caller,
     reader_id: u64,
 ) -> Result<(), Error> {
-    remove_leases(context, |lease| lease.reader == (caller.client.access, reader_id));
+    remove_leases(context, |lease| {
+        lease.reader == (caller.client.principal.get_precedence(), reader_id)
+    });
     context.finish_entry();
     hold_value(context, caller, ());
     Ok(())

@@ -6,9 +6,9 @@ use stampede_base::Turn;
 use stampede_pacing::{SendConditions, SendPolicy, SendQueues, Urgency};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::frame::{Frame, FrameBody};
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 
 use crate::OwnerTable;
@@ -19,8 +19,8 @@ use crate::local_frames::{LocalAction, LocalBatches, LocalFrames};
 pub struct ClientHandle {
     /// The worker that owns the socket.
     pub worker_index: u16,
-    /// What the client's token allows.
-    pub access: AccessLevel,
+    /// The owner of the client's token.
+    pub principal: Principal,
     /// Identifies the connection within its worker. The driver does not reuse it soon.
     pub connection_id: u32,
 }

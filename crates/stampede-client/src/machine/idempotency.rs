@@ -4,14 +4,20 @@
 //! reported as failed for good, a row with its error is inserted if there is none, and the answer is
 //! what the row says.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::idempotency::{DIGEST_FIELD, ERROR_FIELD, GeneratedKey, RESULTS_FIELD};
+use stampede_protocol::idempotency::{
+    DIGEST_FIELD, ERROR_FIELD, GeneratedKey, RESULTS_FIELD, TABLES_FIELD,
+};
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
+use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::read_get_result;
-use stampede_protocol::{Placeholder, Row, RowKey, RowRef, Transaction, ValueRef, quote_bytes};
+use stampede_protocol::{
+    Placeholder, Row, RowKey, RowRef, Transaction, Value, ValueRef, quote_bytes,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::key::IdempotencyKey;
@@ -27,6 +33,8 @@ pub(super) struct KeyClaim {
     key: IdempotencyKey,
     /// The digest of the operations.
     digest: [u8; 16],
+    /// The tables whose rows the operations may return.
+    source_tables: Vec<Value>,
     retention: Duration,
 }
 
@@ -55,7 +63,12 @@ impl KeyClaim {
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
         let digest = xxh3_128(operations).to_le_bytes();
-        Ok(Self { key: IdempotencyKey { is_scope_stated: true, ..key.clone() }, digest, retention })
+        let sources = iterate_operations(operations)
+            .filter(|operation| operation.has_result() || operation.returns_on_failure());
+        let tables = BTreeSet::from_iter(sources.map(|operation| operation.table));
+        let source_tables = tables.into_iter().map(|table| Value::Bytes(table.to_vec())).collect();
+        let key = IdempotencyKey { is_scope_stated: true, ..key.clone() };
+        Ok(Self { key, digest, source_tables, retention })
     }
 
     pub fn get_retention(&self) -> Duration {
@@ -75,7 +88,8 @@ impl KeyClaim {
     pub fn append_retaining_insert(&self, transaction: &mut Transaction) {
         let row = Row::new()
             .with(DIGEST_FIELD, self.digest.as_slice())
-            .with(RESULTS_FIELD, Placeholder::Results);
+            .with(RESULTS_FIELD, Placeholder::Results)
+            .with(TABLES_FIELD, Value::List(self.source_tables.clone()));
         transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
     }
 
@@ -95,6 +109,9 @@ impl KeyClaim {
             let mut encoded_error = Vec::new();
             encode(&mut encoded_error, error);
             row.set(ERROR_FIELD, encoded_error);
+            if error.rows.is_some() {
+                row.set(TABLES_FIELD, Value::List(self.source_tables.clone()));
+            }
         }
         transaction.insert(self.get_row_key(), &row).set_ttl(self.retention);
     }

@@ -190,7 +190,8 @@ impl RequestScheduler {
             return true;
         }
         let Ok(request) = frame.decode::<Request>() else { return true };
-        let Some((mut class, timeout_ms)) = classify_request(&request, source.client.access) else {
+        let Some((mut class, timeout_ms)) = classify_request(&request, source.client.principal)
+        else {
             return true;
         };
         if class == Class::Ordinary && self.hot_partitions.count_request(frame.partition) {

@@ -8,9 +8,8 @@ use stampede_protocol::client::{
 use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_protocol::image::{ImageAction, check_table_selection};
+use stampede_protocol::image::check_table_selection;
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{Heartbeat, PeerMessage, Relay};
@@ -19,7 +18,6 @@ use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
 
-use super::admission::access::check_operation_access;
 use super::admission::class::{Class, MetadataKind};
 use super::forwarding::publish_response_key;
 use super::marks::Mark;
@@ -276,7 +274,9 @@ impl Worker {
         while let Some((client, byte_count)) = engine.statistics.large_results.pop() {
             admission.throttle.record_result(client, byte_count, environment);
         }
-        let is_deferred = check_operation_access(client.access, request)
+        let is_deferred = client
+            .principal
+            .authorize_transaction_request(request)
             .map(|()| admission.throttle.get_resume_time(client) > environment.turn.now);
         let partition = partitions
             .get_and_mark_dirty(frame.partition)
@@ -315,6 +315,9 @@ impl Worker {
         frame: Frame<'_>,
         Request { request_id, body }: Request<'_>,
     ) {
+        if let Err(error) = client.principal.authorize_request(&body) {
+            return self.send_result((client, frame), request_id, Err(error));
+        }
         let Self { admission, environment, .. } = self;
         if let Some(kind) = MetadataKind::from_request(&body)
             && !admission.try_start_metadata_request(client, kind, environment)
@@ -380,18 +383,9 @@ impl Worker {
             }
             RequestBody::GetTokens => return Ok(Some(self.collect_tokens(client, frame))),
             RequestBody::Server(request) => {
-                if request.get_required_access() == AccessLevel::Admin {
-                    require_admin(client, "creating a cluster")?;
-                }
                 let (agent, mut context) = self.split_agent();
                 agent.handle_request(&mut context, client, request_id, request);
                 return Ok(None);
-            }
-            RequestBody::Planner(request)
-                if request.get_required_access() == AccessLevel::Admin =>
-            {
-                require_admin(client, "changing the placement")?;
-                RequestBody::Planner(request)
             }
             body => body,
         };
@@ -415,7 +409,6 @@ impl Worker {
         match body {
             RequestBody::Replica(request) => {
                 if let ReplicaRequest::ForceElection(election) = request {
-                    require_admin(client, "a forced recovery")?;
                     partition
                         .replica
                         .force_election(election, &mut environment.borrow_context())?;
@@ -432,15 +425,11 @@ impl Worker {
                 environment.outbox.respond(client, frame.partition, request_id, body);
             }
             RequestBody::CompareCopies(minimum) if partition.replica.is_serving() => {
-                require_admin(client, "comparing copies")?;
                 let status =
                     partition.replica.poll_comparison(minimum, &mut environment.borrow_context());
                 return Ok(Some(ResponseBody::Comparison(status)));
             }
             RequestBody::Image(request) => {
-                if matches!(request.action, ImageAction::Start { .. } | ImageAction::Resume(_)) {
-                    require_admin(client, "an image of all tables")?;
-                }
                 let receiver = Destination::Client(client);
                 partition.replica.get_local_copy_mut().handle_image_request(
                     receiver,
@@ -450,7 +439,7 @@ impl Worker {
                 );
             }
             RequestBody::StartTableImage { stream_id, tables } => {
-                check_table_selection(&tables, client.access)?;
+                check_table_selection(&tables, client.principal)?;
                 let (receiver, context) =
                     (Destination::Client(client), &mut environment.borrow_context());
                 partition
@@ -459,7 +448,6 @@ impl Worker {
                     .start_table_image(receiver, request_id, stream_id, tables, context);
             }
             RequestBody::Restore(request) if partition.replica.is_serving() => {
-                require_admin(client, "a restore")?;
                 self.background.add_running_fetch(frame.partition);
                 return handle_restore_request(
                     &mut partition.replica,
@@ -521,12 +509,6 @@ fn is_addressable(partition: PartitionId, body: &RequestBody<'_>) -> bool {
         RequestBody::RegisterKey(_) => false,
         _ => true,
     }
-}
-
-fn require_admin(client: ClientHandle, action: &str) -> Result<(), Error> {
-    let create_error =
-        || Error::new(ErrorCode::PermissionDenied, format!("{action} needs the admin token"));
-    (client.access == AccessLevel::Admin).then_some(()).ok_or_else(create_error)
 }
 
 #[cold]

@@ -107,7 +107,7 @@ impl Partition {
         }
         if let TransactionRequest::Prepare(prepare) = request {
             let (messenger, id) = (environment.borrow_messenger(), frame.partition);
-            return match engine.relay_prepare(messenger, id, client.access, prepare) {
+            return match engine.relay_prepare(messenger, id, prepare) {
                 Ok(()) => self.redirect_or_refuse(client, request_id, environment),
                 Err(error) => {
                     environment.outbox.respond(client, id, request_id, ResponseBody::Refused(error))

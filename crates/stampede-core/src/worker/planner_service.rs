@@ -2,6 +2,7 @@
 
 use stampede_placement::{Planner, PlannerOutput};
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::admin::PlannerResponse;
 use stampede_protocol::client::{NOTIFICATION_ID, Response, ResponseBody};
 use stampede_protocol::control::PlannerMessage;
 use stampede_protocol::id::{LogIndex, PartitionId};
@@ -127,7 +128,10 @@ impl PlannerService {
                 }
             }
         }
-        for (client, request_id, response) in responses {
+        for (client, request_id, mut response) in responses {
+            if let PlannerResponse::Snapshot(snapshot) = &mut response {
+                client.principal.redact_snapshot(snapshot);
+            }
             let response = Response { request_id, body: ResponseBody::Planner(response) };
             replica.get_primary_handle().hold_output(
                 Destination::Client(client),

@@ -79,7 +79,7 @@ impl Worker {
                 }
             }),
             Origin::Client(client) => {
-                decode_request(client.access, frame).map(|Request { request_id, body }| {
+                decode_request(client.principal, frame).map(|Request { request_id, body }| {
                     if let RequestBody::Transaction(request) = body {
                         return window
                             .push((frame, Message::Transaction(client, request_id, request)));

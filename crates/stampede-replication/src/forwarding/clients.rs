@@ -43,7 +43,7 @@ impl ClientDirectory {
 
 #[cfg(test)]
 mod tests {
-    use stampede_protocol::handshake::AccessLevel;
+    use stampede_protocol::principal::Principal;
 
     use super::*;
 
@@ -51,7 +51,7 @@ mod tests {
     fn closing_an_older_connection_keeps_the_newer_and_nothing_remains() {
         let [older, newer] = [1, 2].map(|connection_id| ClientHandle {
             worker_index: 0,
-            access: AccessLevel::ReadWrite,
+            principal: Principal::ADMIN,
             connection_id,
         });
         let [first_key, second_key] = [1, 2].map(|byte| ResponseKey([byte; 8]));

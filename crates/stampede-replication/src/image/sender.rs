@@ -118,7 +118,7 @@ impl ImageSender {
     }
 
     /// Limits the stream that `receiver` has just started to `tables`. If there are too many such streams,
-    /// it aborts the newest one of the lowest access level, so that a token cannot exclude higher ones.
+    /// it aborts the newest one of the least privileged principals, so that those cannot exclude the others.
     pub fn select_tables(&mut self, receiver: Destination, stream_id: u64, tables: Vec<String>) {
         let mut new_streams = self.streams.iter_mut().filter(|stream| stream.tables.is_none());
         if let Some(stream) =
@@ -131,7 +131,7 @@ impl ImageSender {
             |stream: &&mut Stream| stream.tables.is_some() && !stream.image.is_aborting();
         let mut streams = Vec::from_iter(self.streams.iter_mut().filter(is_active));
         streams.sort_by_key(|stream| match stream.receiver {
-            Destination::Client(client) => Some(Reverse(client.access)),
+            Destination::Client(client) => Some(Reverse(client.principal.get_precedence())),
             _ => None,
         });
         streams.into_iter().skip(MAX_TABLE_STREAM_COUNT).for_each(|stream| stream.image.abort());

@@ -12,9 +12,10 @@ use stampede_credentials::{TokenGrant, is_server_certificate};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::handshake::{
-    AccessLevel, Caller, Hello, HelloReply, PROTOCOL_VERSION, Probe, create_hello_reply,
+    Caller, Hello, HelloReply, PROTOCOL_VERSION, Probe, create_hello_reply,
 };
 use stampede_protocol::id::ServerId;
+use stampede_protocol::principal::Principal;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -268,13 +269,17 @@ fn authenticate_caller(
         Caller::Client { token } => {
             // The HTTP API of a server authenticates by its certificate.
             let grant = if has_server_certificate { None } else { admit_client(&token)? };
-            let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
-            Ok(Admission::Worker { worker_index: None, remote: Remote::Client(access), grant })
+            let principal = grant.as_ref().map_or(Principal::ADMIN, |grant| grant.principal);
+            Ok(Admission::Worker { worker_index: None, remote: Remote::Client(principal), grant })
         }
         Caller::Multiplexer { token } => {
             let grant = admit_client(&token)?;
-            let access = grant.as_ref().map_or(AccessLevel::Admin, |grant| grant.access);
-            Ok(Admission::Worker { worker_index: None, remote: Remote::Multiplexer(access), grant })
+            let principal = grant.as_ref().map_or(Principal::ADMIN, |grant| grant.principal);
+            Ok(Admission::Worker {
+                worker_index: None,
+                remote: Remote::Multiplexer(principal),
+                grant,
+            })
         }
         Caller::ProxyClient { target, .. } if has_server_certificate => {
             Ok(Admission::Proxy { target, caller: Caller::Gateway })
@@ -284,7 +289,7 @@ fn authenticate_caller(
             Ok(Admission::Proxy { target, caller: Caller::Client { token } })
         }
         Caller::Gateway if certificate.is_some_and(is_server_certificate) => {
-            let remote = Remote::Client(AccessLevel::Admin);
+            let remote = Remote::Client(Principal::ADMIN);
             Ok(Admission::Worker { worker_index: None, remote, grant: None })
         }
         Caller::Gateway => Err(create_error("a gateway's proxy must present a server certificate")),

@@ -15,16 +15,17 @@ mod socket;
 mod stream;
 mod tls;
 
-use stampede_protocol::handshake::{AccessLevel, ServerIdentity};
+use stampede_protocol::handshake::ServerIdentity;
+use stampede_protocol::principal::Principal;
 
 pub(crate) use socket::SharedMultiplexer;
 pub(crate) use stream::{ReceiveError, Stream, StreamBuffers};
 
 /// The authenticated other end of a connection.
 pub(crate) enum Remote {
-    Client(AccessLevel),
-    /// `stampede proxy`, for clients with this access.
-    Multiplexer(AccessLevel),
+    Client(Principal),
+    /// `stampede proxy`, for clients of this principal.
+    Multiplexer(Principal),
     Peer {
         identity: ServerIdentity,
         /// Whether this server opened the connection.

@@ -66,14 +66,14 @@ impl Network {
     ) {
         let connection_id = self.connections.allocate_id();
         match remote {
-            Remote::Client(access) | Remote::Multiplexer(access) => {
+            Remote::Client(principal) | Remote::Multiplexer(principal) => {
                 let mut queue = ReadQueue::Clients;
                 if let Remote::Multiplexer(_) = remote {
                     self.multiplexers.add_connection(connection_id);
                     queue = ReadQueue::Multiplexers;
                 }
                 let client =
-                    ClientHandle { worker_index: self.worker_index, access, connection_id };
+                    ClientHandle { worker_index: self.worker_index, principal, connection_id };
                 self.connections.insert(connection_id, stream, Origin::Client(client), queue, now);
             }
             Remote::Peer { identity, is_outbound, is_send_target } => {

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stampede_core::{ClientHandle, Origin, Worker};
-use stampede_protocol::handshake::{AccessLevel, ServerIdentity};
+use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::membership::Member;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 
 use crate::message::Node;
@@ -134,8 +135,8 @@ impl Connections {
     }
 
     pub fn create_client_origin(&self, socket: Socket) -> Origin {
-        let (worker_index, access) = (self.worker_index, AccessLevel::Admin);
-        Origin::Client(ClientHandle { worker_index, access, connection_id: socket.0 })
+        let (worker_index, principal) = (self.worker_index, Principal::ADMIN);
+        Origin::Client(ClientHandle { worker_index, principal, connection_id: socket.0 })
     }
 
     fn send_hello_reply(worker: &Worker, socket: Socket, io: &mut Io) {

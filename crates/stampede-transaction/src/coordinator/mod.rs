@@ -30,6 +30,7 @@ use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken, ReadMessage};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::idempotency::is_key_read;
 use stampede_protocol::operation::is_key_settlement;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{
@@ -197,6 +198,9 @@ impl Coordinator {
             adopt_min_timestamp(context, execute.min_timestamp)?;
         }
         check_reserves(context, operations)?;
+        if id.is_none() && !caller.client.principal.can_read_all() && is_key_read(operations) {
+            return crate::keys::read_key(context, caller, operations);
+        }
         if !runs.is_local(context.service.partition) {
             if direct_attempt.is_none() {
                 runs.iterate_partitions()

@@ -27,7 +27,7 @@ use self::floor::{ClockPair, DateFloor, FloorStep, OLD_MAX_CLOCK_SKEW_MS};
 pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
 use self::old_history::{OLD_HISTORY_GROUP, OldHistory};
 use self::status::is_cancelled;
-pub(crate) use self::status::{get_partition_horizon, inspect_key, settle_key};
+pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
 use crate::context::Context;
 use crate::execution::Execution;
 use crate::expiry::{log_clock, watch_expiry};

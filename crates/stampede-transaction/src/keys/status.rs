@@ -7,10 +7,13 @@ use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::idempotency::{
     DEFAULT_KEY_RETENTION, DIGEST_FIELD, ERROR_FIELD, KEY_TABLE, KeyDate, KeyHorizon, KeyReport,
-    KeyRow, KeyStatus, PERIOD_START_FIELD, SettleKey, create_cancellation, is_key_group,
+    KeyRow, KeyStatus, PERIOD_START_FIELD, SettleKey, TABLES_FIELD, create_cancellation,
+    is_key_group,
 };
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::mutation::Space;
+use stampede_protocol::principal::Principal;
+use stampede_protocol::result::read_get_result;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef, quote_bytes};
 use stampede_state::PartitionState;
@@ -65,11 +68,36 @@ pub(crate) fn settle_key(
     let mut get = Transaction::new();
     get.get((KEY_TABLE, query.key, query.sort_key));
     // This waits for an intent on the key, and deletes an overdue row.
-    run_operation(context, &get)?;
+    run_operation(context, get.as_bytes())?;
     let Operation { group, sort_key, .. } = get.iterate().next().expect("it has one operation");
-    let status = decide_status(context, query, Key { group, sort_key })?;
+    let mut status = decide_status(context, query, Key { group, sort_key })?;
+    if let KeyStatus::Aborted { error, .. } = &mut status {
+        caller.client.principal.redact_error(error);
+    }
     hold_value(context, caller, status);
     Ok(())
+}
+
+/// Runs the validated `get` of a key's row for a principal that may read only some tables.
+pub(crate) fn read_key(context: &mut Context, caller: Caller, get: &[u8]) -> Result<(), Error> {
+    let results = &run_operation(context, get)?;
+    if let Ok(Some(current)) = read_get_result(&mut results.as_slice()) {
+        check_source_tables(caller.client.principal, current.row)?;
+    }
+    let timestamp = context.messenger.turn.commit_clock.get_latest();
+    caller.hold_commit(&mut context.primary, results, timestamp);
+    Ok(())
+}
+
+/// Fails if the key's `row` holds rows that `principal` may not read.
+fn check_source_tables(principal: Principal, row: RowRef) -> Result<(), Error> {
+    let Some(tables) = row.get_field(TABLES_FIELD).and_then(ValueRef::as_list) else {
+        return Ok(());
+    };
+    tables
+        .iterate()
+        .filter_map(ValueRef::as_bytes)
+        .try_for_each(|table| principal.require_read(table))
 }
 
 fn decide_status(context: &mut Context, query: &SettleKey, key: Key) -> Result<KeyStatus, Error> {
@@ -188,7 +216,7 @@ fn close_key(
             update.set(PERIOD_START_FIELD, start_ms as i64);
         }
     }
-    run_operation(context, &transaction)
+    run_operation(context, transaction.as_bytes()).map(drop)
 }
 
 fn encode_cancellation() -> Vec<u8> {
@@ -197,13 +225,15 @@ fn encode_cancellation() -> Vec<u8> {
     error
 }
 
-/// Runs the one operation of `transaction`, or refuses the query if that would have to wait.
-fn run_operation(context: &mut Context, transaction: &Transaction) -> Result<(), Error> {
+/// Runs the encoded `operation` and returns its result, or refuses the request if it would have to wait.
+fn run_operation(context: &mut Context, operation: &[u8]) -> Result<Vec<u8>, Error> {
     let requester = Requester { partition: context.service.partition, ..Requester::default() };
     let mut results = Vec::new();
     let mut execution = Execution::new(&mut results);
-    match evaluate_operations(context, &mut execution, transaction.as_bytes(), &requester, false) {
-        Evaluation::Ready if transaction.can_write() => {
+    match evaluate_operations(context, &mut execution, operation, &requester, false) {
+        Evaluation::Ready
+            if Operation::read(&mut &*operation).is_some_and(|item| item.kind.is_write()) =>
+        {
             let stamp = context.issue_stamp();
             write_changes(context, &execution, None, None, stamp);
             context.finish_entry();
@@ -215,7 +245,9 @@ fn run_operation(context: &mut Context, transaction: &Transaction) -> Result<(),
             ErrorCode::Conflict,
             "a transaction under the idempotency_key is undecided",
         )),
-    }
+    }?;
+    drop(execution);
+    Ok(results)
 }
 
 fn find_record<'a>(
@@ -347,6 +379,9 @@ pub(crate) fn inspect_key(context: &mut Context, caller: Caller, get: &[u8]) -> 
             fields: stored.row,
         }
     });
+    if let Some(row) = row {
+        check_source_tables(caller.client.principal, RowRef::from_trusted_bytes(row.fields))?;
+    }
     // The floor has closed the key, and would refuse the client's cancellation.
     let cancellation = Row::new().with(ERROR_FIELD, encode_cancellation());
     let fields = cancellation.to_ref().as_bytes();

@@ -292,7 +292,7 @@ fn respond_with_outcome(
         .flatten();
     let cause = find_abort_cause(replies, id);
     let has_cause = reply.is_some() || cause.is_some();
-    let response = match (&reply, outcome) {
+    let mut response = match (&reply, outcome) {
         (Some(reply), _) => decode_record(reply),
         (None, Outcome::Committed) => TransactionResponse::Committed { results: &[] },
         (None, Outcome::Expired) => TransactionResponse::Expired,
@@ -308,6 +308,9 @@ fn respond_with_outcome(
     if let TransactionResponse::Committed { results } = response {
         let timestamp = context.messenger.turn.commit_clock.get_latest();
         return caller.hold_commit(&mut context.primary, results, timestamp);
+    }
+    if let (TransactionResponse::Aborted(error), false) = (&mut response, needs_results) {
+        caller.client.principal.redact_error(error);
     }
     caller.hold_response(&mut context.primary, response);
 }

@@ -240,7 +240,7 @@ impl Scheduler {
 
 #[cfg(test)]
 mod tests {
-    use stampede_protocol::handshake::AccessLevel;
+    use stampede_protocol::principal::Principal;
     use stampede_transport::ClientHandle;
 
     use super::*;
@@ -249,7 +249,8 @@ mod tests {
 
     /// Inserts a request whose reservation, priority and request id are all `number`.
     fn insert_request(scheduler: &mut Scheduler, number: u64, rows: &[RowHash]) {
-        let client = ClientHandle { worker_index: 0, access: AccessLevel::Admin, connection_id: 0 };
+        let client =
+            ClientHandle { worker_index: 0, principal: Principal::ADMIN, connection_id: 0 };
         let caller = Some(Caller { client, request_id: number });
         let request = Request {
             priority: Priority(number),

@@ -2,6 +2,7 @@
 
 mod callbacks;
 mod expiry;
+mod principals;
 mod proxy;
 mod readers;
 mod reload;

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::client::{Request, RequestBody};
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::is_key_settlement;
+use stampede_protocol::principal::Principal;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
@@ -47,12 +47,12 @@ impl Class {
 #[inline]
 pub(super) fn classify_request(
     request: &Request<'_>,
-    access: AccessLevel,
+    principal: Principal,
 ) -> Option<(Class, Option<u32>)> {
     let RequestBody::Transaction(request) = &request.body else { return None };
     match request {
         TransactionRequest::Execute(execute)
-            if execute.reservation.is_some() && access > AccessLevel::ReadOnly =>
+            if execute.reservation.is_some() && principal.can_write() =>
         {
             None
         }

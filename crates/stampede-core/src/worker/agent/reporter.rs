@@ -364,7 +364,9 @@ impl Reporter {
             backup_share: backup_rate / request_rate.max(1.0),
         });
         for (client, request_id) in self.readers.drain(..) {
-            let body = ResponseBody::Server(ServerResponse::Report(report.clone()));
+            let mut report = report.clone();
+            client.principal.redact_report(&mut report);
+            let body = ResponseBody::Server(ServerResponse::Report(report));
             environment.outbox.respond(client, PartitionId::NONE, request_id, body);
         }
         if let Some(server) = send_to_planner(environment, PlannerMessage::Report(report))

@@ -51,13 +51,13 @@ impl HttpClient {
         client
     }
 
-    fn with_header(&self, name: &'static str, value: impl Into<String>) -> Self {
+    pub fn with_header(&self, name: &'static str, value: impl Into<String>) -> Self {
         let mut client = self.clone();
         client.headers.push((name, value.into()));
         client
     }
 
-    async fn get(&self, path: &str) -> (u16, Value) {
+    pub async fn get(&self, path: &str) -> (u16, Value) {
         self.send("GET", path, String::new()).await
     }
 

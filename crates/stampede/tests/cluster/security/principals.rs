@@ -1,0 +1,203 @@
+//! The principals of the manual's example, on both ports.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use stampede_client::{Client, ClientOptions, ErrorCode, Transaction};
+use stampede_credentials::PRINCIPALS_FILE;
+use stampede_protocol::handshake::AccessLevel;
+
+use super::reload::reload_servers;
+use super::start_secure_cluster;
+use crate::harness::{TestCluster, run_command, wait_until};
+use crate::http::HttpClient;
+
+const MANUAL: &str = include_str!("../../../../../docs/principals.md");
+
+/// Returns the manual's file, in which the token of each principal is [`get_token`].
+fn create_principals_file() -> String {
+    let (_, example) = MANUAL.split_once("```toml").unwrap();
+    example.split_once("```").unwrap().0.to_owned()
+}
+
+fn get_token(cluster: &TestCluster, principal: &str) -> String {
+    match principal {
+        "admin" => cluster.get_credentials().unwrap().get_token(AccessLevel::Admin),
+        _ => format!("RANDOM-TOKEN-OF-{}", principal.to_uppercase()),
+    }
+}
+
+async fn start_cluster() -> TestCluster {
+    let mut cluster = start_secure_cluster().await;
+    let path = cluster.get_options().get_credentials_directory().join(PRINCIPALS_FILE);
+    fs::write(path, create_principals_file()).unwrap();
+    reload_servers(&mut cluster, "credentials reloaded").await;
+    let row = r#"{"available": 9, "price": 7777}"#;
+    run_as(&cluster, "admin", &["put", "stock", "boots", row]).await.unwrap();
+    cluster
+}
+
+/// Runs a command with the token of `principal`, and returns both of its outputs.
+async fn run_as(
+    cluster: &TestCluster,
+    principal: &str,
+    arguments: &[&str],
+) -> Result<String, String> {
+    let directory = cluster.get_options().get_credentials_directory();
+    let token_file = directory.join(principal);
+    fs::write(&token_file, get_token(cluster, principal)).unwrap();
+    let options = [
+        format!("--cluster={}", cluster.get_addresses().join(",")),
+        format!("--ca-file={}", directory.join("ca.pem").display()),
+        format!("--token-file={}", token_file.display()),
+    ];
+    let output = run_command(&[arguments, &options.each_ref().map(String::as_str)].concat()).await;
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(text) } else { Err(text) }
+}
+
+async fn connect_http(cluster: &TestCluster, principal: &str) -> HttpClient {
+    let authorization = format!("Bearer {}", get_token(cluster, principal));
+    HttpClient::connect(cluster, 0).await.with_header("authorization", authorization)
+}
+
+async fn connect_client(cluster: &TestCluster, principal: &str) -> Client {
+    let (token, options) =
+        (get_token(cluster, principal), cluster.create_client_options(AccessLevel::Admin));
+    Client::connect(ClientOptions { token, ..options }).await.unwrap()
+}
+
+#[tokio::test]
+async fn each_principal_has_only_its_permissions() {
+    let cluster = start_cluster().await;
+    let directory = tempfile::tempdir().unwrap();
+    let output = format!("--output={}", directory.path().join("backup").display());
+    let create_request = |key: &str, field: &str| {
+        json!({"idempotency_key": key, "operations": [
+            {"op": "update", "table": "stock", "key": "boots", "add": {field: -1},
+             "if": [{"field": "available", "gte": 1}]},
+            {"op": "insert", "table": "orders", "key": key, "row": {}},
+            {"op": "delete", "table": "carts", "key": "ann"}]})
+    };
+    let [checkout, discount] =
+        ["available", "price"].map(|field| create_request(field, field).to_string());
+    let principals =
+        ["storefront", "warehouse", "prometheus", "on-call", "nightly-backup", "admin"];
+    for (arguments, permitted) in [
+        (&["feed", "create", "orders", "--table=orders"][..], "admin"),
+        (&["transact", &checkout], "storefront"),
+        (&["transact", &discount], "admin"),
+        (&["get", "orders", "available"], "warehouse"),
+        (&["export", "--table=orders"], "warehouse nightly-backup"),
+        (&["backup", &output, "--overwrite"], "nightly-backup"),
+        (&["feed", "list"], "on-call"),
+        (&["upgrade", "status"], "on-call"),
+    ] {
+        for principal in principals {
+            let result = run_as(&cluster, principal, arguments).await;
+            let is_refused = result.as_ref().is_err_and(|text| text.contains(" lacks "));
+            let is_permitted = principal == "admin" || permitted.contains(principal);
+            assert!(
+                if is_permitted { result.is_ok() } else { is_refused },
+                "{principal} {arguments:?}: {result:?}"
+            );
+        }
+    }
+    for principal in principals {
+        let http = connect_http(&cluster, principal).await;
+        for ((status, body), permitted) in [
+            (http.post("/v1/transactions", create_request("a", "available")).await, "storefront"),
+            (http.post("/v1/transactions", create_request("b", "price")).await, "admin"),
+            (http.post("/v1/tables/scan", json!({"table": "orders"})).await, "warehouse"),
+            (http.post("/v1/feeds/read", json!({"feed": "orders"})).await, "warehouse"),
+            (http.post("/v1/feeds/resume", json!({"feed": "orders"})).await, "warehouse"),
+            (http.post("/v1/upgrade/finalize", json!({})).await, "admin"),
+            (http.get("/metrics").await, "prometheus"),
+            (http.get("/v1/cluster").await, "on-call"),
+            (http.get("/v1/latency").await, "on-call"),
+        ] {
+            let expected = if [permitted, "admin"].contains(&principal) { 200 } else { 403 };
+            assert_eq!(status, expected, "{principal}, instead of {permitted}: {body}");
+        }
+    }
+    let logs = cluster
+        .get_servers()
+        .iter()
+        .map(|server| fs::read_to_string(server.get_log_path()).unwrap());
+    let logs = String::from_iter(logs);
+    assert!(logs.contains(r#"permission denied: the action add for field "price" on table "stock" principal="storefront""#), "{logs}");
+    assert!(
+        logs.contains(r#"administrative command: feed create "orders" principal="admin""#),
+        "{logs}"
+    );
+    assert!(!logs.contains("RANDOM-TOKEN"));
+}
+
+#[tokio::test]
+async fn rows_under_an_idempotency_key_need_read_on_their_table() {
+    let cluster = start_cluster().await;
+    let decrement =
+        json!({"op": "update", "table": "stock", "key": "boots", "add": {"available": -1}});
+    let failure = json!({"op": "check", "table": "stock", "key": "boots", "if": [{"exists": false}], "return_on_failure": true});
+    let get = json!({"op": "get", "table": "stock", "key": "boots"});
+    for (key, operation) in [("retained", get), ("returned", failure)] {
+        let request = json!({"idempotency_key": key, "retain_results": true, "operations": [operation, decrement]});
+        for _ in 0..2 {
+            let result =
+                run_as(&cluster, "storefront", &["transact", "--json", &request.to_string()]).await;
+            assert!(format!("{result:?}").contains("7777"), "{result:?}");
+        }
+        // The client reads the key's row to learn why its own request has failed.
+        let request = json!({"idempotency_key": key, "operations": [{"op": "put", "table": "shipments", "key": "a", "row": {}}]});
+        let text =
+            run_as(&cluster, "warehouse", &["transact", &request.to_string()]).await.unwrap_err();
+        assert!(text.contains("lacks the action read on table"), "{text}");
+    }
+    for (principal, has_row) in [("admin", true), ("warehouse", false)] {
+        let query = json!({"idempotency_key": "returned", "key_scope": "", "age_ms": 0});
+        let (_, body) =
+            connect_http(&cluster, principal).await.post("/v1/transactions/status", query).await;
+        let arguments = [
+            "transaction-status",
+            "--json",
+            "--idempotency-key=returned",
+            "--key-scope=",
+            "--age-ms=0",
+        ];
+        let result = run_as(&cluster, principal, &arguments).await;
+        for text in [body.to_string(), format!("{result:?}")] {
+            assert!(
+                text.contains("aborted") && text.contains("7777") == has_row,
+                "{principal}: {text}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn status_hides_keys_and_a_changed_file_applies_to_open_connections() {
+    let cluster = start_cluster().await;
+    let (storefront, on_call) =
+        (connect_client(&cluster, "storefront").await, connect_client(&cluster, "on-call").await);
+    let http = connect_http(&cluster, "on-call").await;
+    let mut read = Transaction::new();
+    read.get(("stock", "boots"));
+    wait_until("both ports list the hot row", async || {
+        futures_util::future::join_all((0..2000).map(|_| storefront.execute(&read))).await;
+        let status = on_call.get_cluster_status().await.map_or(Value::Null, |status| json!(status));
+        let statuses = [status, http.get("/v1/cluster").await.1];
+        assert!(statuses.iter().all(|status| !status.to_string().contains("boots")));
+        statuses.iter().all(|status| status["hot_rows"][0]["row"]["key"] == "(hidden)")
+    })
+    .await;
+
+    let path = cluster.get_options().get_credentials_directory().join(PRINCIPALS_FILE);
+    fs::write(path, create_principals_file().replace("tables.stock", "tables.other")).unwrap();
+    wait_until("the read is refused without a signal", async || {
+        storefront
+            .execute(&read)
+            .await
+            .is_err_and(|failure| failure.error.code == ErrorCode::PermissionDenied)
+    })
+    .await;
+}
