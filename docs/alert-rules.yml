@@ -94,6 +94,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Feed {{ $labels.feed }} awaits `stampede feed resume` after a restore or a lossy recovery."
+      - alert: StampedeBackupOld
+        expr: stampede_backup_age_seconds > 30 or absent(stampede_backup_age_seconds)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup is down or behind. Its log names the cause."
+      - alert: StampedeBackupGap
+        expr: increase(stampede_backup_recopied_partitions_total[15m]) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "The continuous backup fell behind and copied partitions again. Some times cannot be restored."
       - alert: StampedeCertificateExpiring
         expr: stampede_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 0s

@@ -9,6 +9,7 @@ use stampede_core::transaction::{CommittedIntent, Snapshot};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::time::CommitTimestamp;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -69,6 +70,11 @@ impl Backup {
     /// Returns the origin of the backup.
     pub fn get_info(&self) -> BackupInfo {
         self.index.info
+    }
+
+    /// Returns the timestamp up to which the backup holds the commits. Formats 1 to 3 have none.
+    pub fn get_timestamp(&self) -> Option<CommitTimestamp> {
+        self.index.cut
     }
 
     /// Loads every partition as a restore would, and returns the total number of rows.

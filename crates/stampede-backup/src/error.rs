@@ -22,6 +22,26 @@ pub enum BackupError {
     /// The file is incomplete or has changed.
     #[error("the backup is damaged: {0}")]
     Damaged(String),
+    /// A request to the store of a continuous backup failed.
+    #[error("{0}")]
+    Store(object_store::Error),
+    /// A URL names no supported store.
+    #[error("a location is a directory or s3://BUCKET/PREFIX")]
+    InvalidLocation,
+    /// A manifest exists that this command has not written.
+    #[error("another command is writing this backup")]
+    ConcurrentWriter,
+    /// No chain of a location has a cut.
+    #[error("it holds no continuous backup, or its first base is not complete")]
+    NoCut,
+    /// No cut of a continuous backup includes the requested time.
+    #[error("the backup lacks the time {time}; the nearest time that it holds is {}", nearest.join(" or "))]
+    TimeNotCovered {
+        /// The requested time.
+        time: String,
+        /// The last earlier and the first later time that can be restored, as far as they exist.
+        nearest: Vec<String>,
+    },
     /// A later release wrote the file.
     #[error("the backup has format version {found}, but this release reads {supported}")]
     UnsupportedVersion {
@@ -97,6 +117,13 @@ pub enum BackupError {
     /// A request to the cluster failed.
     #[error("a request to the cluster failed")]
     Cluster(#[from] Error),
+}
+
+// The message of a store's error includes those of its sources.
+impl From<object_store::Error> for BackupError {
+    fn from(error: object_store::Error) -> Self {
+        Self::Store(error)
+    }
 }
 
 impl BackupError {

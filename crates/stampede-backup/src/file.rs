@@ -26,7 +26,7 @@ use crate::{BackupError, ReportProgress};
 const MAGIC: &[u8; 16] = b"STAMPEDE BACKUP\n";
 /// Format 1 has the same layout, but none of the records that carry a `LogRecord`. Format 2 has one
 /// record for each queued change. Format 3 has no record code above 13.
-const FORMAT_VERSION: u32 = 4;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 const HEADER_BYTES: u64 = 20;
 const CHECKSUM_BYTES: u64 = 8;
 const FOOTER_BYTES: u64 = 8 + CHECKSUM_BYTES;

@@ -3,13 +3,14 @@
 //! [`capture_backup`] writes one consistent cut of all partitions to a file. [`Backup`] verifies such
 //! a file and settles the transactions that were in flight at the cut; [`restore_backup`] and
 //! [`export_rows`] consume the result. [`recovery`] reopens partitions that have lost their quorum,
-//! and [`archive`] moves old rows to files.
+//! and [`archive`] moves old rows to files. [`continuous`] keeps a backup current.
 
 pub mod archive;
 mod assembler;
 mod backup;
 pub mod capture;
 mod cluster;
+pub mod continuous;
 mod create;
 mod error;
 mod export;

@@ -1,5 +1,6 @@
 //! `backup`, `restore` and `export`.
 
+mod continuous;
 mod feed_positions;
 mod other_releases;
 mod repeated_restores;

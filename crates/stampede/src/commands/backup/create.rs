@@ -8,31 +8,50 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use serde_json::json;
+use stampede_backup::continuous::Location;
 use stampede_backup::{Backup, capture_backup};
 
 use super::create_progress_reporter;
+use super::follow::{FollowArguments, run_continuous_backup};
 use super::output_file::{OutputFile, open_stream, run_until_interrupted};
 use crate::cluster_arguments::ClusterArguments;
+use crate::exit::UsageError;
 use crate::output::{print_json, print_line};
 
 /// The arguments of `backup`.
 #[derive(Args)]
 pub struct Arguments {
-    /// The file to create, a pipe, or - for standard output
+    /// The file to create, a pipe, or - for standard output; with --follow, a directory or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PATH")]
     output: PathBuf,
     /// Replace an existing file, once the new backup is complete
     #[arg(long)]
     overwrite: bool,
-    /// Print the result as JSON
+    /// Print the result, or with --follow the log, as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    continuous: FollowArguments,
     #[command(flatten)]
     cluster: ClusterArguments,
 }
 
 /// Writes a backup, reads it back, and only then gives it its name.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    if arguments.continuous.follow {
+        let options = arguments.cluster.to_client_options()?;
+        return run_continuous_backup(
+            &arguments.continuous,
+            &options,
+            &arguments.output,
+            arguments.json,
+        )
+        .await;
+    }
+    ensure!(
+        !Location::is_url(&arguments.output),
+        UsageError("--output takes a URL only with --follow")
+    );
     if let Some(stream) = open_stream(&arguments.output)? {
         return write_stream(&arguments, stream).await;
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
+use stampede_backup::continuous::parse_time;
 use stampede_backup::{Backup, BackupError, ReportProgress, capture_backup, export_rows};
+use stampede_protocol::time::CommitTimestamp;
 
 use super::output_file::{OutputFile, open_stream, run_until_interrupted};
 use super::{create_progress_reporter, open_backup};
@@ -21,9 +23,12 @@ pub struct Arguments {
     /// Replace an existing file, once the export is complete
     #[arg(long, requires = "output")]
     overwrite: bool,
-    /// Export this backup, or - for standard input, instead of a cluster
+    /// Export this backup (a file, - for standard input, a directory or s3://BUCKET/PREFIX) instead of a cluster
     #[arg(long, value_name = "PATH")]
     input: Option<PathBuf>,
+    /// Export a continuous backup as of this time, such as 2027-03-01T14:05:00Z [default: its end]
+    #[arg(long, value_name = "TIME", requires = "input", value_parser = parse_time)]
+    as_of: Option<CommitTimestamp>,
     /// Export only this table, which needs only a read token; may be repeated
     #[arg(long = "table", value_name = "NAME")]
     tables: Vec<String>,
@@ -59,7 +64,7 @@ async fn open_or_capture_backup(
     report: ReportProgress<'_>,
 ) -> anyhow::Result<Arc<Backup>> {
     if let Some(path) = &arguments.input {
-        return open_backup(path, report);
+        return open_backup(path, arguments.as_of, &arguments.tables, report).await;
     }
     let options = arguments.cluster.to_client_options()?;
     let context = "cannot copy the cluster to a temporary file in TMPDIR";

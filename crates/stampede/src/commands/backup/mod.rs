@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod create;
 pub mod export;
+mod follow;
 mod output_file;
 pub mod recover;
 pub mod restore;
@@ -14,10 +15,15 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use stampede_backup::continuous::{Location, extract_backup};
 use stampede_backup::{Backup, BackupError, ReportProgress, copy_backup};
+use stampede_protocol::time::CommitTimestamp;
 
+use crate::exit::UsageError;
 use crate::output::create_progress_bar;
+
+const TEMPORARY_FILE_CONTEXT: &str = "cannot copy it to a temporary file in TMPDIR";
 
 /// Returns a reporter that draws one progress bar, until it is dropped.
 fn create_progress_reporter() -> impl Fn(&'static str, u64, u64) + Sync {
@@ -31,10 +37,39 @@ fn create_progress_reporter() -> impl Fn(&'static str, u64, u64) + Sync {
     }
 }
 
-fn open_backup(path: &Path, report: ReportProgress) -> anyhow::Result<Arc<Backup>> {
-    let describe_file = || format!("cannot use --input {}", path.display());
-    Backup::open(open_seekable(path).with_context(describe_file)?, report)
-        .with_context(describe_file)
+/// Opens a backup file, or the state at `time` of a continuous backup. Of that, only `tables` are needed
+/// unless they are empty.
+async fn open_backup(
+    path: &Path,
+    time: Option<CommitTimestamp>,
+    tables: &[String],
+    report: ReportProgress<'_>,
+) -> anyhow::Result<Arc<Backup>> {
+    let backup = async {
+        if !Location::is_url(path) && !path.is_dir() {
+            let file = open_seekable(path)?;
+            ensure!(
+                time.is_none(),
+                UsageError(
+                    "it holds one cut; only the output of backup --follow holds other times"
+                )
+            );
+            return Ok(Backup::open(file, report)?);
+        }
+        let file = tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?;
+        let result =
+            extract_backup(&Location::open(path)?, time, tables, file.try_clone()?, report).await;
+        check_temporary_copy(result)?;
+        Ok(Backup::open(file, report)?)
+    };
+    backup.await.with_context(|| format!("cannot use --input {}", path.display()))
+}
+
+fn check_temporary_copy(result: Result<(), BackupError>) -> anyhow::Result<()> {
+    match result {
+        Err(BackupError::Io(error)) => Err(error).context(TEMPORARY_FILE_CONTEXT),
+        result => Ok(result?),
+    }
 }
 
 /// Opens `path`, or `-` for standard input. A pipe is copied to a temporary file, because the
@@ -49,10 +84,7 @@ fn open_seekable(path: &Path) -> anyhow::Result<File> {
     if !file_type.is_fifo() && !file_type.is_socket() {
         return Ok(input);
     }
-    let context = "cannot copy it to a temporary file in TMPDIR";
-    let mut file = tempfile::tempfile().context(context)?;
-    match copy_backup(&mut input, &mut file) {
-        Err(BackupError::Io(error)) => Err(error).context(context),
-        result => Ok(result.map(|()| file)?),
-    }
+    let mut file = tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?;
+    check_temporary_copy(copy_backup(&mut input, &mut file))?;
+    Ok(file)
 }

@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
+use stampede_backup::continuous::{Location, format_time, parse_time};
 use stampede_backup::restore_backup;
+use stampede_protocol::time::CommitTimestamp;
 
 use super::{create_progress_reporter, open_backup};
 use crate::cluster_arguments::ClusterArguments;
@@ -15,10 +17,13 @@ use crate::output::{print_json, print_line};
 /// The arguments of `restore`.
 #[derive(Args)]
 pub struct Arguments {
-    /// The backup file, a pipe, or - for standard input
+    /// The backup file, a pipe, - for standard input, or the directory or s3://BUCKET/PREFIX of a continuous backup
     #[arg(long, value_name = "PATH")]
     input: PathBuf,
-    /// Only check the file and show what it holds; needs no cluster
+    /// Restore a continuous backup up to this time, such as 2027-03-01T14:05:00Z [default: its end]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<CommitTimestamp>,
+    /// Only check the backup and show what it holds; needs no cluster
     #[arg(long)]
     verify_only: bool,
     /// Print the result as JSON
@@ -31,7 +36,8 @@ pub struct Arguments {
 /// Verifies a backup and loads it into an empty cluster.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (report, path) = (create_progress_reporter(), arguments.input.display());
-    let backup = open_backup(&arguments.input, &report)?;
+    let backup = open_backup(&arguments.input, arguments.until, &[], &report).await?;
+    let time = backup.get_timestamp().map(format_time);
     let (action, row_count) = if arguments.verify_only {
         ("verified", backup.count_rows(&report).await?)
     } else {
@@ -45,6 +51,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                  replace that cluster, create the new one with --cluster {source_name}@HOST:PORT,..."
             );
         }
+        // The end of a running backup moves, and an interrupted restore must be repeated with the same cut.
+        let is_continuous = Location::is_url(&arguments.input) || arguments.input.is_dir();
+        if let Some(time) = time.as_ref().filter(|_| is_continuous && arguments.until.is_none()) {
+            _ = writeln!(io::stderr(), "note: restoring --until {time}");
+        }
         let result = restore_backup(&client, &backup, &report).await;
         ("restored", result.with_context(|| format!("cannot restore {path}"))?)
     };
@@ -57,7 +68,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "row_count": row_count,
             "partition_count": partition_count,
             "created_unix_ms": info.created_unix_ms,
+            "time": time,
         }));
     }
-    print_line(format!("{action} {row_count} rows of {partition_count} partitions from {path}"))
+    let suffix = time.map(|time| format!(", as of {time}")).unwrap_or_default();
+    print_line(format!(
+        "{action} {row_count} rows of {partition_count} partitions from {path}{suffix}"
+    ))
 }

@@ -14,7 +14,7 @@ use tracing_subscriber::prelude::*;
 const MAX_QUEUED_LINE_COUNT: usize = 16_384;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub(super) enum LogFormat {
+pub(crate) enum LogFormat {
     Text,
     Json,
 }
@@ -45,7 +45,7 @@ impl Write for LogOutput {
 }
 
 /// Installs the global logger. Dropping the result writes the queued lines.
-pub(super) fn install_logger(filter: Targets, format: LogFormat) -> io::Result<WorkerGuard> {
+pub(crate) fn install_logger(filter: Targets, format: LogFormat) -> io::Result<WorkerGuard> {
     let dropped_lines = Arc::new(OnceLock::new());
     let output = LogOutput {
         file: io::stderr().as_fd().try_clone_to_owned()?.into(),

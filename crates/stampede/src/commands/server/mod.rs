@@ -1,7 +1,7 @@
 //! `stampede server`: runs one server until a signal stops it.
 
 mod config_file;
-mod logging;
+pub(super) mod logging;
 
 use std::path::PathBuf;
 use std::time::Duration;

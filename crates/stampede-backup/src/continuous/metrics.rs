@@ -1,0 +1,74 @@
+//! The metrics of a continuous backup.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use stampede_protocol::time::CommitTimestamp;
+
+use crate::file::get_unix_time;
+
+/// What a continuous backup has stored.
+#[derive(Default)]
+pub struct BackupMetrics {
+    pub(super) written_bytes: Counter,
+    pub(super) write_failure_count: Counter,
+    pub(super) recopied_count: Counter,
+    newest_cut_seconds: Gauge<f64, AtomicU64>,
+    oldest_cut_seconds: Gauge<f64, AtomicU64>,
+}
+
+impl BackupMetrics {
+    /// Returns the metrics in the OpenMetrics text format.
+    pub fn encode_text(&self) -> String {
+        let mut registry = Registry::with_prefix("stampede_backup");
+        let age = (get_unix_time().as_secs_f64() - self.newest_cut_seconds.get()).max(0.0);
+        registry.register(
+            "age_seconds",
+            "The time since the newest stored cut, or since 1970",
+            ConstGauge::new(age),
+        );
+        for (name, help, gauge) in [
+            (
+                "newest_cut_timestamp_seconds",
+                "The latest time that can be restored",
+                &self.newest_cut_seconds,
+            ),
+            (
+                "oldest_cut_timestamp_seconds",
+                "The earliest time that can be restored",
+                &self.oldest_cut_seconds,
+            ),
+        ] {
+            registry.register(name, help, gauge.clone());
+        }
+        for (name, help, counter) in [
+            ("written_bytes", "The size of the written objects", &self.written_bytes),
+            ("write_failures", "Writes to the output that failed", &self.write_failure_count),
+            (
+                "recopied_partitions",
+                "Partitions that were copied again, which leaves a gap",
+                &self.recopied_count,
+            ),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string grows");
+        text
+    }
+
+    pub(super) fn record_cut(&self, timestamp: CommitTimestamp) {
+        self.newest_cut_seconds.set(to_seconds(timestamp).max(self.newest_cut_seconds.get()));
+    }
+
+    pub(super) fn record_oldest_cut(&self, timestamp: CommitTimestamp) {
+        self.oldest_cut_seconds.set(to_seconds(timestamp));
+    }
+}
+
+fn to_seconds(timestamp: CommitTimestamp) -> f64 {
+    Duration::from_nanos(timestamp.0).as_secs_f64()
+}
