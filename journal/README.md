@@ -92,6 +92,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [long-turns](long-turns.md) | The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps |
 | [tls-records](tls-records.md) | Servers encrypt in their own buffers, with the keys of rustls |
+| [principals](principals.md) | One module maps each request to its permissions, for both ports |
 | [proxy](proxy.md) | Client connections become channels of one connection per server and token |
 | [feeds-in-timestamp-order](feeds-in-timestamp-order.md) | A row history, and feeds that sort additions instead of delaying them |
 | [order-of-additions](order-of-additions.md) | A home raises its participants' clocks while it replicates, so a feed keeps the real-time order of each row with any clocks |
