@@ -53,6 +53,8 @@ pub struct CutStatus {
     pub uncertified_since: Option<Timestamp>,
     /// The highest [`CutInput::notice_delay`] of any server at the last seal.
     pub notice_delay: Duration,
+    /// The time between two cuts at the last seal.
+    pub period: Duration,
 }
 
 /// What a server has heard of one cut.
@@ -331,6 +333,7 @@ impl CutBarrier {
             *count = count.saturating_add(1);
         }
         (record.is_sealed, self.period) = (true, record.period);
+        self.status.period = self.period;
         self.status.notice_delay = self.notice_delays[0].max(self.notice_delays[1]);
         self.notice_delays = [Duration::ZERO, self.notice_delays[0]];
         self.exposure_limit = round_up(CommitTimestamp(timestamp.0 + 1), self.period);

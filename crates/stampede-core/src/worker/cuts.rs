@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stampede_base::{CutInput, MIN_CUT_PERIOD};
-use stampede_protocol::cut::CutNotice;
+use stampede_protocol::cut::{CutNotice, CutStep};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::PeerMessage;
@@ -16,7 +16,7 @@ use crate::{Destination, Environment};
 const ROUND_TRIPS_PER_PERIOD: u32 = 3;
 /// What the notices to and from one peer add to the period of a server with one worker.
 const PERIOD_PER_PEER: Duration = Duration::from_micros(250);
-const MAX_PERIOD_FACTOR: u32 = 8;
+const MAX_PERIOD_FACTOR: u32 = 32;
 /// A notice and its answer each wait for a turn of their sender and of their receiver. A cut that gave up sooner
 /// would fail whenever turns are long, and the locks that its reads then take would keep them long.
 const TURNS_PER_NOTICE_DELAY: u32 = 4;
@@ -88,7 +88,10 @@ impl CutDriver {
         self.peers
             .extend(servers.filter(|&&id| id != turn.member.server && !peers.is_suspected(id)));
         let round_trips = peers.iterate_responsive(turn.now).map(|id| peers.get_min_round_trip(id));
-        let round_trip = round_trips.max().unwrap_or_default() + turn.pressure.network_delay;
+        // A cut needs the notices of all pairs of servers. The longest of their queueing delays grows with the
+        // logarithm of their number.
+        let queueing_delay = turn.pressure.network_delay * self.peers.len().max(2).ilog2();
+        let round_trip = round_trips.max().unwrap_or_default() + queueing_delay;
         let min_period = (ROUND_TRIPS_PER_PERIOD * round_trip)
             .max(PERIOD_PER_PEER * self.peers.len() as u32 / view.info.worker_count.into());
         let factor = min_period.as_nanos().div_ceil(MIN_CUT_PERIOD.as_nanos()) as u32;
@@ -111,11 +114,13 @@ impl CutDriver {
         });
         for notice in self.notices.drain(..) {
             for &server in &self.peers {
-                outbox.send(
-                    Destination::Server(server),
-                    PartitionId::NONE,
-                    &PeerMessage::Cut(notice),
-                );
+                let message = PeerMessage::Cut(notice);
+                if matches!(notice.step, CutStep::Sealed(_)) {
+                    outbox.send(Destination::Server(server), PartitionId::NONE, &message);
+                } else {
+                    // All outputs of the receiver wait for this notice.
+                    outbox.send_immediately(server, &message);
+                }
             }
         }
     }

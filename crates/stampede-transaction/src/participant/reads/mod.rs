@@ -8,6 +8,7 @@ mod follower;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_base::CutStatus;
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
@@ -35,17 +36,20 @@ use crate::slots::{Slot, Slots};
 /// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
 /// for a cut, for the commits below it, and for its own round.
 const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
+/// The timeout also spans this many cuts, because one late notice among all pairs of servers fails a cut.
+const CUTS_PER_READ_TIMEOUT: u32 = 8;
 
 impl Context<'_> {
     /// Returns the time after which a read takes locks. Those help only against a lost message or an outage.
     /// If the workers are merely busy, they add work and block the writers.
     #[inline]
     pub fn get_read_timeout(&self) -> Duration {
-        let exchange_time = self.messenger.turn.cut_status.notice_delay;
+        let CutStatus { notice_delay, period, .. } = self.messenger.turn.cut_status;
         self.policies
             .timeouts
             .get_retry_interval()
-            .max((EXCHANGES_PER_READ_TIMEOUT * exchange_time).min(MAX_ADAPTIVE_INTERVAL))
+            .max((EXCHANGES_PER_READ_TIMEOUT * notice_delay).min(MAX_ADAPTIVE_INTERVAL))
+            .max(CUTS_PER_READ_TIMEOUT * period)
     }
 }
 
