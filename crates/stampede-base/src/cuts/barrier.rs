@@ -146,6 +146,11 @@ impl CutBarrier {
         (record.digest == Some(cut.members)).then_some(&record.members)
     }
 
+    /// Returns whether `server` has answered the last cut in time.
+    pub fn was_in_time(&self, server: ServerId) -> bool {
+        !self.missed_counts.contains_key(&server)
+    }
+
     /// Records that a read has met a busy row, so that cuts run for a while.
     pub fn record_demand(&mut self, now: Timestamp) {
         self.own_demand_end = now + DEMAND_PERIOD_COUNT * self.get_cut_duration();

@@ -16,7 +16,7 @@ use crate::{Destination, Environment};
 const ROUND_TRIPS_PER_PERIOD: u32 = 3;
 /// What the notices to and from one peer add to the period of a server with one worker.
 const PERIOD_PER_PEER: Duration = Duration::from_micros(250);
-const MAX_PERIOD_FACTOR: u32 = 32;
+const MAX_PERIOD_FACTOR: u32 = 64;
 /// A notice and its answer each wait for a turn of their sender and of their receiver. A cut that gave up sooner
 /// would fail whenever turns are long, and the locks that its reads then take would keep them long.
 const TURNS_PER_NOTICE_DELAY: u32 = 4;
@@ -84,9 +84,7 @@ impl CutDriver {
     ) {
         let Environment { turn, view, peers, outbox, .. } = environment;
         self.peers.clear();
-        let servers = view.routing.servers.keys();
-        self.peers
-            .extend(servers.filter(|&&id| id != turn.member.server && !peers.is_suspected(id)));
+        self.peers.extend(view.routing.servers.keys().filter(|&&id| id != turn.member.server));
         let round_trips = peers.iterate_responsive(turn.now).map(|id| peers.get_min_round_trip(id));
         // A cut needs the notices of all pairs of servers. The longest of their queueing delays grows with the
         // logarithm of their number.
@@ -95,6 +93,12 @@ impl CutDriver {
         let min_period = (ROUND_TRIPS_PER_PERIOD * round_trip)
             .max(PERIOD_PER_PEER * self.peers.len() as u32 / view.info.worker_count.into());
         let factor = min_period.as_nanos().div_ceil(MIN_CUT_PERIOD.as_nanos()) as u32;
+        // A cut fails unless all servers choose the same members, so one worker's suspicion excludes none.
+        if self.peers.iter().any(|&id| peers.is_suspected(id)) {
+            turn.cuts.update(|barrier| {
+                self.peers.retain(|&id| !peers.is_suspected(id) || barrier.was_in_time(id));
+            });
+        }
         let input = CutInput {
             member: turn.member,
             peers: &self.peers,

@@ -47,6 +47,8 @@ use crate::{Departure, Messenger, PartitionService};
 const SLOT_BITS: u32 = 20;
 /// Each cut takes two notices between each pair of servers, so a larger cluster runs none.
 const MAX_CUT_SERVER_COUNT: usize = 128;
+/// Among more servers than this, packets that queue in the network delay most cuts by far more than a commit.
+const MAX_PROMPT_CUT_SERVER_COUNT: usize = 8;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
@@ -194,6 +196,14 @@ impl Reads {
         if slot.0 >> SLOT_BITS > 0 || uses_cut && !can_await_cut(context) {
             return false;
         }
+        // The locks of one partition delay its own writers for one commit, whereas a cut delays all servers.
+        let prefers_locks = execute.consistency == Consistency::Strict
+            && are_cuts_slow(context)
+            && runs.is_local(context.service.partition);
+        if prefers_locks && !uses_cut {
+            return false;
+        }
+        let needs_cuts = needs_cuts && !prefers_locks;
         if uses_cut {
             self.recent_slots.resize(RECENT_SLOT_COUNT, slot);
             let index = FxBuildHasher.hash_one(execute.operations) as usize % RECENT_SLOT_COUNT;
@@ -582,6 +592,12 @@ impl Read {
 #[inline]
 fn to_slot(attempt: AttemptId) -> Slot {
     Slot((attempt.number % (1 << SLOT_BITS)) as u32)
+}
+
+fn are_cuts_slow(context: &Context) -> bool {
+    let Messenger { turn, view, .. } = &context.messenger;
+    view.routing.servers.len() > MAX_PROMPT_CUT_SERVER_COUNT
+        && !turn.pressure.network_delay.is_zero()
 }
 
 /// Returns whether a cut is likely to be certified soon.
