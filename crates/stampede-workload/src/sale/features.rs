@@ -29,6 +29,8 @@ pub enum Feature {
     Expiry,
     /// A quarter of the reads get a cart and its stock rows in one transaction
     CartViews,
+    /// Reads are strict instead of snapshot reads
+    StrictReads,
     /// A feed of the orders, with live consumers
     OrderFeed,
     /// A feed of the stock, with live consumers

@@ -7,7 +7,9 @@ use rand::{RngCore, SeedableRng};
 use smallvec::SmallVec;
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::value::write_list;
-use stampede_protocol::{Comparison, EncodeValue, OperationResult, Row, RowRef, Transaction};
+use stampede_protocol::{
+    Comparison, Consistency, EncodeValue, OperationResult, Row, RowRef, Transaction,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mix::{RESTOCK_FACTOR, SUPPLIER};
@@ -183,6 +185,7 @@ pub struct RequestEncoder {
     pub(super) merges_units: bool,
     checks_prices: bool,
     cart_ttl: Option<Duration>,
+    read_consistency: Consistency,
 }
 
 impl RequestEncoder {
@@ -200,6 +203,10 @@ impl RequestEncoder {
             merges_units: features.is_production(),
             checks_prices: features.has_feature(Feature::PriceCheck),
             cart_ttl: features.get_cart_ttl(),
+            read_consistency: match features.without.contains(&Feature::StrictReads) {
+                true => Consistency::Snapshot,
+                false => Consistency::Strict,
+            },
         }
     }
 
@@ -226,12 +233,14 @@ impl RequestEncoder {
         match request {
             SaleRequest::ReadStock(item) => {
                 transaction.get((tables.stock.as_str(), &format_item_key(*item)));
+                transaction.set_consistency(self.read_consistency);
             }
             SaleRequest::ViewCart(cart, items) => {
                 self.encode_stock_reads(items);
                 let (key, sort_key) =
                     (format_shopper_key(cart.shopper), format_cart_sort_key(*cart));
                 self.transaction.get((self.tables.carts.as_str(), &key, &sort_key));
+                self.transaction.set_consistency(self.read_consistency);
             }
             SaleRequest::WriteCart(cart) => {
                 let (key, sort_key) =
