@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::growth::get_memory_limit;
 use crate::memory::read_resident_bytes;
@@ -62,7 +62,7 @@ pub(crate) async fn purge_free_memory(state: Arc<ServerState>) {
         let urgent_bytes = scarce_bytes.max(start_bytes + percent_bytes * URGENT_GROWTH_PERCENT);
         let wait_for_growth = async {
             while read_memory() <= urgent_bytes {
-                sleep(GROWTH_CHECK_INTERVAL).await;
+                state.wait_for_tick(GROWTH_CHECK_INTERVAL).await;
             }
         };
         _ = timeout(CHECK_INTERVAL, wait_for_growth).await;

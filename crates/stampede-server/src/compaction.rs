@@ -52,7 +52,7 @@ pub(crate) async fn compact_stores(state: Arc<ServerState>) {
         let limit_bytes = get_memory_limit(&state);
         let (resident_bytes, start) = (read_resident_bytes().unwrap_or(0), Instant::now());
         if !is_compaction_due(resident_bytes, limit_bytes) {
-            sleep(CHECK_INTERVAL).await;
+            state.wait_for_tick(CHECK_INTERVAL).await;
             continue;
         }
         let growth_budget_bytes = compute_growth_budget(resident_bytes, limit_bytes);

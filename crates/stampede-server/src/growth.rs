@@ -68,7 +68,7 @@ pub(crate) async fn monitor_memory(state: Arc<ServerState>) {
         // Many workers could use up the allowance within one interval.
         let free_bytes =
             limit_bytes.saturating_sub(resident_bytes).saturating_add(MAX_MEMORY_EXCESS_BYTES);
-        sleep(SAMPLE_INTERVAL.min(compute_min_fill_time(&state, free_bytes))).await;
+        state.wait_for_tick(SAMPLE_INTERVAL.min(compute_min_fill_time(&state, free_bytes))).await;
     }
 }
 

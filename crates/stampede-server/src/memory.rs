@@ -21,7 +21,9 @@ pub fn detect_memory_limit() -> u64 {
 
 /// Returns the resident memory of this process in bytes, or `None` if it is unknown.
 pub(crate) fn read_resident_bytes() -> Option<u64> {
-    read_kibibyte_field("/proc/self/status", "VmRSS:")
+    let text = fs::read_to_string("/proc/self/statm").ok()?;
+    let page_count: u64 = text.split_whitespace().nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
 }
 
 fn read_kibibyte_field(path: &str, name: &str) -> Option<u64> {

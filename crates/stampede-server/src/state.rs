@@ -110,6 +110,12 @@ impl ServerState {
         Timestamp(0) + read_raw_monotonic_time().saturating_sub(self.clock_origin)
     }
 
+    /// Sleeps until the next multiple of `interval`, so that the periodic tasks share their wakeups.
+    pub async fn wait_for_tick(&self, interval: Duration) {
+        let now = self.read_clock();
+        tokio::time::sleep(now.round_up(interval) - now).await;
+    }
+
     pub fn get_cluster(&self) -> Option<ClusterInfo> {
         self.cluster.get().copied()
     }

@@ -177,6 +177,6 @@ async fn wait_for_disk_failure(state: &ServerState) -> ServerError {
         } else if let Err(reason) = state.disk.check_health(state.options.disk_timeout) {
             return ServerError::Disk(reason);
         }
-        sleep(HEALTH_CHECK_INTERVAL).await;
+        state.wait_for_tick(HEALTH_CHECK_INTERVAL).await;
     }
 }

@@ -52,6 +52,8 @@ struct SharedLog<F: FileSystem> {
     write_start: Instant,
     /// Whether that thread waits, and has not been notified.
     is_image_thread_idle: bool,
+    /// Whether the maintenance thread waits for the log to grow.
+    is_watermark_timer_stopped: bool,
     is_closed: bool,
 }
 
@@ -222,6 +224,7 @@ impl<F: FileSystem> DiskQueue<F> {
             delegated_request: None,
             write_start,
             is_image_thread_idle: false,
+            is_watermark_timer_stopped: false,
             is_closed: false,
         };
         self.log.get_or_init(|| Mutex::new(log));
@@ -276,11 +279,15 @@ impl<F: FileSystem> DiskQueue<F> {
     fn run_maintenance(&self, report: impl Fn(u16, SyncReport)) {
         let mut watermark_time = Instant::now();
         loop {
-            let timeout = watermark_time.saturating_duration_since(Instant::now());
             let is_idle =
                 |log: &mut SharedLog<F>| !log.writer.needs_maintenance() && !log.is_closed;
-            let wakeup =
-                self.maintenance_signal.wait_timeout_while(self.lock_log(), timeout, is_idle);
+            let log = self.maintenance_signal.wait_while(self.lock_log(), |log| {
+                log.is_watermark_timer_stopped = is_idle(log) && !log.writer.is_watermark_behind();
+                log.is_watermark_timer_stopped
+            });
+            let log = log.expect("a panic aborts the process");
+            let timeout = watermark_time.saturating_duration_since(Instant::now());
+            let wakeup = self.maintenance_signal.wait_timeout_while(log, timeout, is_idle);
             let (mut log, _) = wakeup.expect("a panic aborts the process");
             if log.is_closed {
                 return;
@@ -375,7 +382,8 @@ impl<F: FileSystem> DiskQueue<F> {
         let needs_image_write =
             log.writer.needs_image_write() && std::mem::take(&mut log.is_image_thread_idle);
         let has_request = log.delegated_request.is_some();
-        let needs_maintenance = log.writer.needs_maintenance();
+        let needs_maintenance = log.writer.needs_maintenance()
+            || log.is_watermark_timer_stopped && log.writer.is_watermark_behind();
         drop(log);
         if has_request {
             self.write_signal.notify_one();

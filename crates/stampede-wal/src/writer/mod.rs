@@ -266,8 +266,12 @@ impl<F: FileSystem> WalWriter<F> {
     /// Asks the next maintenance to save how far the log is durable. Damage at the end of the log is
     /// detected up to there, so the driver calls this periodically.
     pub fn request_watermark(&mut self) {
-        self.is_watermark_due =
-            self.options.is_durable && self.segments.get_end_group() > self.watermark_group;
+        self.is_watermark_due = self.is_watermark_behind();
+    }
+
+    /// Returns whether the log has grown since its last watermark.
+    pub fn is_watermark_behind(&self) -> bool {
+        self.options.is_durable && self.segments.get_end_group() > self.watermark_group
     }
 
     /// Returns whether batches wait for maintenance or for the write of an image.
