@@ -13,6 +13,7 @@ mod peer_limits;
 
 pub use cluster_view::ClusterView;
 pub use failure_detector::{FailureDetector, SLOW_PING_DELAY};
+pub use link_owner::select_link_owner;
 pub use local_frames::{LocalAction, LocalFrames};
 pub use outbox::{ClientHandle, Destination, Origin, Outbox, RequestSource};
 pub use owner_table::OwnerTable;

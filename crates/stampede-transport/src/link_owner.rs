@@ -10,7 +10,7 @@ use stampede_protocol::routing::ServerInfo;
 /// a cluster in which each server has `peer_count` peers.
 ///
 /// Both servers choose the same workers, so one connection carries both directions.
-pub(crate) fn select_link_owner(
+pub fn select_link_owner(
     local: &ServerInfo,
     remote: &ServerInfo,
     worker_index: u16,

@@ -21,7 +21,9 @@ const MIN_REFUSAL_COUNT: u32 = 2;
 
 /// Maintains the reachability in [`ServerState::resources`]. After each failure it asks the next peer.
 pub(crate) async fn monitor_reachability(state: Arc<ServerState>) {
-    let (mut peer_index, mut failure_count, mut refusal_count) = (0, 0, 0);
+    // Each check costs the peer two handshakes, so the servers of a large cluster must ask different peers.
+    let mut peer_index = usize::from(state.incarnation.0 as u16);
+    let (mut failure_count, mut refusal_count) = (0, 0);
     loop {
         let Some(address) = get_peer_address(&state, peer_index) else {
             sleep(PEER_POLL_INTERVAL).await;

@@ -33,16 +33,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HARD_BUDGET_FACTOR: usize = 4;
 /// How long the input after an invalid frame is discarded, so that no reset overtakes the error.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
-/// A connection to a peer is closed after this time without bytes in either direction. Peers that
-/// share a partition ping each other, so their connections are never idle.
-const PEER_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// A connection that has ended.
 pub(super) struct ClosedConnection {
     pub id: ConnectionId,
     pub origin: Origin,
-    /// Whether either end may have closed it for its idleness, which is no failure.
-    pub was_idle: bool,
     /// Whether it had a socket of its own, unlike a channel.
     pub had_socket: bool,
 }
@@ -76,8 +71,6 @@ struct Connection {
     /// Whether the other end has closed, so that a short read does not imply an empty socket.
     is_read_closed: bool,
     last_read: Timestamp,
-    /// Whether the last sweep found no input for half of [`PEER_IDLE_TIMEOUT`].
-    is_idle: bool,
     /// When an invalid frame arrived.
     rejected_at: Option<Timestamp>,
     /// The sent and the buffered input bytes at the last sweep, and when they last changed.
@@ -96,7 +89,7 @@ impl Connection {
         now: Timestamp,
     ) -> io::Result<()> {
         if read_bytes > 0 {
-            (self.last_read, self.is_idle) = (now, false);
+            self.last_read = now;
         }
         // A short read empties the socket, which saves a system call.
         let unread_bytes = if read_bytes < limit { 0 } else { self.stream.count_unread_bytes()? };
@@ -196,7 +189,6 @@ impl Connections {
             is_congested: false,
             is_read_closed: false,
             last_read: now,
-            is_idle: false,
             rejected_at: None,
             progress: ((0, 0), now),
         };
@@ -308,9 +300,9 @@ impl Connections {
 
     pub fn close(&mut self, id: ConnectionId) {
         if let Some(mut connection) = self.connections.remove(&id) {
-            let Connection { origin, is_idle: was_idle, .. } = connection;
+            let origin = connection.origin;
             let had_socket = connection.stream.get_socket().is_some();
-            self.closed.push(ClosedConnection { id, origin, was_idle, had_socket });
+            self.closed.push(ClosedConnection { id, origin, had_socket });
             if let (Origin::Client(client), true) = (connection.origin, connection.is_congested) {
                 self.congestion_changes.push((client, false));
             }
@@ -333,7 +325,7 @@ impl Connections {
         self.closed.pop()
     }
 
-    /// Frees idle buffers, closes rejected and idle connections, and enforces the buffer budget.
+    /// Frees idle buffers, closes rejected connections, and enforces the buffer budget.
     pub fn sweep_connections(&mut self, now: Timestamp) {
         let (mut expired, mut holders) = (Vec::new(), Vec::new());
         for (&id, connection) in &mut self.connections {
@@ -347,15 +339,12 @@ impl Connections {
                 }
             }
             stream.shrink_buffers();
-            connection.is_idle = now - connection.last_read >= PEER_IDLE_TIMEOUT / 2;
-            let idle_time = now - connection.last_read.max(connection.progress.1);
             match connection.rejected_at {
                 Some(time) if now - time >= LINGER_TIMEOUT => expired.push(id),
                 Some(_) => stream.shut_down_output(),
                 None if stream.grant.as_ref().is_some_and(TokenGrant::is_revoked) => {
                     expired.push(id)
                 }
-                None if !is_client && idle_time >= PEER_IDLE_TIMEOUT => expired.push(id),
                 None => {}
             }
             let buffered_bytes = stream.get_input_bytes() + stream.get_output_bytes();
@@ -393,32 +382,7 @@ fn select_evictions(
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    use stampede_protocol::id::{Incarnation, ServerId};
-    use stampede_protocol::membership::Member;
-
     use super::*;
-
-    #[test]
-    fn only_an_idle_connection_to_a_peer_is_closed_and_that_is_no_failure() {
-        let (poll, listener) =
-            (mio::Poll::new().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let mut connections = Connections::new(poll.registry().try_clone().unwrap(), 1 << 20);
-        let origin = Origin::Peer(Member { server: ServerId(2), incarnation: Incarnation(1) });
-        let [idle_id, written_id, failed_id] = [1, 2, 3].map(|id| {
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-            let stream = Stream::new(socket);
-            connections.insert(id, stream, origin, ReadQueue::Peers, Timestamp(0));
-            id
-        });
-        connections.sweep_connections(Timestamp(0) + PEER_IDLE_TIMEOUT / 4);
-        connections.close(failed_id);
-        connections.send(written_id, b"frames");
-        connections.sweep_connections(Timestamp(0) + PEER_IDLE_TIMEOUT);
-        let closed = connections.closed.iter().map(|closed| (closed.id, closed.was_idle));
-        assert_eq!(Vec::from_iter(closed), [(failed_id, false), (idle_id, true)]);
-    }
 
     fn collect_evictions(holders: &[(bool, usize)], budget: usize) -> Vec<ConnectionId> {
         let holders = holders.iter().zip(0..).map(|(&(is_stalled, buffered_bytes), id)| {

@@ -6,6 +6,7 @@ mod channels;
 mod connections;
 mod disk;
 mod io;
+mod link_opening;
 mod links;
 mod load;
 mod network;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll};
-use stampede_core::{Durability, LocalBatch, Worker};
+use stampede_core::{Durability, LocalBatch, NotReady, Worker};
 use stampede_http::EventLoopHost;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
@@ -218,6 +219,7 @@ impl WorkerLoop {
         self.next_load_period = now + LOAD_INTERVAL;
         if now >= self.next_sweep {
             connections.sweep_connections(now);
+            self.io.network.open_next_links(&self.core);
             self.next_sweep = now + SWEEP_INTERVAL;
         }
     }
@@ -225,7 +227,10 @@ impl WorkerLoop {
     fn publish_status(&self, now: Timestamp) {
         let status = WorkerStatus {
             published_at: Some(now),
-            readiness: Some(self.core.check_readiness()),
+            readiness: Some(self.core.check_readiness().and_then(|()| {
+                let unopened_links = self.io.network.list_unopened_links(&self.core);
+                unopened_links.is_empty().then_some(()).ok_or(NotReady::Connecting)
+            })),
             serving: Some(self.core.check_serving()),
             is_drained: self.core.is_drained(),
             core: self.core.get_metrics(),

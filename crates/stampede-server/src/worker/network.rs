@@ -14,6 +14,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::channels::Multiplexers;
 use super::connections::{ClosedConnection, Connections, ReadQueue};
+use super::link_opening::select_unopened_links;
 use super::links::{Candidate, Link};
 use crate::net::dialer::{DialRequest, dial_peer};
 use crate::net::{Remote, Stream};
@@ -122,6 +123,21 @@ impl Network {
         true
     }
 
+    /// Returns the next peers that this worker is to connect to, and has never tried.
+    pub fn list_unopened_links(&self, core: &Worker) -> Vec<ServerId> {
+        let (servers, was_opened) =
+            (&core.get_routing().servers, |id| self.links.contains_key(&id));
+        select_unopened_links(&self.state.info, self.worker_index, servers, was_opened)
+    }
+
+    /// Dials each of [`Self::list_unopened_links`] once. A peer that is down dials when it starts.
+    pub fn open_next_links(&mut self, core: &Worker) {
+        for server in self.list_unopened_links(core) {
+            self.send_to_peer(server, &[]);
+        }
+        self.start_dials(core);
+    }
+
     pub fn start_dials(&mut self, core: &Worker) {
         for (server, failure_count) in self.pending_dials.drain(..) {
             let routed = core.get_routing().servers.get(&server).map(|info| info.address.clone());
@@ -154,8 +170,7 @@ impl Network {
         for (client, is_congested) in self.connections.congestion_changes.drain(..) {
             core.set_client_congested(client, is_congested);
         }
-        while let Some(ClosedConnection { id, origin, was_idle, had_socket }) =
-            self.connections.pop_closed()
+        while let Some(ClosedConnection { id, origin, had_socket }) = self.connections.pop_closed()
         {
             match origin {
                 Origin::Client(client) => {
@@ -166,7 +181,7 @@ impl Network {
                 }
                 Origin::Peer(Member { server, .. }) => {
                     let link = self.links.get_mut(&server);
-                    if link.is_some_and(|link| link.remove_candidate(id)) && !was_idle {
+                    if link.is_some_and(|link| link.remove_candidate(id)) {
                         core.handle_peer_disconnected(server);
                     }
                 }

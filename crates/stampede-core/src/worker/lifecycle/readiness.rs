@@ -28,6 +28,9 @@ pub enum NotReady {
     /// Its peers cannot dial it, or have not tried yet.
     #[error("no peer connects to the advertised address; check --advertise-host and firewalls")]
     Unreachable,
+    /// It has not tried to connect to every other server yet.
+    #[error("the server is connecting to its peers")]
+    Connecting,
     /// Its log cannot be written.
     #[error("the disk refuses writes")]
     DiskFailing,
