@@ -131,11 +131,13 @@ impl Network {
     }
 
     /// Dials each of [`Self::list_unopened_links`] once. A peer that is down dials when it starts.
+    /// The dials wait until the cluster is healthy, so that they delay no election.
     pub fn open_next_links(&mut self, core: &Worker) {
-        for server in self.list_unopened_links(core) {
-            self.send_to_peer(server, &[]);
+        let servers = self.list_unopened_links(core);
+        if !servers.is_empty() && core.check_readiness().is_ok() {
+            servers.into_iter().for_each(|server| self.send_to_peer(server, &[]));
+            self.start_dials(core);
         }
-        self.start_dials(core);
     }
 
     pub fn start_dials(&mut self, core: &Worker) {

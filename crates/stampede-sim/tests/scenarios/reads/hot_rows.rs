@@ -204,6 +204,45 @@ fn cuts_of_64_servers_with_a_round_trip_of_4_ms_delay_transfers_by_less_than_a_r
     assert!(mixed.transfer < alone.transfer + to_millis(4), "{alone:?} became {mixed:?}");
 }
 
+/// Creates 24 servers whose packets queue for up to `jitter`.
+fn create_large_congested_cluster(jitter: Duration) -> Simulation {
+    let mut options = Options { worker_counts: vec![1; 24], ..Options::new(9, 24) };
+    (options.network.latency, options.network.jitter) = (to_millis(1), jitter);
+    options.settings.send.free_writes_per_s = 0;
+    let mut simulation = create_accounts(options);
+    run_transfers(&mut simulation, None);
+    simulation
+}
+
+#[test]
+fn reads_take_no_locks_while_the_notices_of_many_servers_queue() {
+    let mut simulation = create_large_congested_cluster(to_millis(20));
+    run_transfers(&mut simulation, Some(Consistency::Strict));
+    let locking_count = simulation.count_marks("read resorted to locks");
+    let latencies = run_transfers(&mut simulation, Some(Consistency::Strict));
+    assert_eq!(simulation.count_marks("read resorted to locks"), locking_count, "{latencies:?}");
+}
+
+#[test]
+fn reads_of_one_row_start_no_cuts_among_many_servers_whose_packets_queue() {
+    let mut simulation = create_large_congested_cluster(to_millis(8));
+    let notice_count = intercept(&mut simulation, Verdict::Deliver, is_cut_notice);
+    let partitions = [HOME, PARTICIPANT];
+    let mut tickets = Vec::new();
+    for amount in 1..200 {
+        let mut transfer = Transaction::new();
+        for partition in partitions {
+            transfer.update((TABLE, &simulation.find_key(partition))).add(FIELD, amount);
+            let read = create_read(&simulation, &[partition]);
+            tickets.push(start_read(&mut simulation, 0, &read, Consistency::Strict));
+        }
+        tickets.push(simulation.start_transaction(1, &transfer));
+        simulation.run_for(to_millis(1));
+    }
+    tickets.into_iter().for_each(|ticket| drop(simulation.wait_for_transaction(ticket).unwrap()));
+    assert_eq!(notice_count.get(), 0);
+}
+
 #[test]
 fn scans_find_a_moving_row_exactly_once() {
     for (seed, consistency) in [(5, Consistency::Strict), (6, Consistency::Snapshot)] {
