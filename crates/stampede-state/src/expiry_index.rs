@@ -7,12 +7,16 @@
 //! Rows with equal lifetimes enter at the end and leave at the start. So the first and the last run are plain
 //! buffers, and only whole runs pass through the tree between them (`journal/expiry-cost.md`).
 
+mod removals;
+
 use std::ops::{Bound, Range};
 
 use smallvec::SmallVec;
 use stampede_protocol::encoding::append_bytes;
 use stampede_store::prefetch::prefetch_elements;
 use stampede_store::{Key, Record, Store};
+
+use self::removals::{DeferredRemovals, iterate_keys};
 
 /// The group of the runs in the store. The sort key of a run is above all index keys of the earlier runs, and
 /// not above any of its own.
@@ -29,9 +33,12 @@ pub(crate) struct ExpiryIndex {
     /// The first run is this buffer from `first_offset` on. It is empty only if the index is.
     first_run: Vec<u8>,
     first_offset: usize,
+    /// No index key in the first run has a later time.
+    max_first_expiry_ms: u64,
     last_run: Vec<u8>,
     /// No index key has a later time.
     max_expiry_ms: u64,
+    removals: DeferredRemovals,
 }
 
 impl ExpiryIndex {
@@ -40,9 +47,9 @@ impl ExpiryIndex {
         self.first_run.is_empty()
     }
 
-    /// Returns the size of the runs that the store lacks.
+    /// Returns the size of all that is not in the store.
     pub fn get_byte_count(&self) -> usize {
-        self.get_first_run().len() + self.last_run.len()
+        self.get_first_run().len() + self.last_run.len() + self.removals.get_byte_count()
     }
 
     /// Moves `row` from `old_expiry_ms` to `new_expiry_ms`.
@@ -74,11 +81,13 @@ impl ExpiryIndex {
             runs.scan(RUN_GROUP, (Bound::Included(sort_key), Bound::Unbounded), false)
         });
         let mut later_runs = stored_runs.map(|run| run.value).chain([&self.last_run[..]]);
-        let mut run = self.get_first_run();
+        let (mut run, mut is_removed) = (self.get_first_run(), self.removals.create_filter());
         std::iter::from_fn(move || {
             loop {
                 match read_index_key(&mut run) {
-                    Some(key) if start.is_empty() || key >= start => return decode_expiry_key(key),
+                    Some(key) if (start.is_empty() || key >= start) && !is_removed(key) => {
+                        return decode_expiry_key(key);
+                    }
                     Some(_) => {}
                     None => run = later_runs.next()?,
                 }
@@ -103,6 +112,7 @@ impl ExpiryIndex {
     #[inline]
     pub fn prefetch_end(&self, byte_count: usize) {
         prefetch_elements(&self.last_run, self.last_run.len(), byte_count);
+        self.removals.prefetch_end(byte_count);
     }
 
     #[inline]
@@ -113,6 +123,7 @@ impl ExpiryIndex {
     #[inline]
     fn insert_row(&mut self, runs: &mut Store, expiry_ms: u64, row: Key) {
         let run = if self.is_empty() {
+            self.max_first_expiry_ms = expiry_ms;
             &mut self.first_run
         } else if expiry_ms > self.max_expiry_ms {
             if self.last_run.len() >= RUN_BYTES {
@@ -146,14 +157,20 @@ impl ExpiryIndex {
     fn load_next_run(&mut self, runs: &mut Store) {
         self.first_run.clear();
         self.first_offset = 0;
-        let next_run = runs.scan(RUN_GROUP, (Bound::Unbounded, Bound::Unbounded), false).next();
-        if let Some(run) = next_run {
+        let last_key = find_first_run(runs)
+            .filter(|_| self.removals.get_byte_count() > 0)
+            .and_then(|run| iterate_keys(run.value).last());
+        if last_key.is_some_and(|(_, key)| self.removals.may_contain_key(key)) {
+            self.removals.apply_removals(runs);
+        }
+        if let Some(run) = find_first_run(runs) {
             self.first_run.extend_from_slice(run.value);
             let sort_key = IndexKey::from_slice(run.key.sort_key);
             runs.delete(Key { group: RUN_GROUP, sort_key: &sort_key }, |_| {});
         } else {
             std::mem::swap(&mut self.first_run, &mut self.last_run);
         }
+        self.max_first_expiry_ms = iterate_keys(&self.first_run).last().map_or(0, |(time, _)| time);
     }
 
     fn is_in_last_run(&self, key: &[u8]) -> bool {
@@ -166,8 +183,7 @@ impl ExpiryIndex {
         // Returns the offset of the second half if the run is to be split.
         let insert_into = |run: &mut Vec<u8>| {
             let offset = locate_key(run, key).start;
-            run.extend_from_slice(&(key.len() as u16).to_le_bytes());
-            run.extend_from_slice(key);
+            append_index_key(run, key);
             run[offset..].rotate_right(LENGTH_BYTES + key.len());
             find_split_offset(run)
         };
@@ -176,6 +192,10 @@ impl ExpiryIndex {
                 put_run(runs, self.last_run.drain(..offset).as_slice());
             }
         } else if let Some(run) = find_run(runs, key) {
+            if self.removals.may_contain_key(key) && !locate_key(run.value, key).is_empty() {
+                self.removals.apply_removals(runs);
+                return self.insert_key(runs, key);
+            }
             let sort_key = IndexKey::from_slice(run.key.sort_key);
             let mut value = Vec::with_capacity(run.value.len() + LENGTH_BYTES + key.len());
             value.extend_from_slice(run.value);
@@ -185,6 +205,7 @@ impl ExpiryIndex {
             let key = Key { group: RUN_GROUP, sort_key: &sort_key };
             runs.put(Record { key, version: 0, value: &value }, |_| {});
         } else {
+            self.max_first_expiry_ms = self.max_first_expiry_ms.max(decode_time(key));
             self.first_run.drain(..std::mem::take(&mut self.first_offset));
             if let Some(offset) = insert_into(&mut self.first_run) {
                 put_run(runs, self.first_run.drain(offset..).as_slice());
@@ -192,24 +213,23 @@ impl ExpiryIndex {
         }
     }
 
-    /// Removes the index key `key`, if it is present, from any position.
+    /// Removes the present index key `key` from any position.
     #[inline(never)]
     fn remove_key(&mut self, runs: &mut Store, key: &[u8]) {
         if self.is_in_last_run(key) {
             self.last_run.drain(locate_key(&self.last_run, key));
-        } else if let Some(run) = find_run(runs, key) {
-            let (range, sort_key) =
-                (locate_key(run.value, key), IndexKey::from_slice(run.key.sort_key));
-            let run_key = Key { group: RUN_GROUP, sort_key: &sort_key };
-            if range.len() == run.value.len() {
-                runs.delete(run_key, |_| {});
-            } else if let Some(mut run) = runs.get_mut(run_key, runs.hash_group(RUN_GROUP)) {
-                run.splice_value(0, range, &[]);
-            }
-        } else {
-            let range = locate_key(self.get_first_run(), key);
+        } else if let Some(range) = self.find_in_first_run(key) {
             self.first_run.drain(self.first_offset + range.start..self.first_offset + range.end);
+        } else {
+            self.removals.remove_key(runs, key);
         }
+    }
+
+    #[inline]
+    fn find_in_first_run(&self, key: &[u8]) -> Option<Range<usize>> {
+        (decode_time(key) <= self.max_first_expiry_ms)
+            .then(|| locate_key(self.get_first_run(), key))
+            .filter(|range| !range.is_empty())
     }
 }
 
@@ -217,6 +237,10 @@ impl ExpiryIndex {
 fn put_run(runs: &mut Store, run: &[u8]) {
     let sort_key = read_index_key(&mut { run }).expect("a run has an index key");
     runs.put(Record { key: Key { group: RUN_GROUP, sort_key }, version: 0, value: run }, |_| {});
+}
+
+fn find_first_run(runs: &Store) -> Option<Record<'_>> {
+    runs.scan(RUN_GROUP, (Bound::Unbounded, Bound::Unbounded), false).next()
 }
 
 /// Returns the last stored run whose sort key is not above the index key `key`.
@@ -227,12 +251,11 @@ fn find_run<'a>(runs: &'a Store, key: &[u8]) -> Option<Record<'a>> {
 /// Returns the bytes of `run` that hold the index key `key`, or else the empty range at which it belongs.
 fn locate_key(run: &[u8], key: &[u8]) -> Range<usize> {
     stampede_store::prefetch::prefetch_all(run);
-    let get_time = |key: &[u8]| key.first_chunk().map(|bytes| u64::from_be_bytes(*bytes));
     let mut remainder = run;
     loop {
         let offset = run.len() - remainder.len();
         let Some(other) = read_index_key(&mut remainder) else { return offset..offset };
-        let ordering = get_time(other).cmp(&get_time(key)).then_with(|| other.cmp(key));
+        let ordering = decode_time(other).cmp(&decode_time(key)).then_with(|| other.cmp(key));
         if ordering.is_ge() {
             return offset..if ordering.is_eq() { run.len() - remainder.len() } else { offset };
         }
@@ -248,6 +271,17 @@ fn find_split_offset(run: &[u8]) -> Option<usize> {
     let ends =
         std::iter::from_fn(|| read_index_key(&mut remainder).map(|_| run.len() - remainder.len()));
     ends.filter(|&end| end < run.len()).min_by_key(|end| end.abs_diff(run.len() / 2))
+}
+
+#[inline(always)]
+fn decode_time(key: &[u8]) -> u64 {
+    key.first_chunk().map_or(0, |bytes| u64::from_be_bytes(*bytes))
+}
+
+#[inline(always)]
+fn append_index_key(run: &mut Vec<u8>, key: &[u8]) {
+    run.extend_from_slice(&(key.len() as u16).to_le_bytes());
+    append_bytes(run, key);
 }
 
 /// Removes the first index key from `run`.
@@ -371,6 +405,25 @@ mod tests {
             (0..row_count).for_each(|_| model.remove_first_row());
             assert_eq!((model.index.get_byte_count(), model.runs.get_byte_count()), (0, 0));
         }
+    }
+
+    #[test]
+    fn renewals_and_their_undoing_keep_the_index_exact_and_dense() {
+        let (mut model, mut rng) = (Model::new(), SmallRng::seed_from_u64(1));
+        for clock_ms in 0..30_000 {
+            let row_number = rng.random_range(0..3000) | 1;
+            let old_expiry_ms = model.expiry_times.get(&row_number).copied();
+            model.set_expiry(row_number, Some(clock_ms / 2));
+            if rng.random_bool(0.005) {
+                model.set_expiry(row_number, old_expiry_ms);
+            }
+            if clock_ms % 500 == 0 {
+                model.check_rows_from(&[]);
+            }
+        }
+        let key_bytes: usize = model.expected_keys.iter().map(|key| key.len()).sum();
+        assert!(model.runs.get_record_count() < 3 * key_bytes / RUN_BYTES);
+        assert!(model.runs.get_byte_count() + model.index.get_byte_count() < 5 * key_bytes / 2);
     }
 
     #[test]
