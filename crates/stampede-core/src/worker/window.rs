@@ -5,7 +5,6 @@ use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::{CommitBody, CommitMessage, read_commit_message};
 use stampede_protocol::direct::{read_execute, read_prepare};
 use stampede_protocol::frame::Frame;
-use stampede_protocol::id::PartitionId;
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::transaction::TransactionRequest;
@@ -24,28 +23,6 @@ enum Message<'a> {
 }
 
 type Window<'a> = ArrayVec<(Frame<'a>, Message<'a>), WINDOW_LENGTH>;
-
-/// A direct-mapped set of partitions, so that a window prefetches a hot one only once.
-struct RecentIds([PartitionId; WINDOW_LENGTH]);
-
-impl Default for RecentIds {
-    fn default() -> Self {
-        Self([PartitionId::NONE; _])
-    }
-}
-
-impl RecentIds {
-    #[inline]
-    fn has_id(&self, id: PartitionId) -> bool {
-        self.0[usize::from(id.0) % WINDOW_LENGTH] == id
-    }
-
-    /// Returns whether `id` was absent.
-    #[inline]
-    fn insert_id(&mut self, id: PartitionId) -> bool {
-        std::mem::replace(&mut self.0[usize::from(id.0) % WINDOW_LENGTH], id) != id
-    }
-}
 
 impl Worker {
     /// Handles `frames` in order.
@@ -155,14 +132,10 @@ impl Worker {
         let mut prefetcher = Prefetcher::new(&self.engine, &find_service, partition_count);
         let mut pending = ArrayVec::<_, WINDOW_LENGTH>::new();
         let mut feed_users = ArrayVec::<_, WINDOW_LENGTH>::new();
-        let (mut headers, mut primaries, mut feeds) =
-            <(RecentIds, RecentIds, RecentIds)>::default();
         for (frame, message) in window {
             let Some(partition) = self.partitions.get(frame.partition) else { continue };
-            if headers.insert_id(frame.partition) {
-                partition.prefetch_header();
-                partition.prefetch_service();
-            }
+            partition.prefetch_header();
+            partition.prefetch_service();
             let replica = &partition.replica;
             let target = PrefetchTarget { partition: frame.partition, state: replica.get_state() };
             let logged_bytes = match message {
@@ -171,14 +144,7 @@ impl Worker {
                 }
                 Message::Transaction(_, _, request) => prefetcher.add_request(target, request),
             };
-            // A read prefetches less than a write does.
-            let is_new = match logged_bytes {
-                Some(1..) => primaries.insert_id(frame.partition),
-                _ => !primaries.has_id(frame.partition),
-            };
-            if is_new {
-                pending.push((replica, logged_bytes));
-            }
+            pending.push((replica, logged_bytes));
             if matches!(
                 message,
                 Message::Commit(
@@ -189,8 +155,7 @@ impl Worker {
                         ..
                     }
                 ) | Message::Transaction(_, _, TransactionRequest::Feed(_))
-            ) && feeds.insert_id(frame.partition)
-            {
+            ) {
                 feed_users.push((partition, matches!(message, Message::Transaction(..))));
             }
         }

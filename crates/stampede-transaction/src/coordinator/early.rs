@@ -1,9 +1,7 @@
 //! The messages of a direct attempt that reach its home before the `Execute` does (R16).
 
-use smallvec::SmallVec;
 use stampede_protocol::commit::{AttemptId, CommitBody, CommitMessage, read_commit_message};
 use stampede_protocol::frame::FrameBody;
-use stampede_protocol::id::LogIndex;
 use stampede_protocol::peer::Relay;
 use stampede_protocol::time::Timestamp;
 
@@ -12,62 +10,36 @@ use crate::messenger::Address;
 /// The memory that a kept message takes besides its encoding, its share of a slot included.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 
-enum KeptBody {
-    /// A `Prepared` without results. At a busy home, many pass the `Execute`, which waits for admission.
-    Vote {
-        intent_index: LogIndex,
-        digest: u32,
-        has_feed_addition: bool,
-    },
-    Encoded(Vec<u8>),
-}
-
 pub(super) struct EarlyMessages {
     pub attempt: AttemptId,
     /// When the home stops waiting for the `Execute`.
     pub deadline: Timestamp,
     pub byte_count: usize,
-    /// The sender and the body of each message, oldest first.
-    messages: SmallVec<[(Address, KeptBody); 3]>,
+    /// The sender and the encoding of each message, oldest first.
+    messages: Vec<(Address, Vec<u8>)>,
 }
 
 impl EarlyMessages {
     pub fn new(attempt: AttemptId, deadline: Timestamp) -> Self {
-        Self { attempt, deadline, byte_count: 0, messages: SmallVec::new() }
+        Self { attempt, deadline, byte_count: 0, messages: Vec::new() }
     }
 
     /// Keeps a copy of `body`, whose marker and timestamp the home has adopted. Returns the memory that it
     /// takes.
     pub fn push_message(&mut self, sender: Address, body: &CommitBody) -> usize {
-        let mut byte_count = MESSAGE_OVERHEAD_BYTES;
-        let kept_body = match *body {
-            CommitBody::Prepared { intent_index, digest, has_feed_addition, results: [] } => {
-                KeptBody::Vote { intent_index, digest, has_feed_addition }
-            }
-            _ => {
-                let server = sender.server.unwrap_or_default();
-                let relay = Relay { server, partition: sender.partition, hop_count: 0 };
-                let mut bytes = Vec::new();
-                (relay, CommitMessage::new(self.attempt, body.clone())).write_body(&mut bytes);
-                byte_count += bytes.len();
-                KeptBody::Encoded(bytes)
-            }
-        };
-        self.messages.push((sender, kept_body));
+        let server = sender.server.unwrap_or_default();
+        let relay = Relay { server, partition: sender.partition, hop_count: 0 };
+        let mut bytes = Vec::new();
+        (relay, CommitMessage::new(self.attempt, body.clone())).write_body(&mut bytes);
+        let byte_count = bytes.len() + MESSAGE_OVERHEAD_BYTES;
+        self.messages.push((sender, bytes));
         self.byte_count += byte_count;
         byte_count
     }
 
     pub fn iterate_messages(&self) -> impl Iterator<Item = (Address, CommitBody<'_>)> {
-        self.messages.iter().map(|(sender, body)| match *body {
-            KeptBody::Vote { intent_index, digest, has_feed_addition } => (
-                *sender,
-                CommitBody::Prepared { intent_index, digest, has_feed_addition, results: &[] },
-            ),
-            KeptBody::Encoded(ref bytes) => (
-                *sender,
-                read_commit_message(bytes).expect("the home has encoded the message").1.body,
-            ),
+        self.messages.iter().map(|(sender, bytes)| {
+            (*sender, read_commit_message(bytes).expect("the home has encoded the message").1.body)
         })
     }
 }
