@@ -51,9 +51,3 @@ pub use placeholder::Placeholder;
 pub use result::{OperationResult, ScanPage, ScannedRow};
 pub use row::{Row, RowRef, VersionedRow};
 pub use value::{EncodeValue, Value, ValueRef};
-
-/// The unsound prototype that `STAMPEDE_PROTOTYPE` selects: 1 for templates, 2 for folded additions, and 3 for
-/// backups that change no store.
-pub static PROTOTYPE: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| {
-    std::env::var("STAMPEDE_PROTOTYPE").ok().and_then(|text| text.parse().ok()).unwrap_or(0)
-});

@@ -228,9 +228,6 @@ impl<'a, 'input> Batch<'a, 'input> {
 
     #[inline(never)]
     fn apply_writes(&mut self) {
-        if *stampede_protocol::PROTOTYPE == 3 {
-            self.writes.clear();
-        }
         self.prefetch_writes();
         let stores = &mut *self.stores;
         for &Write { ref record, index, hash, .. } in &self.writes {

@@ -64,8 +64,7 @@ impl AttemptId {
     pub fn compute_digest(self, operations: &[u8]) -> u32 {
         /// XXH3 has a high fixed cost for longer inputs.
         const CHUNK_BYTES: usize = 240;
-        let chunks = if self.is_direct() && *crate::PROTOTYPE != 1 { operations } else { &[] }
-            .chunks(CHUNK_BYTES);
+        let chunks = if self.is_direct() { operations } else { &[] }.chunks(CHUNK_BYTES);
         chunks.fold(0, |digest, chunk| xxh3_64_with_seed(chunk, digest)) as u32
     }
 }

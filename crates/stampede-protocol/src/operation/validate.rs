@@ -75,7 +75,7 @@ pub fn validate_operations_with(
             summary.alternative_count =
                 validate_with_options(operation.bytes, is_selected, summary.alternative_count)
                     .map_err(attribute_error)?;
-        } else if is_selected && *crate::PROTOTYPE != 1 {
+        } else if is_selected {
             validate_operation::<false>(&operation, 1).map_err(attribute_error)?;
             check_reserved_table(&operation).map_err(attribute_error)?;
         }

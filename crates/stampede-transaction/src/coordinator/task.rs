@@ -214,9 +214,7 @@ impl Task {
         let partition = context.service.partition;
         let requester = self.create_requester(context);
         let mut execution = Execution::new(results);
-        let is_folded = *stampede_protocol::PROTOTYPE == 2
-            && !context.primary.get_next_index().is_multiple_of(64);
-        let operations = if is_folded { &[] } else { self.plan.get_home_operations() };
+        let operations = self.plan.get_home_operations();
         let evaluation = evaluate_operations(
             context,
             &mut execution,

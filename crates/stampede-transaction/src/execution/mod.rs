@@ -165,11 +165,6 @@ impl<'a> Execution<'a> {
         let mut index = 0;
         for operation in iterate_operations(operations) {
             let result = match operation.get_scan() {
-                _ if operation.kind == OperationKind::Check
-                    && *stampede_protocol::PROTOTYPE == 1 =>
-                {
-                    Ok(())
-                }
                 Some(scan) => self.run_range_operation(source, &operation, index, scan),
                 None if operation.is_compound() => {
                     self.run_compound_operation(source, operation.bytes)
@@ -343,13 +338,12 @@ impl<'a> Execution<'a> {
         if operation.kind == OperationKind::Insert && current.is_some() && !source.is_intent {
             return operation.check_conditions(current).map(|()| true);
         }
-        let are_true = *stampede_protocol::PROTOTYPE == 1
-            || access.check_conditions(
-                operation,
-                current,
-                tolerates_false_condition,
-                &mut examine_row,
-            )?;
+        let are_true = access.check_conditions(
+            operation,
+            current,
+            tolerates_false_condition,
+            &mut examine_row,
+        )?;
         let expiry_ms = operation
             .ttl_ms
             .map(|ttl_ms| source.clock_ms + adjust_ttl_ms(source, operation, row, ttl_ms));
