@@ -1,10 +1,12 @@
 //! The requests with which an operator creates, inspects and changes a cluster.
 
 pub mod activity;
+mod headroom;
 pub mod latency;
 pub mod layout;
 pub mod problems;
 pub mod snapshot;
+pub mod spread;
 pub mod status;
 pub mod upgrade;
 
@@ -20,6 +22,12 @@ use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, Incarnation, PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::routing::{ClusterInfo, ServerInfo};
+
+/// The share of its capacity up to which a server is given data. The rest is for growth, and for the
+/// logs and buffers that a failure enlarges.
+pub const MAX_DATA_SHARE: f64 = 0.85;
+/// The work of a backup in a sale, relative to its primary's.
+const TYPICAL_BACKUP_SHARE: f32 = 0.2;
 
 /// A request that any server answers itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]

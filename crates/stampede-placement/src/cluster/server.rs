@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use stampede_protocol::admin::LoadProgress;
 use stampede_protocol::admin::activity::Activity;
 use stampede_protocol::admin::status::{HotRow, InDoubtRow, MigrationStatus, ServerState};
+use stampede_protocol::admin::{LoadProgress, MAX_DATA_SHARE};
 use stampede_protocol::cluster_version::ServerVersions;
 use stampede_protocol::control::{Redundancy, ServerDiagnostics, WorkerLoad};
 use stampede_protocol::id::{Incarnation, ServerId};
@@ -22,9 +22,6 @@ const MIN_COPY_COUNT: i64 = 4;
 /// It takes part in more while their weight is below this: 64 small copies, or 256 MiB.
 const MAX_COPY_COUNT: i64 = 64;
 const MAX_COPY_BYTES: i64 = 256 << 20;
-/// The share of its capacity up to which a server is given data. The rest is for growth, and for the
-/// logs and buffers that a failure enlarges.
-const MAX_DATA_SHARE: f64 = 0.85;
 
 /// One server.
 #[derive(Default)]

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LoadProgress;
 use super::activity::Activity;
+use super::headroom::predict_headroom;
 use super::problems::find_problems;
 use super::status::{
     ClusterStatus, HotRow, InDoubtRow, MigrationStatus, PartitionState, PartitionStatus,
@@ -135,6 +136,7 @@ impl ClusterSnapshot {
 
     /// Derives the state of each partition and the totals of each server.
     pub fn into_status(mut self) -> ClusterStatus {
+        let headroom = predict_headroom(&self);
         let to_entry = |server: ServerSnapshot| {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
             let resident_bytes =
@@ -178,6 +180,7 @@ impl ClusterSnapshot {
             in_doubt_rows: self.in_doubt_rows,
             transactions: self.activity.into_summary(),
             problems: Vec::new(),
+            headroom,
         };
         ClusterStatus {
             problems: find_problems(&status, &self.diagnostics, &self.loading_servers),

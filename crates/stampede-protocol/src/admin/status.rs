@@ -34,6 +34,38 @@ pub struct ClusterStatus {
     pub transactions: TransactionSummary,
     /// What needs attention, the most severe first.
     pub problems: Vec<Problem>,
+    /// The worst loss of one server and, with several zones, of one zone. It is empty without the planner.
+    #[serde(default)]
+    pub headroom: Vec<Headroom>,
+}
+
+/// The predicted effect of one failure at the present load and data size.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Headroom {
+    /// What fails.
+    pub scope: FailureScope,
+    /// The id of that server, or the name of that zone.
+    pub name: String,
+    /// The number of partitions that would lose their quorum, the system partition included.
+    pub unavailable_partition_count: u32,
+    /// An upper estimate for the busiest worker that takes over primaries. Above 1, it may be saturated.
+    pub max_busy_fraction: f32,
+    /// Whether every partition would keep its quorum, and `max_busy_fraction` is at most 1.
+    pub can_carry_load: bool,
+    /// Whether the remaining servers could rebuild all three copies of the data.
+    pub can_repair: bool,
+}
+
+/// The extent of a failure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum FailureScope {
+    /// One server.
+    Server,
+    /// All servers of one zone.
+    Zone,
 }
 
 /// The latencies and the failures of recent transactions, as their homes saw them.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
+use stampede_protocol::admin::spread::plan_spread;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_sim::{Options, Simulation};
 
@@ -15,7 +16,7 @@ const WORKER_CAPACITY: u32 = 900;
 /// The latency of a read on a worker that is not saturated.
 const LATENCY_BOUND: Duration = Duration::from_millis(10);
 
-fn create_cluster(server_count: usize, worker_count: u16) -> Simulation {
+pub fn create_cluster(server_count: usize, worker_count: u16) -> Simulation {
     let mut options = Options {
         partition_count: 24,
         worker_counts: vec![worker_count; server_count],
@@ -29,7 +30,7 @@ fn create_cluster(server_count: usize, worker_count: u16) -> Simulation {
 
 /// Reads `partitions` in turn, open loop, at `load` times the capacity of one worker. Returns the
 /// time from the start until the last read that exceeded [`LATENCY_BOUND`] was sent.
-fn run_reads(
+pub fn run_reads(
     simulation: &mut Simulation,
     partitions: &[PartitionId],
     load: f32,
@@ -85,6 +86,31 @@ fn sale_start_is_spread_by_handovers_within_a_second() {
     assert_eq!(simulation.count_marks("joint configuration entered"), 0, "no data moves");
     let status = simulation.fetch_cluster_status();
     assert!(hot.contains(&status.hot_rows[0].partition), "{:?}", status.hot_rows);
+}
+
+#[test]
+fn first_handover_ends_within_200_ms_of_a_sale_start() {
+    let mut simulation = create_cluster(6, 1);
+    let hot = list_primaries(&simulation, ServerId(2));
+    run_reads(&mut simulation, &hot, 1.5, Duration::from_millis(200));
+    assert_ne!(count_moves(&simulation), 0);
+}
+
+#[test]
+fn sale_on_spread_partitions_is_never_slow_and_needs_no_move() {
+    let mut simulation = create_cluster(6, 1);
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
+    let hot: Vec<_> = (0..6).map(PartitionId).collect();
+    hot.iter().for_each(|&partition| simulation.move_copies(partition, &[1, 2, 3].map(ServerId)));
+    simulation.run_for(Duration::from_secs(1));
+    let weights = hot.iter().map(|&partition| (partition, 1.0)).collect();
+    let moves = plan_spread(&simulation.fetch_cluster_status(), &weights);
+    assert_eq!(moves.iter().filter(|step| step.is_copy).count(), 3, "{moves:?}");
+    moves.iter().for_each(|step| simulation.migrate(step.partition, step.to));
+    simulation.call_planner(PlannerRequest::SetBalancingPaused(false)).unwrap();
+    simulation.run_for(Duration::from_secs(1));
+    assert_eq!(plan_spread(&simulation.fetch_cluster_status(), &weights), []);
+    assert_eq!(run_reads(&mut simulation, &hot, 4.5, Duration::from_secs(1)), Duration::ZERO);
 }
 
 #[test]

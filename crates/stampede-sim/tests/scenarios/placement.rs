@@ -2,6 +2,7 @@
 
 mod capacity;
 mod failed_links;
+mod headroom;
 mod manual_placement;
 mod probes;
 mod problems;

@@ -1,5 +1,7 @@
 //! `stampede balance`.
 
+mod spread;
+
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stampede_protocol::id::PartitionId;
@@ -24,6 +26,8 @@ enum Action {
     Pin(PartitionArguments),
     /// Lets the balancer move some partitions again.
     Unpin(PartitionArguments),
+    /// Spreads the partitions of some keys evenly over all workers, before a sale.
+    Spread(spread::Arguments),
 }
 
 #[derive(Args)]
@@ -51,6 +55,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Resume(arguments) => set_paused(arguments, false).await,
         Action::Pin(arguments) => set_pinned(arguments, true).await,
         Action::Unpin(arguments) => set_pinned(arguments, false).await,
+        Action::Spread(arguments) => spread::spread_keys(arguments).await,
     }
 }
 

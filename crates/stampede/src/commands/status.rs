@@ -7,7 +7,8 @@ use clap::Args;
 use indicatif::HumanBytes;
 use stampede_client::{Client, ConnectionString};
 use stampede_protocol::admin::status::{
-    ClusterStatus, MigrationStatus, PartitionState, PartitionStatus, RowName, TransactionSummary,
+    ClusterStatus, FailureScope, MigrationStatus, PartitionState, PartitionStatus, RowName,
+    TransactionSummary,
 };
 use stampede_protocol::id::PartitionId;
 
@@ -49,6 +50,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Some(format_summary(&status, options.addresses)),
         format_problems(&status),
         format_servers(&status),
+        format_headroom(&status),
         format_unhealthy_partitions(&status),
         format_latencies(&status.transactions),
         format_failures(&status.transactions),
@@ -152,6 +154,24 @@ fn format_servers(status: &ClusterStatus) -> Option<String> {
         ]
     });
     format_table(header, rows)
+}
+
+fn format_headroom(status: &ClusterStatus) -> Option<String> {
+    let rows = status.headroom.iter().map(|loss| {
+        let scope = if loss.scope == FailureScope::Server { "server" } else { "zone" };
+        let verdict = if loss.can_carry_load { "fits" } else { "may not fit" };
+        let load = match loss.unavailable_partition_count {
+            0 => format!("{verdict}: up to {:.0}% busy", loss.max_busy_fraction * 100.0),
+            count => format!("{count} partitions stop"),
+        };
+        let data = match loss.unavailable_partition_count {
+            _ if loss.can_repair => "three copies fit",
+            0 => "no room to rebuild the third copies",
+            _ => "not rebuilt without a quorum",
+        };
+        [format!("a {scope} (worst: {})", loss.name.escape_debug()), load, data.to_owned()]
+    });
+    format_table(["AFTER LOSING", "LOAD", "DATA"], rows)
 }
 
 /// Groups the partitions that are not healthy by their reason, the unavailable ones first.

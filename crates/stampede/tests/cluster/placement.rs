@@ -3,6 +3,7 @@
 mod http_shutdown;
 
 mod replacement;
+mod spread;
 
 use serde_json::Value;
 use stampede_client::Connection;
