@@ -134,7 +134,7 @@ impl<'a> Members<'a> {
     /// Returns whether `target` may replace `removed` now, in a paced copy.
     pub fn can_replace(self, removed: ServerId, target: &Server) -> bool {
         target.has_copy_capacity()
-            && self.iterate_others(removed).all(Server::has_copy_capacity)
+            && self.iterate_servers().all(Server::has_copy_capacity)
             && self.can_add_server(target)
             && self.is_zone_allowed(removed, target)
     }
@@ -152,7 +152,7 @@ impl<'a> Members<'a> {
                 target.can_take_required_copy(self.cluster.now)
                     && self.is_replacement_permitted(removed, target)
             });
-            let can_start = self.iterate_others(removed).all(Server::has_copy_capacity)
+            let can_start = self.iterate_servers().all(Server::has_copy_capacity)
                 && !candidates.clone().any(|target| self.can_add_server(target));
             let target =
                 can_start.then(|| candidates.find(|target| target.has_copy_capacity()))??;
@@ -218,7 +218,7 @@ impl<'a> Members<'a> {
     /// Returns the best server to replace `removed`: its successor, else a light one, and if possible
     /// one that already shares partitions with the other members.
     pub fn choose_target(self, removed: ServerId) -> Option<ServerId> {
-        if !self.iterate_others(removed).all(Server::has_copy_capacity) {
+        if !self.iterate_servers().all(Server::has_copy_capacity) {
             return None;
         }
         let servers = &self.cluster.servers;

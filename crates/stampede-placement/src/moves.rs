@@ -53,7 +53,9 @@ fn choose_step(active_move: &Move, report: &PartitionReport) -> Step {
         (Some(_), None, _) => Step::Send(CommandAction::Cancel),
         _ if is_member => Step::Send(CommandAction::HandOver(target)),
         (_, _, Some(removed)) if replicas.contains(&removed) => {
-            Step::Send(CommandAction::Replace { removed, added: target })
+            // The planner can choose another target for a move of its own.
+            let may_throttle = active_move.reason == MoveReason::Operator;
+            Step::Send(CommandAction::Replace { removed, added: target, may_throttle })
         }
         _ => Step::Finish(Err("the members of the partition changed".to_owned())),
     }
@@ -317,7 +319,8 @@ mod tests {
     fn migration_continues_under_any_primary() {
         let migration = create_move(MoveReason::Operator);
         let choose = |primary, replicas| choose_step(&migration, &create_report(primary, replicas));
-        let replace = CommandAction::Replace { removed: ServerId(1), added: ServerId(4) };
+        let replace =
+            CommandAction::Replace { removed: ServerId(1), added: ServerId(4), may_throttle: true };
         assert_eq!(choose(1, &[1, 2, 3]), Step::Send(replace));
         assert_eq!(choose(2, &[1, 2, 3]), Step::Send(replace));
         assert_eq!(choose(4, &[1, 2, 3, 4]), Step::Wait);

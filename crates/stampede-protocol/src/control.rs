@@ -128,6 +128,8 @@ pub enum CommandAction {
         removed: ServerId,
         /// The server that receives one.
         added: ServerId,
+        /// Whether to throttle the writes, instead of giving up, if they outpace `added`.
+        may_throttle: bool,
     },
     /// Abandons the replacement, unless the membership is already changing.
     Cancel,

@@ -140,6 +140,8 @@ pub struct Rejection {
     pub image: Option<ImageProgress>,
     /// Whether the follower may have forgotten a vote or an acknowledged entry.
     pub is_no_state: bool,
+    /// The server whose image is the follower's copy, if this process has fetched it and fetches no other.
+    pub copy_source: Option<ServerId>,
 }
 
 /// The size and the urgency of an image that a primary asks for.

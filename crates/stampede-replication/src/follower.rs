@@ -127,6 +127,7 @@ pub fn send_rejection(server: ServerId, round: u64, copy: &LocalCopy, context: &
         log: log.has_copy().then(|| (log.get_last_position(), log.get_commit_position())),
         image: copy.receiver.get_progress(),
         is_no_state: copy.hard_state.is_no_state,
+        copy_source: copy.receiver.copy_source,
     };
     context.send_message(server, copy.get_partition(), ReplicationMessage::Reject(rejection));
 }

@@ -368,6 +368,7 @@ impl Replica {
         }
         consensus.observe_epoch(image.end.position.epoch, copy, context);
         copy.install_received_image(&image.end, context);
+        copy.receiver.copy_source = Some(image.source);
         match consensus.get_followed_primary() {
             Some(primary) => send_rejection(primary.server, image.round, copy, context),
             // A campaign counts votes by the old log and configuration, so it starts over.
@@ -451,10 +452,11 @@ impl Replica {
         &mut self,
         removed: ServerId,
         added: ServerId,
+        may_throttle: bool,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
         let primary = self.consensus.get_primary_mut().ok_or(MembershipError::NotPrimary)?;
-        primary.start_replacement(removed, added, &self.copy, context)
+        primary.start_replacement(removed, added, may_throttle, &self.copy, context)
     }
 
     /// Gives up the running replacement, unless its final configuration is already in the log.

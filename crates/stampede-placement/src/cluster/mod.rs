@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stampede_protocol::admin::layout::compute_zone_limit;
+use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::control::{TableUpdate, TableVersion};
 use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
@@ -269,13 +270,19 @@ impl Cluster {
         let replicas = placement.compute_intended_replicas(route);
         let is_copying = placement.active_move.as_ref().is_some_and(|step| step.removed.is_some());
         let (weight, preferred_primary) = (*weight, placement.get_intended_primary());
+        // The member that leaves sends the copy (R55), unless it is lost.
+        let step = placement.active_move.as_ref().filter(|step| step.reason != MoveReason::Repair);
+        let source = step.and_then(|step| step.removed);
+        for server in replicas.iter().copied().chain(source).filter(|_| is_copying) {
+            let totals = &mut self.get_server_mut(server).totals;
+            totals.copy_count += sign;
+            totals.copy_weight += sign * weight;
+        }
         for &server in &replicas {
             let totals = &mut self.get_server_mut(server).totals;
             totals.replica_count += sign;
             totals.weight += sign * weight;
             totals.preferred_count += sign * i64::from(preferred_primary == Some(server));
-            totals.copy_count += sign * i64::from(is_copying);
-            totals.copy_weight += sign * i64::from(is_copying) * weight;
             for &peer in &replicas {
                 let shared_count = totals.shared_counts.entry(peer).or_default();
                 *shared_count += sign;

@@ -30,6 +30,8 @@ const UNSYNCED_WINDOW_COUNT: u64 = 2;
 #[derive(Default)]
 pub struct ImageReceiver {
     fetch: Option<Box<Fetch>>,
+    /// The server of the last image that was installed, until another fetch is queued.
+    pub copy_source: Option<ServerId>,
 }
 
 struct Fetch {
@@ -64,6 +66,7 @@ struct Stream {
 /// A fetched image whose last part has arrived.
 pub struct CompleteImage {
     pub end: ImageEnd,
+    pub source: ServerId,
     /// The replica's epoch when the stream began.
     pub start_epoch: Epoch,
     /// The newest round in which the primary asked for the image.
@@ -216,7 +219,7 @@ impl ImageReceiver {
         records: &RecordWriter,
         context: &mut Context<'_>,
     ) -> Option<CompleteImage> {
-        let Fetch { origin: Origin::Replica { round, .. }, stream, image, writer } =
+        let Fetch { origin: Origin::Replica { server, round, .. }, stream, image, writer } =
             self.fetch.as_deref_mut()?
         else {
             return None;
@@ -232,7 +235,12 @@ impl ImageReceiver {
             return None;
         }
         if let ImagePart::End(end) = message.part {
-            return Some(CompleteImage { end, start_epoch: stream.start_epoch, round: *round });
+            return Some(CompleteImage {
+                end,
+                source: *server,
+                start_epoch: stream.start_epoch,
+                round: *round,
+            });
         }
         stream.last_activity = context.turn.now;
         let action = ImageAction::Acknowledge(image.progress.received_bytes);
@@ -308,6 +316,7 @@ impl ImageReceiver {
         context: &mut Context<'_>,
     ) {
         self.cancel_fetch(records, context);
+        self.copy_source = None;
         let image = IncomingImage::new(context.create_state());
         let writer = ImageWriter::new(records.get_partition());
         self.fetch = Some(Box::new(Fetch { origin, stream, image, writer }));

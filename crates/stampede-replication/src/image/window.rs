@@ -15,12 +15,15 @@ const ROUND_TRIP_FACTOR: f64 = 1.5;
 const MIN_TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 /// From this round trip on, the largest window grows in proportion, up to [`MAX_WINDOW_SCALE`]. It must
 /// exceed the replication window, because the stream also carries every entry.
-const LONG_PATH_DELAY: Duration = Duration::from_millis(10);
+const LONG_PATH_DELAY: Duration = Duration::from_millis(1);
 const MAX_WINDOW_SCALE: f64 = 4.0;
-/// The window is at most this size plus what [`TARGET_RATE`] sends in the shortest round trip. The
+/// The window is at most this size plus what the expected rate sends in the shortest round trip. The
 /// receiver applies all that has arrived in one turn, so any excess only delays its other work.
 const BASE_BYTES: f64 = 96e3;
-const TARGET_RATE: f64 = 100e6;
+/// The expected rate is this multiple of the measured one, so that the window finds spare bandwidth.
+const RATE_GAIN: f64 = 1.5;
+/// It is at least this, because the queues of other traffic lower the measured rate.
+const MIN_RATE: f64 = 100e6;
 /// The first window, as a fraction of the largest.
 const INITIAL_DIVISOR: u64 = 16;
 
@@ -69,7 +72,7 @@ impl StreamWindow {
     pub fn record_acknowledgement(&mut self, offset: u64, turn: &Turn) {
         self.acknowledged_offset = offset.clamp(self.acknowledged_offset, self.sent_offset);
         if let Some((_, sent_at)) = self.sample.take_if(|(end, _)| *end <= offset) {
-            let delay = turn.now - sent_at;
+            let delay = (turn.now - sent_at).max(Duration::from_micros(1));
             self.min_delay = self.min_delay.min(delay);
             let path_delay =
                 self.min_delay.min(turn.settings.failure_timeout / MIN_TIMEOUT_ROUND_TRIP_COUNT);
@@ -77,7 +80,8 @@ impl StreamWindow {
             let factor = target_delay.div_duration_f64(delay).min(2.0);
             // A backlogged source refills the window only once in each of its long turns.
             let round_trip = self.min_delay.max(turn.pressure.queue_delay.min(delay));
-            let useful_bytes = BASE_BYTES + TARGET_RATE * round_trip.as_secs_f64();
+            let rate = RATE_GAIN * self.limit_bytes as f64 / delay.as_secs_f64();
+            let useful_bytes = BASE_BYTES + rate.max(MIN_RATE) * round_trip.as_secs_f64();
             let limit_bytes = useful_bytes.min(self.limit_bytes as f64 * factor) as u64;
             let scale = path_delay.div_duration_f64(LONG_PATH_DELAY).clamp(1.0, MAX_WINDOW_SCALE);
             let max_bytes = (self.max_bytes as f64 * scale) as u64;

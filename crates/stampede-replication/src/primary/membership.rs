@@ -7,12 +7,14 @@ use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::time::Timestamp;
 
 use super::progress::Progress;
+use super::throttle::WriteThrottle;
 use super::tracker::ProgressTracker;
 use crate::log::ReplicatedLog;
 use crate::marks::Mark;
 use crate::{Context, LocalCopy, View};
 
-/// The number of images after which a learner counts as unable to catch up.
+/// The number of images, one from each member, after which a learner counts as slower than the writes.
+/// It gets as many again once those are throttled.
 const MAX_IMAGE_COUNT: u32 = 3;
 
 /// Why a primary cannot start a replacement or a handover now.
@@ -51,6 +53,8 @@ pub struct Replacement {
     verification: Option<(ComparisonId, u32)>,
     /// Whether the learner may have copied a diverged member, and so needs a new image.
     was_learner_discarded: bool,
+    may_throttle: bool,
+    throttle: Option<WriteThrottle>,
 }
 
 /// What the primary does next to change the members.
@@ -85,6 +89,7 @@ impl MembershipChange {
         &mut self,
         removed: ServerId,
         added: ServerId,
+        may_throttle: bool,
         copy: &LocalCopy,
         view: View<'_>,
     ) -> Result<bool, MembershipError> {
@@ -111,6 +116,8 @@ impl MembershipChange {
             first_comparison: ComparisonId::default(),
             verification: None,
             was_learner_discarded: false,
+            may_throttle,
+            throttle: None,
         });
         self.failure = None;
         Ok(true)
@@ -144,6 +151,19 @@ impl MembershipChange {
     pub fn get_learner(&self) -> Option<ServerId> {
         let replacement = self.replacement?;
         replacement.awaited_comparison.is_none().then_some(replacement.added)
+    }
+
+    /// Returns whether to refuse new work, so that a learner that is slower than the writes catches up (R56).
+    #[inline]
+    pub fn update_throttle(&mut self, tracker: &ProgressTracker, log: &ReplicatedLog) -> bool {
+        let Some(Replacement { added, may_throttle: true, throttle, .. }) = &mut self.replacement
+        else {
+            return false;
+        };
+        tracker.find_server(*added).is_some_and(|learner| {
+            learner.get_image_count() > MAX_IMAGE_COUNT
+                && throttle.get_or_insert(WriteThrottle::new(log)).update_credit(learner, log)
+        })
     }
 
     /// Returns whether `configuration` names exactly the processes that hold a copy, and no change is
@@ -272,8 +292,8 @@ impl Replacement {
 
     /// Returns the step that must precede the learner's membership, or `None` if its copy is verified.
     ///
-    /// That copy duplicates one member's. So if a current copy were removed without a comparison after
-    /// the image, two diverged ones could outvote the last correct one.
+    /// That copy duplicates one member's. So if another current copy were removed without a comparison after
+    /// the image, two diverged ones could outvote the last correct one (R55).
     fn verify_learner(
         self,
         copy: &LocalCopy,
@@ -288,7 +308,9 @@ impl Replacement {
             || self.was_learner_discarded && image_count == 0
         {
             return Some(MembershipStep::DiscardLearner);
-        } else if !self.can_compare(copy, tracker, view) {
+        } else if learner.get_copy_source() == Some(self.removed)
+            || !self.can_compare(copy, tracker, view)
+        {
             return None;
         }
         let Some((id, _)) = self.verification.filter(|&(_, count)| count == image_count) else {
@@ -326,13 +348,14 @@ impl Replacement {
     fn find_failure(self, tracker: &ProgressTracker, view: View<'_>) -> Option<String> {
         let added = self.added;
         let learner = tracker.find_server(added)?;
+        let max_image_count = MAX_IMAGE_COUNT * (1 + u32::from(self.may_throttle));
         if !learner.is_responsive(view)
             && view.turn.now - self.start_time > view.turn.settings.primary_timeout
         {
             Some(format!("server {added} is unresponsive"))
-        } else if learner.get_image_count() > MAX_IMAGE_COUNT {
+        } else if learner.get_image_count() > max_image_count {
             Some(format!(
-                "server {added} did not catch up in {MAX_IMAGE_COUNT} copies: its link or disk is \
+                "server {added} did not catch up in {max_image_count} copies: its link or disk is \
                  slower than the partition's write rate"
             ))
         } else {

@@ -4,11 +4,13 @@ mod attachments;
 mod gate;
 mod handle;
 mod handover;
+mod image_requests;
 mod membership;
 mod progress;
 mod report;
 mod schedule;
 mod stall;
+mod throttle;
 mod tracker;
 
 use std::cmp::Reverse;
@@ -371,7 +373,13 @@ impl Primary {
         self.gate.release_memory(gate::MAX_IDLE_CAPACITY_BYTES);
         self.abandon_failed_handover(copy.get_partition(), context);
         let round = self.schedule.get_round();
-        self.tracker.request_images(round, copy, context);
+        image_requests::request_images(
+            &self.tracker,
+            round,
+            self.membership.replacement,
+            copy,
+            context,
+        );
         self.is_clock_due |= copy.clock.is_share_due(context.turn.now);
         context.watch_peers(self.tracker.iterate_servers());
         let is_settled = self.handover.is_none()
@@ -474,10 +482,17 @@ impl Primary {
         &mut self,
         removed: ServerId,
         added: ServerId,
+        may_throttle: bool,
         copy: &LocalCopy,
         context: &mut Context<'_>,
     ) -> Result<(), MembershipError> {
-        if self.membership.request_replacement(removed, added, copy, context.get_view())? {
+        if self.membership.request_replacement(
+            removed,
+            added,
+            may_throttle,
+            copy,
+            context.get_view(),
+        )? {
             self.update_followers(copy.log.get_last_index(), copy, context);
         }
         Ok(())
@@ -687,7 +702,8 @@ impl Primary {
 
     fn update_congestion(&mut self, log: &ReplicatedLog, turn: &Turn) {
         let limit = turn.settings.congestion_bytes;
-        self.is_congested = self.gate.get_byte_count() as u64 > limit;
+        self.is_congested = self.membership.update_throttle(&self.tracker, log)
+            || self.gate.get_byte_count() as u64 > limit;
         if log.get_sealed_bytes() > 0 {
             self.is_congested |= log.count_bytes_after(log.get_commit_index()) > limit;
             for follower in &mut self.tracker.followers {

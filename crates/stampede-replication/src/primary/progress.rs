@@ -61,6 +61,7 @@ struct Lag {
     resync_index: LogIndex,
     is_diverged: bool,
     image_count: u32,
+    copy_source: Option<ServerId>,
     /// Since when the follower has been far enough behind to congest the partition.
     lagging_since: Option<Timestamp>,
     /// The commit index that the follower is being timed to reach, and when it was sampled.
@@ -89,6 +90,7 @@ impl Progress {
                 resync_index: sent_index,
                 is_diverged: false,
                 image_count: 0,
+                copy_source: None,
                 // A follower that has never been close does not slow the partition down.
                 lagging_since: Some(Timestamp(0)),
                 commit_sample: None,
@@ -148,6 +150,11 @@ impl Progress {
         self.lag.image_count
     }
 
+    /// Returns the server whose image the follower's copy is, if that is known.
+    pub fn get_copy_source(&self) -> Option<ServerId> {
+        self.lag.copy_source
+    }
+
     /// Returns whether the process is known, needs no catching up, and was sent all up to `last_index`.
     pub fn is_steady(&self, last_index: LogIndex) -> bool {
         self.incarnation.is_some() && self.was_sent(last_index)
@@ -199,6 +206,7 @@ impl Progress {
             return false;
         }
         (self.last_advance, self.is_abandoned) = (now, false);
+        self.lag.copy_source = rejection.copy_source;
         self.lag.is_diverged = (rejection.log).is_some_and(|(_, committed)| {
             committed > log.get_base() && !log.has_position(committed)
         });
@@ -218,6 +226,7 @@ impl Progress {
                 ImageProgress { index: log.get_base().index, ..ImageProgress::default() };
             self.state = FollowerState::Image;
             self.lag.image_count += 1;
+            self.lag.copy_source = None;
         }
         self.lag.resync_round = next_round;
         true

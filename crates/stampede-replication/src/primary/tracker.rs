@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use stampede_protocol::id::{LogIndex, LogPosition, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
-use stampede_protocol::replication::{Append, ImageDemand, ReplicationMessage};
+use stampede_protocol::replication::Append;
 use stampede_protocol::time::Timestamp;
 
 use super::progress::Progress;
@@ -228,45 +228,6 @@ impl ProgressTracker {
         });
         if !has_quorum && self.followers.iter().any(is_waiting) {
             self.followers.iter_mut().for_each(Progress::prioritize_backlog);
-        }
-    }
-
-    /// Returns the source of the next image that `target` starts. Its images take the caught-up
-    /// followers and then the primary in turn, because one source or link may be slower than the writes.
-    fn choose_image_source(
-        &self,
-        target: &Progress,
-        log: &ReplicatedLog,
-        view: View<'_>,
-    ) -> ServerId {
-        // A running image keeps its source, so the result applies only once that one has failed.
-        let is_starting = target.get_image().is_some_and(|image| image.received_bytes == 0);
-        let failure_count = target.get_image_count() - u32::from(is_starting);
-        (self.followers.iter())
-            .filter(|follower| follower.server != target.server)
-            .skip(failure_count as usize % self.followers.len())
-            .find(|follower| follower.is_caught_up(log, view))
-            .map_or(view.turn.member.server, |follower| follower.server)
-    }
-
-    /// Tells each follower that the log does not reach where to copy an image from.
-    pub fn request_images(&self, round: u64, copy: &LocalCopy, context: &mut Context<'_>) {
-        let epoch = copy.get_epoch();
-        for target in self.followers.iter().filter(|follower| follower.get_image().is_some()) {
-            let source = self.choose_image_source(target, &copy.log, context.get_view());
-            let minimum = if target.is_diverged() {
-                LogPosition { epoch, index: 0 }
-            } else {
-                copy.log.get_base()
-            };
-            let is_other = |member: Member| member.server != target.server;
-            let demand = ImageDemand {
-                byte_count: copy.state.get_byte_count(),
-                is_redundant: copy.log.expect_configuration().has_server(target.server)
-                    && self.has_current_quorum(&copy.log, context.get_view(), is_other),
-            };
-            let message = ReplicationMessage::FetchImage { epoch, round, source, minimum, demand };
-            context.send_message(target.server, copy.get_partition(), message);
         }
     }
 }

@@ -15,7 +15,7 @@ use stampede_protocol::replication::ReplicationMessage;
 use stampede_sim::{Body, Options, Simulation, Verdict};
 
 use crate::support::{
-    HOME, assert_commits_continue, create_cluster, create_deposit, create_loaded_cluster,
+    HOME, assert_commits_continue, create_cluster, create_deposit, create_loaded_cluster, intercept,
 };
 
 /// Adds a record that no transaction reads to the copy of [`HOME`] on `server`.
@@ -171,19 +171,53 @@ fn comparison_that_an_operator_or_a_move_awaits_is_not_paced() {
     assert!(durations.iter().all(|duration| duration.as_millis() < 250), "{durations:?}");
 }
 
+/// Asserts that the copy of `diverged` exists at most once after a move to `target`, and is outvoted.
+fn assert_divergence_is_not_duplicated(
+    simulation: &mut Simulation,
+    diverged: ServerId,
+    target: ServerId,
+) {
+    let holder = if simulation.get_members(HOME).contains(&diverged) { diverged } else { target };
+    match compare_copies(simulation) {
+        ComparisonOutcome::Diverged(member) => assert_eq!(member.server, holder),
+        outcome => assert_eq!(outcome, ComparisonOutcome::Equal),
+    }
+    assert_eq!(compare_copies(simulation), ComparisonOutcome::Equal);
+    simulation.audit();
+    for (replica, _) in simulation.iterate_replicas(HOME) {
+        let mut records = replica.get_store(Space::Metadata).iterate();
+        assert!(records.all(|record| record.key.group != b"stray-0"), "server {diverged}");
+    }
+}
+
 #[test]
 fn move_does_not_duplicate_a_diverged_copy() {
     for member_index in 0..3 {
         let mut simulation = create_loaded_cluster(Options::new(1, 4));
-        let server = simulation.get_members(HOME)[member_index];
+        let (server, target) =
+            (simulation.get_members(HOME)[member_index], simulation.find_spare_server(HOME));
         add_record(&mut simulation, server, 0, b"value");
-        simulation.migrate(HOME, simulation.find_spare_server(HOME));
+        simulation.migrate(HOME, target);
+        assert_divergence_is_not_duplicated(&mut simulation, server, target);
+    }
+}
+
+#[test]
+fn move_that_cannot_copy_the_replaced_member_does_not_duplicate_a_diverged_copy() {
+    for member_index in 0..3 {
+        let mut simulation = create_loaded_cluster(Options::new(1, 4));
+        let (members, target) = (simulation.get_members(HOME), simulation.find_spare_server(HOME));
+        add_record(&mut simulation, members[member_index], 0, b"value");
+        let dropped_count = intercept(&mut simulation, Verdict::Drop, move |message| {
+            message.source == members[0].into()
+                && message.destination == target.into()
+                && matches!(&message.body, Body::Peer(PeerMessage::Image(part)) if part.offset > 0)
+        });
+        simulation.migrate(HOME, target);
+        assert_ne!(dropped_count.get(), 0);
+        simulation.clear_filter();
         assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
-        simulation.audit();
-        for (replica, _) in simulation.iterate_replicas(HOME) {
-            let mut records = replica.get_store(Space::Metadata).iterate();
-            assert!(records.all(|record| record.key.group != b"stray-0"), "member {member_index}");
-        }
+        assert_divergence_is_not_duplicated(&mut simulation, members[member_index], target);
     }
 }
 
@@ -201,11 +235,6 @@ fn move_does_not_duplicate_a_copy_that_diverges_during_it() {
         simulation.wait_until("the move ends", |simulation| {
             simulation.find_primary(HOME) == Some(target) && simulation.is_partition_healthy(HOME)
         });
-        assert_eq!(compare_copies(&mut simulation), ComparisonOutcome::Equal);
-        simulation.audit();
-        for (replica, _) in simulation.iterate_replicas(HOME) {
-            let mut records = replica.get_store(Space::Metadata).iterate();
-            assert!(records.all(|record| record.key.group != b"stray-0"), "member {member_index}");
-        }
+        assert_divergence_is_not_duplicated(&mut simulation, members[member_index], target);
     }
 }

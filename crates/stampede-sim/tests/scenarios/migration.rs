@@ -9,11 +9,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use stampede_client::ErrorCode;
-use stampede_core::replication::ReplacementStage;
+use stampede_core::replication::{PrimaryReport, ReplacementStage};
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::admin::status::{MovePhase, MoveReason};
 use stampede_protocol::client::{Request, RequestBody};
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::control::{AgentMessage, Command, CommandAction};
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::limits::MAX_ROW_BYTES;
 use stampede_protocol::peer::PeerMessage;
@@ -44,6 +45,8 @@ enum Step {
 enum FailingRole {
     Source,
     Target,
+    Backup,
+    /// A backup in the zone of the target, which therefore replaces it.
     CopyingBackup,
     Planner,
 }
@@ -73,6 +76,15 @@ impl Migration {
             0,
             PlannerRequest::Migrate { partition: PARTITION, target: self.target },
         )
+    }
+
+    /// Sends the command of a move that the planner has chosen itself.
+    fn start_automatic_move(&mut self) {
+        let Self { source, target, planner, .. } = *self;
+        let action = CommandAction::Replace { removed: source, added: target, may_throttle: false };
+        let route_version = get_primary_report(&self.simulation, source).route.version;
+        let command = AgentMessage::Command(Command { move_id: None, route_version, action });
+        self.simulation.inject_message((planner, source), PARTITION, &PeerMessage::Agent(command));
     }
 
     fn throttle_target(&mut self, bytes_per_second: u64) {
@@ -151,9 +163,23 @@ impl Migration {
     }
 }
 
+fn get_primary_report(simulation: &Simulation, primary: ServerId) -> PrimaryReport {
+    let (replica, environment) = simulation.get_replica(primary, PARTITION).unwrap();
+    environment.inspect(replica).get_report().expect("the server is the primary")
+}
+
 fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     println!("{failing_role:?} fails at {step:?} with seed {seed}");
-    let mut migration = Migration::new(Options::new(seed, 5));
+    let is_backup_replaced = matches!(failing_role, FailingRole::CopyingBackup);
+    let zone_count = if is_backup_replaced { 3 } else { 1 };
+    let mut migration = Migration::new(Options { zone_count, ..Options::new(seed, 5) });
+    let mut replaced = migration.source;
+    if is_backup_replaced {
+        let mut members = migration.simulation.get_members(PARTITION);
+        members.sort_by_key(|member| member.0 % 3 != migration.target.0 % 3);
+        [replaced, migration.source, _] = members;
+        migration.simulation.migrate(PARTITION, migration.source);
+    }
     migration.simulation.load_rows(PARTITION, 100, 10_000);
     migration.throttle_target(4 << 20);
     let image_source = migration.leave_intent();
@@ -165,12 +191,13 @@ fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     let Migration { mut simulation, source, target, planner } = migration;
     let last_primary = simulation.find_primary(PARTITION).unwrap_or(source);
     assert!(simulation.get_replica_status(last_primary, PARTITION).unwrap().intent_count > 0);
-    assert_ne!(image_source.get(), Some(source), "a backup sends the image");
+    assert_eq!(image_source.get().unwrap_or(replaced), replaced, "the sender of the image");
     simulation.clear_filter();
     let server = match failing_role {
         FailingRole::Source => source,
         FailingRole::Target => target,
-        FailingRole::CopyingBackup => image_source.get().unwrap_or(first_backup),
+        FailingRole::Backup => first_backup,
+        FailingRole::CopyingBackup => replaced,
         FailingRole::Planner => planner,
     };
     if seed.is_multiple_of(2) {
@@ -223,6 +250,11 @@ fn source_crashes_at_each_step() {
 #[test]
 fn target_crashes_at_each_step() {
     crash_at_every_step(FailingRole::Target);
+}
+
+#[test]
+fn backup_crashes_at_each_step() {
+    crash_at_every_step(FailingRole::Backup);
 }
 
 #[test]
@@ -304,10 +336,7 @@ fn create_throttled_migration() -> Migration {
     migration
 }
 
-/// An expected failure: see "Known issues" in the README. Writers are not throttled, so the move ends
-/// after three copies. The next test asserts that rollback.
 #[test]
-#[should_panic(expected = "slower than the partition's write rate")]
 fn move_finishes_when_the_write_rate_exceeds_the_link_bandwidth() {
     let mut migration = create_throttled_migration();
     let ticket = migration.start();
@@ -324,12 +353,12 @@ fn move_finishes_when_the_write_rate_exceeds_the_link_bandwidth() {
 }
 
 #[test]
-fn link_slower_than_the_write_rate_ends_the_move_with_a_reason() {
+fn link_slower_than_the_write_rate_ends_an_automatic_move_with_a_reason() {
     let mut migration = create_throttled_migration();
     let election_count = migration.simulation.count_marks("primary elected");
-    let ticket = migration.start();
+    migration.start_automatic_move();
     let Migration { mut simulation, source, .. } = migration;
-    while !simulation.has_reply(ticket) {
+    while get_primary_report(&simulation, source).failure.is_none() {
         let start = simulation.get_time();
         simulation.load_rows(PARTITION, 2, 10_000);
         assert!(
@@ -338,8 +367,8 @@ fn link_slower_than_the_write_rate_ends_the_move_with_a_reason() {
         );
         simulation.run_for(Duration::from_millis(10));
     }
-    let error = simulation.wait_for_planner(ticket).unwrap_err();
-    assert!(error.message.contains("slower than the partition's write rate"), "{error}");
+    let cause = get_primary_report(&simulation, source).failure.unwrap();
+    assert!(cause.contains("slower than the partition's write rate"), "{cause}");
     assert_eq!(simulation.find_primary(PARTITION), Some(source));
     assert_eq!(simulation.count_marks("primary elected"), election_count, "no false failover");
 }

@@ -62,9 +62,12 @@ impl CommandLog {
             CommandAction::HandOver(target) => {
                 replica.start_handover(target, &mut environment.borrow_context())
             }
-            CommandAction::Replace { removed, added } => {
-                replica.start_replacement(removed, added, &mut environment.borrow_context())
-            }
+            CommandAction::Replace { removed, added, may_throttle } => replica.start_replacement(
+                removed,
+                added,
+                may_throttle,
+                &mut environment.borrow_context(),
+            ),
             CommandAction::Cancel => {
                 replica.cancel_replacement();
                 Ok(())

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::{DiskCondition, Options, Simulation};
 
-use super::{Migration, PARTITION};
+use super::{Migration, PARTITION, get_primary_report};
 use crate::support::{create_deposit, to_millis};
 
 const ROW_BYTES: u32 = 10_000;
@@ -16,7 +16,10 @@ const LINK_BYTES_PER_S: u32 = 2_000_000;
 /// What became of the writes of [`write_until`].
 #[derive(Debug, Default)]
 struct WriteSummary {
+    committed_count: usize,
     failed_count: usize,
+    /// The failures with the code `overloaded`.
+    refused_count: usize,
     max_latency: Duration,
 }
 
@@ -53,7 +56,10 @@ fn write_until(
     }
     let mut summary = WriteSummary::default();
     for (start_time, ticket) in writes {
-        summary.failed_count += usize::from(simulation.wait_for_transaction(ticket).is_err());
+        let code = simulation.wait_for_transaction(ticket).err().map(|failure| failure.error.code);
+        summary.committed_count += usize::from(code.is_none());
+        summary.failed_count += usize::from(code.is_some());
+        summary.refused_count += usize::from(code == Some(ErrorCode::Overloaded));
         let latency = simulation.get_reply_time(ticket) - start_time;
         summary.max_latency = summary.max_latency.max(latency);
     }
@@ -102,6 +108,17 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_backups() {
     }
 }
 
+/// An expected failure: see "Known issues" in the README. A backup's image succeeds, so nothing is throttled.
+#[test]
+#[should_panic(expected = "did not take over in time")]
+fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
+    let mut migration = create_migration();
+    migration.simulation.throttle_link(migration.source, migration.target, LINK_BYTES_PER_S.into());
+    let (ticket, simulation) = (migration.start(), &mut migration.simulation);
+    write_until(simulation, 4 * LINK_BYTES_PER_S, |simulation| simulation.has_reply(ticket));
+    simulation.wait_for_planner(ticket).unwrap();
+}
+
 #[test]
 fn move_finishes_at_a_high_write_rate_when_syncs_are_slow() {
     for (max_sync_latency, bytes_per_s) in
@@ -119,12 +136,36 @@ fn move_finishes_at_a_high_write_rate_when_syncs_are_slow() {
 }
 
 #[test]
-fn move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none() {
+fn move_to_a_target_that_cannot_sustain_the_writes_refuses_their_excess_and_finishes() {
     let mut migration = create_migration();
     throttle_target_links(&mut migration);
-    let error = move_under_writes(&mut migration, 4 * LINK_BYTES_PER_S, to_millis(20)).unwrap_err();
-    assert!(error.message.contains("slower than the partition's write rate"), "{error}");
+    let ticket = migration.start();
     let Migration { mut simulation, target, .. } = migration;
+    let start_time = simulation.get_time();
+    let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, |simulation| {
+        simulation.has_reply(ticket)
+    });
+    simulation.wait_for_planner(ticket).unwrap();
+    assert_eq!(simulation.find_primary(PARTITION), Some(target));
+    assert_eq!(summary.failed_count, summary.refused_count, "{summary:?}");
+    assert!(summary.max_latency < to_millis(500), "{summary:?}");
+    let elapsed_s = (simulation.get_time() - start_time).as_secs() as usize;
+    let min_commit_rate = (LINK_BYTES_PER_S / ROW_BYTES / 2) as usize;
+    assert!(summary.committed_count > elapsed_s * min_commit_rate, "{summary:?} in {elapsed_s} s");
+}
+
+#[test]
+fn automatic_move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none() {
+    let mut migration = create_migration();
+    throttle_target_links(&mut migration);
+    migration.start_automatic_move();
+    let Migration { mut simulation, source, target, .. } = migration;
+    let get_failure = |simulation: &Simulation| get_primary_report(simulation, source).failure;
+    let has_failed = |simulation: &Simulation| get_failure(simulation).is_some();
+    let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, has_failed);
+    assert!(summary.failed_count == 0 && summary.max_latency < to_millis(20), "{summary:?}");
+    let cause = get_failure(&simulation).unwrap();
+    assert!(cause.contains("slower than the partition's write rate"), "{cause}");
     assert!(simulation.is_partition_healthy(PARTITION));
 
     // The control: the idle partition moves, and the same writes then cost it a copy, or else the target
@@ -220,7 +261,7 @@ fn move_finishes_beside_a_backup_that_is_never_caught_up() {
 }
 
 #[test]
-fn comparison_of_a_move_keeps_its_rate_on_a_saturated_source() {
+fn move_keeps_its_rate_on_a_saturated_source() {
     let mut options = Options { worker_counts: vec![1; 5], ..Options::new(5, 5) };
     options.log.segment_bytes = 4 << 20;
     options.cpu.commit_cost = to_millis(1);
@@ -239,7 +280,6 @@ fn comparison_of_a_move_keeps_its_rate_on_a_saturated_source() {
 }
 
 #[test]
-#[should_panic(expected = "the move took")]
 fn move_finishes_while_the_third_member_copies_an_image() {
     let mut options = Options::new(5, 5);
     options.settings.max_log_bytes = 2 << 20;
@@ -256,7 +296,6 @@ fn move_finishes_while_the_third_member_copies_an_image() {
 }
 
 #[test]
-#[should_panic(expected = "the move took")]
 fn move_finishes_while_the_disk_of_the_third_member_is_stalled() {
     let mut migration = create_migration_within_zone();
     migration.simulation.set_disk_condition(THIRD_MEMBER, DiskCondition::Stalled);
