@@ -14,6 +14,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [cost-of-a-checkout](cost-of-a-checkout.md) | Cheaper keys and conditions saved 16% of a checkout. One sync, later commits and another home did not pay |
 | [holds](holds.md) | `first_of`, placeholders, `on_expire` and ordered failures: a hold of 20 items is one request, at 3.1 times the instructions of a plain checkout |
 | [data-model](data-model.md) | Operations and rows are encoded once and read in place |
+| [templates-and-folding](templates-and-folding.md) | Prepared templates would save under 3% of the state machines' time, and folded additions under 4%. Cheaper feeds gave one hot row 8% more checkouts |
 | [hot-rows](hot-rows.md) | Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms |
 | [interactive-scheduling](interactive-scheduling.md) | One scheduler grants a retry all of its rows or none. Queues per row had saturated at 2,700 checkouts a second |
 | [reservation-deadlocks](reservation-deadlocks.md) | A holder's requests precede its reservation. A mixed load took 2.6 times as many steps, and no reservation expired |
@@ -66,7 +67,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [prefetching](prefetching.md) | Cache misses of a batch overlap: about 230 ns each become 7 |
 | [cache-misses](cache-misses.md) | The engine's own tables are prefetched too, for 4%. The roofline from what a transaction must do |
 | [write-path](write-path.md) | Why saturated `flash-sale` fell, 3% regained, and five attempts without a gain |
-| [expiry-cost](expiry-cost.md) | Runs of packed keys halve the instructions of a write that expires |
+| [expiry-cost](expiry-cost.md) | Runs of packed keys halve the instructions of a write that expires. Batched removals save 42% of a renewal |
 | [workers-and-connections](workers-and-connections.md), [socket-ownership](socket-ownership.md) | One client connection per server, with forwarding between workers |
 | [flush-policy](flush-policy.md) | When a worker writes. A minimum turn of 250 us took a transaction from 41 to 26 us of CPU |
 | [send-policy](send-policy.md) | One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms |

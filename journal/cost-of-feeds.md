@@ -12,7 +12,7 @@ Each change was a store record, which three copies hashed, allocated, inserted, 
 |---|---|
 | Append to store records of several changes | Each append copies the record, and saves it for undo. Not built |
 | A new replicated structure | Needs its own image, digest, backup format and migration. Not built |
-| **The same records, held in an append-only buffer** | Chosen. Images, digests and backups see ordinary records. A large change or a long backlog stays in the store |
+| **The same records, held in an append-only buffer** | Chosen. Images, digests and backups see ordinary records. A large change stays in the store, and [at first](templates-and-folding.md#changes) a long backlog did |
 
 The log has a short record for an append, and one record for the deletion of a range. Doubling a buffer's capacity failed the test that deletions free memory, so it grows by an eighth.
 

@@ -58,3 +58,20 @@ Two saturated clusters shared four CPUs of a busy machine, each with `production
 
 So the changes save 11 to 23%, which includes the cost of the slower cluster's additional refusals. Expiry still adds 0 to 9%. Its cost to the rate within
 the latency bound was not measured.
+
+## Renewals
+
+The benchmark's carts live for 2 s, so few are renewed and each index has two or three runs. A shop's carts live for half an hour, and most writes renew one.
+In `core_cost --disk --mix production --only cart --rows 200000 --partitions 64 --batch 100`, such a write took **6.7 us, against 1.2 without a lifetime**. Half of that was the removal of the
+old index key: two descents of a cold tree, and a copy of the run, on each of three copies.
+
+The index now appends such a removal to a buffer. At a quarter of the stored runs' size, or 32 KiB, it sorts the buffer, rebuilds each affected run once, and merges runs that have become sparse.
+It also does so before an affected run becomes the first, and before a removed key is inserted again. Iteration filters the buffered keys, so the index stays exact.
+
+| `--cart-ttl-ms` | Load | Before, us | After | Gain |
+|--:|---|---|---|--:|
+| 1,800,000 | The cart writes above | 6.27, 5.83, 8.31 | 3.79, 3.24, 4.83 | 42% |
+| 1,800,000 | The whole mix, `--rows 400000 --partitions 256 --batch 60` | 14.64, 14.60, 14.07 | 13.17, 13.29, 12.66 | 10% |
+| 2,000 | The same with 2,048 partitions | 13.38, 10.79, 13.43 | 13.36, 10.74, 13.62 | none |
+
+Both builds ran at once on each of three CPUs of a busy machine. The cost is a burst: one write applies up to about 900 removals.
