@@ -7,6 +7,9 @@ use stampede_protocol::cluster_version::VersionRange;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::idempotency::DEFAULT_KEY_RETENTION;
 
+/// The progress timeout, in failure timeouts.
+const PROGRESS_TIMEOUT_FACTOR: u32 = 3;
+
 /// The settings of a worker. The simulator shrinks the budgets to reach rare branches.
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -16,7 +19,7 @@ pub struct Settings {
     pub supported_versions: VersionRange,
     /// The probability with which each fault point fires. It is zero outside the simulator.
     pub fault_probability: f64,
-    /// The silence after which a worker pings a peer.
+    /// The time between two heartbeats.
     pub ping_interval: Duration,
     /// The silence after which a worker suspects a peer.
     pub failure_timeout: Duration,
@@ -164,6 +167,11 @@ impl Default for TurnBudgets {
 pub struct SettingsError(&'static str);
 
 impl Settings {
+    /// Returns how long a worker of a live server may answer nothing, for example in one turn.
+    pub fn get_progress_timeout(&self) -> Duration {
+        self.failure_timeout * PROGRESS_TIMEOUT_FACTOR
+    }
+
     /// Checks the relations on which progress depends.
     pub fn validate_relations(&self) -> Result<(), SettingsError> {
         let require = |is_met: bool, relation| is_met.then_some(()).ok_or(SettingsError(relation));

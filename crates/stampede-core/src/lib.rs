@@ -10,7 +10,10 @@ pub use stampede_base::{KindLatencies, Pressure, Resources, Settings};
 pub use stampede_protocol::handshake::Durability;
 pub use stampede_replication::{self as replication, Replica};
 pub use stampede_transaction as transaction;
-pub use stampede_transport::{ClientHandle, Destination, Origin, select_link_owner};
+pub use stampede_transport::{
+    ClientHandle, Destination, HeartbeatHandle, HeartbeatIo, HeartbeatMonitor, Origin,
+    select_link_owner,
+};
 pub use worker::{
     Environment, LocalBatch, NotReady, Output, ReplayError, TurnIo, Worker, WorkerMetrics,
     WorkerOptions,

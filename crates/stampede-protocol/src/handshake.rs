@@ -91,6 +91,8 @@ pub enum Probe {
     /// It answers the [`RequestCallback`](crate::peer::PeerMessage::RequestCallback) with this id.
     /// The connection stays open, and the receiver sends a [`Hello`] after its reply.
     Callback(u64),
+    /// The connection stays open, and each later byte in either direction is a heartbeat.
+    Heartbeats(ServerIdentity),
 }
 
 impl Caller {

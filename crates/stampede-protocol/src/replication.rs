@@ -213,6 +213,8 @@ pub struct Vote {
     pub clock: CommitClock,
     /// Whether the request was a pre-vote.
     pub is_pre_vote: bool,
+    /// Whether the voter is or follows a responsive primary.
+    pub has_primary: bool,
     /// Whether the vote is granted.
     pub is_granted: bool,
     /// Whether the voter may have forgotten a vote or an acknowledged entry.

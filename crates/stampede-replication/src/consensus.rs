@@ -72,6 +72,8 @@ impl Consensus {
         }
         self.get_followed_primary().filter(|&primary| {
             view.peers.is_live(primary)
+                && !(self.timer.can_replace_lagging_primary
+                    && view.peers.is_lagging(primary.server))
                 && view.turn.now - self.timer.last_primary_contact
                     < view.turn.settings.primary_timeout
         })
@@ -116,6 +118,7 @@ impl Consensus {
     /// Reacts to a new suspicion, a recovered link or a restarted server.
     pub fn handle_peer_change(&mut self, copy: &mut LocalCopy, context: &mut Context<'_>) {
         copy.log.observe_members(context.peers);
+        self.timer.can_replace_lagging_primary = has_prompt_quorum(copy, context.get_view());
         if self.get_primary().is_some() {
             self.check_quorum(copy, context);
         } else if copy.log.has_copy()
@@ -254,6 +257,7 @@ impl Consensus {
             last: copy.log.get_last_position(),
             clock,
             is_pre_vote,
+            has_primary: self.get_live_primary(context.get_view()).is_some(),
             is_granted,
             is_no_state: copy.hard_state.is_no_state,
         });
@@ -314,7 +318,7 @@ impl Consensus {
             return;
         }
         if !vote.is_granted {
-            self.timer.record_refusal();
+            self.timer.record_refusal(vote.has_primary);
         }
         // A forced election is won only while the operator still asks for it.
         if let Some(overdue) = candidate.record_overdue_vote(voter, vote)
@@ -410,11 +414,12 @@ impl Consensus {
         let partition = copy.get_partition();
         assert!(self.get_primary().is_none(), "partition {partition} has two primaries in {epoch}");
         self.role = Role::Follower(Follower::new(sender));
+        self.timer.can_replace_lagging_primary = has_prompt_quorum(copy, context.get_view());
         self.watch_peers(copy, context);
         copy.publish_route(sender.server, context);
         self.timer.end_campaigns();
         self.timer.wait_for_primary(context.turn);
-        if !context.peers.is_live(sender) {
+        if self.get_live_primary(context.get_view()).is_none() {
             self.timer.deadline = context.turn.now + context.turn.settings.retransmit_interval;
         }
     }
@@ -643,6 +648,11 @@ impl Consensus {
         }
         is_granted
     }
+}
+
+fn has_prompt_quorum(copy: &LocalCopy, View { peers, .. }: View<'_>) -> bool {
+    let is_prompt = |member: Member| peers.is_live(member) && !peers.is_lagging(member.server);
+    copy.log.get_configuration().is_some_and(|known| known.has_quorum(is_prompt))
 }
 
 /// Returns whether the replica's vote has left too recently for the barrier of its candidate to have

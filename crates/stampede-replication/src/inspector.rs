@@ -34,6 +34,11 @@ impl<'a> ReplicaInspector<'a> {
         self.replica.consensus.get_live_primary(self.view)
     }
 
+    /// Returns whether this replica, or a member that answers it, knows a responsive primary.
+    pub fn has_available_primary(self) -> bool {
+        self.get_live_primary().is_some() || self.replica.consensus.timer.is_primary_reported()
+    }
+
     /// Returns whether the replica is a member that follows a live primary, and lacks no commit that it knows of.
     /// A follower learns of a commit with the next round, which an idle primary is slow to send.
     pub fn is_recent_follower(self) -> bool {

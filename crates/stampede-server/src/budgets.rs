@@ -40,12 +40,12 @@ pub(crate) struct Budgets {
 }
 
 /// Returns the descriptors that a server needs without clients. Each gateway loop of each server
-/// connects to every server.
+/// connects to every server, and each peer may have a connection for heartbeats.
 fn count_own_descriptors(worker_count: u16, server_count: usize) -> u64 {
     let (worker_count, server_count) = (u64::from(worker_count), server_count as u64);
     PROCESS_DESCRIPTOR_COUNT
         + worker_count * WORKER_DESCRIPTOR_COUNT
-        + 2 * server_count * (worker_count + 1)
+        + server_count * (2 * (worker_count + 1) + 1)
 }
 
 impl Budgets {

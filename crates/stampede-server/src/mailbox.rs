@@ -45,6 +45,11 @@ impl<T> MailboxSender<T> {
         // Pairs with the fence in `prepare_to_sleep`: either the receiver sees the message, or this
         // thread sees the flag.
         fence(Ordering::SeqCst);
+        self.wake_receiver();
+    }
+
+    /// Ends the poll in which the receiver is blocked, if any.
+    pub fn wake_receiver(&self) {
         let is_sleeping = &self.signal.is_sleeping;
         if is_sleeping.load(Ordering::Relaxed) && is_sleeping.swap(false, Ordering::Relaxed) {
             self.signal.waker.wake().expect("a write to an open event descriptor succeeds");

@@ -23,6 +23,7 @@ use crate::error::ServerError;
 use crate::http::HttpService;
 use crate::load_progress::{create_cluster_client, report_load_progress};
 use crate::mailbox::{Mailbox, create_mailbox};
+use crate::net::heartbeats::spawn_heartbeat_thread;
 use crate::net::join::verify_cluster;
 use crate::net::listener::{BoundPort, accept_connections};
 use crate::options::ServerOptions;
@@ -151,6 +152,7 @@ async fn start_threads(
         .map(|_| create_worker_input())
         .collect::<io::Result<(Vec<_>, Vec<_>)>>()?;
     let (failure_sender, mut failures) = mpsc::channel(1);
+    let (heartbeat_connections, heartbeat_receiver) = std::sync::mpsc::channel();
     let state = Arc::new(ServerState {
         disk: DiskQueue::new(options.memory_limit_bytes),
         options,
@@ -169,6 +171,7 @@ async fn start_threads(
         join: Default::default(),
         dial_limiter: Default::default(),
         callbacks: Default::default(),
+        heartbeat_connections,
         proxy_dials: Default::default(),
         full_queue_count: Default::default(),
         guest_queue: Default::default(),
@@ -184,6 +187,7 @@ async fn start_threads(
     let listener = tokio::net::TcpListener::from_std(port.listen()?)?;
 
     let disk_exit = spawn_disk_threads(&state).await?;
+    spawn_heartbeat_thread(&state, &cores, heartbeat_receiver)?;
     let worker_exits = spawn_workers(&state, cores, inputs, &http)?;
     let acceptor =
         tokio::spawn(accept_connections(Arc::clone(&state), listener, budgets.max_handshake_count));

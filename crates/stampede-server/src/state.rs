@@ -24,6 +24,7 @@ use crate::metrics::IoCounters;
 use crate::net::callback::Callbacks;
 use crate::net::dialer::DialLimiter;
 use crate::net::duplicate_id::PeerIncarnations;
+use crate::net::heartbeats::HeartbeatConnection;
 use crate::net::join::JoinState;
 use crate::net::proxy::ProxyDials;
 use crate::net::{Remote, Stream};
@@ -83,6 +84,7 @@ pub(crate) struct ServerState {
     pub join: JoinState,
     pub dial_limiter: DialLimiter,
     pub callbacks: Callbacks,
+    pub heartbeat_connections: std::sync::mpsc::Sender<HeartbeatConnection>,
     pub proxy_dials: ProxyDials,
     pub workers: Vec<WorkerHandle>,
     pub disk: DiskQueue,

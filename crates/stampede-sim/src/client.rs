@@ -130,7 +130,10 @@ impl Client {
                 let error = Error::new(ErrorCode::Unavailable, "the connection was reset");
                 self.machine.handle_disconnected(id, error);
             }
-            Packet::ClientHello | Packet::ProxyHello(_) | Packet::PeerHello(..) => {
+            Packet::ClientHello
+            | Packet::ProxyHello(_)
+            | Packet::PeerHello(..)
+            | Packet::HeartbeatHello(_) => {
                 unreachable!("a client does not listen")
             }
         }

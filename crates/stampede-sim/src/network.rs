@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use stampede_protocol::frame::Frame;
 use stampede_protocol::handshake::ServerIdentity;
 use stampede_protocol::id::ServerId;
+use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 use tracing::{Level, enabled, trace};
 
@@ -74,6 +75,8 @@ pub(crate) enum Packet {
     PeerHello(Box<ServerIdentity>, u16),
     /// The server accepted the connection.
     HelloReply(Box<ServerIdentity>),
+    /// The heartbeat thread of this process connects, or accepts the connection.
+    HeartbeatHello(Member),
     Data(Vec<u8>),
     /// The connection was refused, closed or reset.
     Reset,

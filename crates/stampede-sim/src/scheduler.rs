@@ -20,6 +20,8 @@ pub(crate) enum Event {
     WorkerTurn(ServerId, u16),
     /// The disk thread finishes one group commit.
     DiskSync(ServerId),
+    /// The heartbeat thread reads and writes.
+    Heartbeat(ServerId),
     /// The client with this index runs one loop turn.
     ClientTurn(usize),
     /// The workload starts some transactions.

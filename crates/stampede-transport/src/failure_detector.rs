@@ -1,32 +1,35 @@
 //! Failure detection between one worker and the servers that it depends on.
 //!
-//! The servers that share partitions with the worker are *watched*, by a steady stream of pings. Any
+//! The servers that share partitions with the worker are *watched*: any frame or
+//! [heartbeat](crate::heartbeats) shows that they are alive, and pings measure how slow they are. Any
 //! other server is only *probed* when it leaves a message unanswered, until its first pong, so that
 //! the pings of a slow cluster do not grow with its size.
 //!
-//! A *suspected* server is replaced as a primary and not waited for as a backup. A *bypassed* one
-//! keeps its roles, but messages between primaries take another path, which needs less evidence.
+//! | State | Evidence | Effect |
+//! |---|---|---|
+//! | Bypassed | Any sign of a failed link | Messages between primaries take another path |
+//! | Lagging | It answers, but far later than another peer | Also, a quorum of others may take its primary roles |
+//! | Suspected | It is silent, or answers nothing | Also, it counts for no quorum |
+
+mod peer;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_base::Settings;
-use stampede_pacing::RoundTrips;
-use stampede_protocol::id::{Incarnation, PartitionId, ServerId};
+use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::membership::Member;
 use stampede_protocol::peer::{Heartbeat, PeerMessage};
 use stampede_protocol::time::Timestamp;
 
+use self::peer::Peer;
+use crate::heartbeats::HeartbeatHandle;
 use crate::outbox::{Destination, Outbox};
 
 /// How long a server stays known after it was last watched or probed.
 const WATCH_DURATION: Duration = Duration::from_secs(10);
-
-/// How many failure timeouts a pong may take while other bytes arrive, as on a saturated link.
-const PONG_TIMEOUT_FACTOR: u32 = 3;
-/// The same while the peer acknowledges appends and every peer has had late pongs. The link then
-/// works in both directions, and elections would only add to the queues that delay the pong.
-const QUEUED_PONG_TIMEOUT_FACTOR: u32 = 10;
 
 /// From this many unwatched servers on, each is pinged less often, up to [`MAX_PROBE_BACKOFF`].
 /// Under overload all servers answer late, and pings to all of them would sustain it.
@@ -35,66 +38,22 @@ const MAX_PROBE_BACKOFF: Duration = Duration::from_secs(2);
 
 /// The delay of pings from which a server is slow.
 pub const SLOW_PING_DELAY: Duration = Duration::from_millis(30);
-/// Long enough to ping other servers after one that does not answer.
-const PROMPT_PONG_TIMEOUT: Duration = Duration::from_millis(75);
-
-#[derive(Default)]
-struct Peer {
-    incarnation: Option<Incarnation>,
-    last_frame: Timestamp,
-    /// The last proof that the peer hears this worker.
-    last_pong: Timestamp,
-    last_ping: Timestamp,
-    /// When the peer's last answer to an append of this worker arrived.
-    last_acknowledgement: Timestamp,
-    /// The checks that have pinged the peer since its last frame.
-    unanswered_ping_count: u8,
-    watched_until: Timestamp,
-    known_until: Timestamp,
-    is_probed: bool,
-    is_suspected: bool,
-    is_bypassed: bool,
-    /// When the peer was last told that its frames do not arrive.
-    last_silence_report: Timestamp,
-    is_stopping: bool,
-    /// The end of the last suspicion. Earlier pings measure the outage, not the link.
-    recovered_at: Timestamp,
-    /// The start of the last suspicion for late pongs. Pongs for earlier pings do not end it, so the
-    /// suspicions of a primary's backups overlap, as an election requires.
-    lagging_since: Timestamp,
-    /// The delay at `lagging_since`, until a pong is prompt. Only a larger one repeats such a suspicion,
-    /// because a quorum may need a peer whose delay is constant.
-    lagging_delay: Duration,
-    /// When the last pong arrived whose delay was at least [`SLOW_PING_DELAY`].
-    last_late_pong: Timestamp,
-    /// The send time and the round trip of the last ping that was answered since the previous check.
-    answered_ping: Option<(Timestamp, Duration)>,
-    round_trips: RoundTrips,
-}
-
-impl Peer {
-    fn is_monitored(&self, now: Timestamp) -> bool {
-        now < self.watched_until || self.is_probed || self.is_suspected
-    }
-}
 
 /// Monitors each watched server with one ping stream, however many partitions they share.
 pub struct FailureDetector {
     member: Member,
     worker_index: u16,
     peers: FxHashMap<ServerId, Peer>,
+    heartbeats: HeartbeatHandle,
+    /// The earliest time of the next check.
     next_check: Timestamp,
-    /// The CPU time of the worker's long turns since the last check.
-    long_turn_time: Duration,
-    /// The last check that a stall of this worker delayed. Earlier pings measure that stall.
-    last_stall_end: Timestamp,
+    /// The latest time of the next check.
+    deadline: Timestamp,
     has_changed: bool,
     ping_delay: Duration,
     queueing_delay: Duration,
     /// The time that is added between two pings to an unwatched server.
     probe_backoff: Duration,
-    /// The time of the first ping to a watched server since any pong came promptly.
-    awaiting_pong_since: Timestamp,
 }
 
 impl FailureDetector {
@@ -105,22 +64,28 @@ impl FailureDetector {
             member,
             worker_index,
             peers,
+            heartbeats: HeartbeatHandle::default(),
             next_check: now,
-            long_turn_time: Duration::ZERO,
-            last_stall_end: now,
+            deadline: now,
             has_changed: false,
             ping_delay,
             queueing_delay: Duration::ZERO,
             probe_backoff: Duration::ZERO,
-            awaiting_pong_since: Timestamp::NEVER,
         }
+    }
+
+    /// Returns the handle for the heartbeat thread of the process.
+    pub fn get_heartbeat_handle(&self) -> HeartbeatHandle {
+        self.heartbeats.clone()
     }
 
     /// Monitors `server` for the next few seconds.
     pub fn watch_peer(&mut self, server: ServerId, now: Timestamp) {
-        if let Some(peer) = self.start_monitoring(server, now) {
-            let is_new = std::mem::replace(&mut peer.watched_until, peer.known_until) <= now;
-            self.has_changed |= is_new && peer.is_suspected;
+        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| peer.is_watched(now)) {
+            (peer.watched_until, peer.known_until) = (now + WATCH_DURATION, now + WATCH_DURATION);
+        } else if let Some(peer) = self.start_monitoring(server, now) {
+            peer.watched_until = peer.known_until;
+            self.has_changed |= peer.is_suspected;
         }
     }
 
@@ -143,8 +108,9 @@ impl FailureDetector {
         }
         let peer = self.peers.entry(server).or_default();
         if !peer.is_monitored(now) {
-            (peer.last_frame, peer.last_pong) = (now, now);
+            (peer.last_heard, peer.awaited_since) = (now, None);
         }
+        self.deadline = self.deadline.min(self.next_check.max(now));
         peer.known_until = now + WATCH_DURATION;
         Some(peer)
     }
@@ -166,10 +132,17 @@ impl FailureDetector {
         self.peers.get(&server).is_some_and(|peer| peer.is_suspected)
     }
 
-    /// Returns whether `server` is suspected or bypassed.
+    /// Returns whether `server` is suspected, lagging or bypassed.
     #[inline]
     pub fn is_unreachable(&self, server: ServerId) -> bool {
-        self.peers.get(&server).is_some_and(|peer| peer.is_suspected || peer.is_bypassed)
+        self.peers.get(&server).is_some_and(Peer::is_unreachable)
+    }
+
+    /// Returns whether the answers of `server`, unlike those of another peer, are late by the progress
+    /// timeout.
+    #[inline]
+    pub fn is_lagging(&self, server: ServerId) -> bool {
+        self.peers.get(&server).is_some_and(|peer| peer.is_lagging)
     }
 
     /// Returns whether `server` has been silent for most of the failure timeout. Other workers may
@@ -181,7 +154,9 @@ impl FailureDetector {
         settings: &Settings,
     ) -> bool {
         self.peers.get(&server).is_some_and(|peer| {
-            peer.is_monitored(now) && now - peer.last_frame >= settings.failure_timeout * 3 / 5
+            peer.is_monitored(now)
+                && !peer.has_heartbeats
+                && now - peer.last_heard >= settings.failure_timeout * 3 / 5
         })
     }
 
@@ -230,7 +205,7 @@ impl FailureDetector {
     ) {
         if let Some(peer) = self.start_monitoring(server, now) {
             peer.is_probed = true;
-            peer.is_bypassed |= now - peer.last_frame >= settings.failure_timeout / 2;
+            peer.is_bypassed |= now - peer.last_heard >= settings.failure_timeout / 2;
         }
     }
 
@@ -245,7 +220,7 @@ impl FailureDetector {
     #[inline]
     pub fn record_frame(&mut self, member: Member, now: Timestamp) {
         let Some(peer) = self.peers.get_mut(&member.server) else { return };
-        (peer.last_frame, peer.unanswered_ping_count) = (now, 0);
+        (peer.last_heard, peer.unanswered_ping_count) = (now, 0);
         let previous = peer.incarnation.replace(member.incarnation);
         if previous != Some(member.incarnation) {
             peer.is_stopping = false;
@@ -257,7 +232,7 @@ impl FailureDetector {
     pub fn record_pong(&mut self, member: Member, now: Timestamp) {
         self.record_frame(member, now);
         if let Some(peer) = self.peers.get_mut(&member.server) {
-            peer.last_pong = now;
+            (peer.last_answer, peer.awaited_since) = (now, None);
             (peer.is_probed, peer.is_bypassed) = (false, false);
             if std::mem::take(&mut peer.is_suspected) {
                 (self.has_changed, peer.recovered_at) = (true, now);
@@ -269,32 +244,27 @@ impl FailureDetector {
     #[inline]
     pub fn record_acknowledgement(&mut self, server: ServerId, now: Timestamp) {
         if let Some(peer) = self.peers.get_mut(&server) {
-            peer.last_acknowledgement = now;
+            peer.last_answer = now;
+        }
+    }
+
+    /// Records that this worker has written frames to `server`, which count as a heartbeat.
+    #[inline]
+    pub fn record_write(&mut self, server: ServerId, now: Timestamp) {
+        if let Some(peer) = self.peers.get_mut(&server) {
+            peer.last_write = now;
         }
     }
 
     /// Records that `member` has answered the ping from `sent_at`.
     pub fn handle_pong(&mut self, member: Member, sent_at: Timestamp, now: Timestamp) {
-        if self.peers.get(&member.server).is_some_and(|peer| sent_at < peer.lagging_since) {
-            return self.record_frame(member, now);
-        }
         self.record_pong(member, now);
-        self.record_round_trip(member.server, sent_at, now);
-    }
-
-    /// Samples the round trip of the ping from `sent_at`.
-    fn record_round_trip(&mut self, server: ServerId, sent_at: Timestamp, now: Timestamp) {
-        if let Some(peer) = self.peers.get_mut(&server).filter(|peer| sent_at >= peer.recovered_at)
-        {
-            if now - sent_at < peer.round_trips.get_minimum().unwrap_or_default() + SLOW_PING_DELAY
-            {
-                self.awaiting_pong_since = Timestamp::NEVER;
-                peer.lagging_delay = Duration::ZERO;
-            } else {
-                peer.last_late_pong = now;
-            }
+        let Some(peer) = self.peers.get_mut(&member.server) else { return };
+        peer.ping_times.retain(|&time| time > sent_at && time >= peer.recovered_at);
+        peer.awaited_since = peer.ping_times.first().copied();
+        if sent_at >= peer.recovered_at {
             peer.round_trips.record_sample(now - sent_at);
-            peer.answered_ping = Some((sent_at, now - sent_at));
+            peer.last_pong_delay = peer.compute_delay(sent_at, now);
         }
     }
 
@@ -325,24 +295,12 @@ impl FailureDetector {
     }
 
     /// Returns whether the cause of late pongs is at this server. A delay that began too recently to
-    /// show in [`Self::get_ping_delay`] counts if none of several servers has answered promptly since.
+    /// show in [`Self::get_ping_delay`] counts if each of several servers has it.
     pub fn is_worker_slow(&self, now: Timestamp) -> bool {
+        let peers = self.peers.values().filter(|peer| peer.is_watched(now) && !peer.is_suspected);
+        let mut delays = peers.map(|peer| peer.compute_lag(now).max(peer.last_pong_delay));
         self.ping_delay >= SLOW_PING_DELAY
-            || now - self.awaiting_pong_since >= PROMPT_PONG_TIMEOUT
-                && self.iterate_responsive(now).nth(1).is_some()
-    }
-
-    /// Returns whether a watched server has had no late pong for seconds. An overload of the whole
-    /// network delays every server at first, even if only one queue remains later.
-    fn has_prompt_peer(&self, now: Timestamp, settings: &Settings) -> bool {
-        self.peers.values().any(|peer| {
-            now < peer.watched_until
-                && !peer.is_suspected
-                && peer.round_trips.get_minimum().is_some()
-                && now - peer.last_pong < settings.failure_timeout * 2
-                && now - peer.last_late_pong.max(peer.recovered_at)
-                    >= settings.failure_timeout * QUEUED_PONG_TIMEOUT_FACTOR
-        })
+            || delays.clone().count() > 1 && delays.all(|delay| delay >= SLOW_PING_DELAY)
     }
 
     /// Pings `server`, behind all that this turn has sent to it.
@@ -358,101 +316,162 @@ impl FailureDetector {
         }
     }
 
-    /// Records that the worker's previous turn used `cpu_time`, which delays the next check.
-    pub fn record_long_turn(&mut self, cpu_time: Duration) {
-        self.long_turn_time += cpu_time;
+    /// Returns when [`Self::check_peers`] is next due, unless the heartbeat thread wakes the worker.
+    #[inline]
+    pub fn get_deadline(&self) -> Timestamp {
+        self.deadline
     }
 
-    /// Sends the pings that are due and suspects the silent peers. Returns the next deadline.
-    pub fn check_peers(
-        &mut self,
-        now: Timestamp,
-        settings: &Settings,
-        outbox: &mut Outbox,
-    ) -> Timestamp {
+    /// Judges the peers, and sends the pings that are due.
+    #[inline]
+    pub fn check_peers(&mut self, now: Timestamp, settings: &Settings, outbox: &mut Outbox) {
         if now < self.next_check {
-            return self.next_check;
+            return;
         }
-        // While this worker was stalled it neither pinged nor read, so that time proves nothing.
-        let check_delay = now - self.next_check;
-        // The turns of an overload delay every check, which would multiply the timeout. One turn
-        // counts for less than the timeout, since the peers may be executing the same large request.
-        let long_turn_time = std::mem::take(&mut self.long_turn_time);
-        let busy_time = long_turn_time.min(check_delay).min(settings.failure_timeout / 2);
         self.next_check = now + settings.ping_interval / 2;
-        let is_worker_slow = self.is_worker_slow(now);
-        if check_delay >= settings.ping_interval {
-            self.last_stall_end = now;
+        self.peers.retain(|_, peer| now < peer.known_until);
+        self.read_heartbeats(now, settings);
+        self.suspect_silent_peers(now, settings, outbox);
+        self.update_lagging_peers(now, settings);
+        self.send_pings(now, settings, outbox);
+        self.update_delays(now, settings);
+        self.schedule_check(now, settings);
+    }
+
+    fn read_heartbeats(&mut self, now: Timestamp, settings: &Settings) {
+        // The turns of an overload delay every check, so only a delay beyond such a turn is a stall.
+        let stall = now - (self.deadline + settings.failure_timeout / 2);
+        for peer in self.peers.values_mut() {
+            peer.discount_stall(stall, now);
+            peer.has_heartbeats = false;
         }
-        let is_peer_delay = !is_worker_slow && self.has_prompt_peer(now, settings);
-        self.peers.retain(|&server, peer| {
-            let answered_ping = peer.answered_ping.take();
-            if !peer.is_monitored(now) {
-                return now < peer.known_until;
-            }
-            // A ping leaves at the end of its turn, so only a second one proves that the peer had
-            // `busy_time` to answer.
-            let stall =
-                if peer.unanswered_ping_count > 1 { check_delay - busy_time } else { check_delay };
-            peer.last_frame = now.min(peer.last_frame + stall);
-            peer.last_pong = now.min(peer.last_pong + stall);
-            let (silence, pong_age) = (now - peer.last_frame, now - peer.last_pong);
-            let is_pong_queued =
-                !is_peer_delay && now - peer.last_acknowledgement < settings.failure_timeout;
-            let factor =
-                if is_pong_queued { QUEUED_PONG_TIMEOUT_FACTOR } else { PONG_TIMEOUT_FACTOR };
-            let is_silent = silence >= settings.failure_timeout
-                || pong_age >= settings.failure_timeout * factor;
-            let pong_delay = answered_ping
-                .filter(|&(sent_at, _)| sent_at >= self.last_stall_end)
-                .zip(peer.round_trips.get_minimum())
-                .map_or(Duration::ZERO, |((_, round_trip), minimum)| round_trip - minimum);
-            // A growing queue delivers a stream of old pongs, so `pong_age` alone can stay low.
-            let delay = pong_age.max(pong_delay);
-            let is_lagging = is_peer_delay
-                && now < peer.watched_until
-                && delay >= peer.lagging_delay + settings.failure_timeout
-                && delay >= settings.failure_timeout * PONG_TIMEOUT_FACTOR;
-            if (is_silent || is_lagging) && !peer.is_suspected {
-                tracing::info!(%server, ?silence, ?pong_age, ?pong_delay, "suspecting server");
-                if is_lagging {
-                    (peer.lagging_since, peer.lagging_delay) = (now, delay);
-                }
-                peer.is_suspected = true;
-                self.has_changed = true;
-            }
-            // The backups of a silent primary then suspect it together, and the first pre-vote wins.
-            if !peer.is_suspected {
-                self.next_check = self.next_check.min(peer.last_frame + settings.failure_timeout);
-            }
-            let needs_pong = silence >= settings.ping_interval
-                || pong_age >= settings.failure_timeout
-                || !busy_time.is_zero()
-                || peer.is_suspected
-                || peer.is_bypassed;
-            let is_watched = now < peer.watched_until;
-            let repeat_interval = settings.failure_timeout / 2
-                + if is_watched { Duration::ZERO } else { self.probe_backoff };
-            let is_ping_allowed = is_watched || now - peer.last_ping >= repeat_interval;
-            if needs_pong && is_ping_allowed {
-                if is_watched && !peer.is_suspected {
-                    self.awaiting_pong_since = self.awaiting_pong_since.min(now);
-                }
-                peer.last_ping = now;
-                peer.unanswered_ping_count = peer.unanswered_ping_count.saturating_add(1);
-                write_ping(self.worker_index, server, now, outbox);
-            }
-            if silence >= settings.failure_timeout
-                && now - peer.last_silence_report >= repeat_interval
+        for &(member, arrival_time, is_late) in &self.heartbeats.lock_state().arrival_times {
+            if let Some(peer) = self.peers.get_mut(&member.server)
+                && peer.is_watched(now)
+                && peer.incarnation == Some(member.incarnation)
             {
-                peer.last_silence_report = now;
+                peer.has_heartbeats = !is_late;
+                if arrival_time > peer.last_heard {
+                    (peer.last_heard, peer.unanswered_ping_count) = (arrival_time, 0);
+                }
+            }
+        }
+    }
+
+    /// Decides which peers are alive. No delay of an answer enters into that (R51).
+    fn suspect_silent_peers(&mut self, now: Timestamp, settings: &Settings, outbox: &mut Outbox) {
+        for (&server, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_monitored(now)) {
+            let silence = now - peer.last_heard;
+            // A ping leaves at the end of its turn, so only a second one proves that the peer had time
+            // to answer.
+            let is_silent = silence >= settings.failure_timeout && peer.unanswered_ping_count > 1;
+            let unanswered_time = now - peer.awaited_since.unwrap_or(now).max(peer.last_answer);
+            if !peer.is_suspected
+                && (is_silent || unanswered_time >= settings.get_progress_timeout())
+            {
+                tracing::info!(%server, ?silence, ?unanswered_time, "suspecting server");
+                (peer.is_suspected, self.has_changed) = (true, true);
+            }
+            if is_silent
+                && peer.last_ping - peer.last_silence_report >= settings.failure_timeout / 2
+            {
+                peer.last_silence_report = peer.last_ping;
                 outbox.send(Destination::Server(server), PartitionId::NONE, &PeerMessage::Silence);
             }
-            now < peer.known_until
-        });
-        if outbox.policy.is_active() || self.awaiting_pong_since < now {
-            self.sample_delay(now, outbox);
         }
+    }
+
+    fn update_lagging_peers(&mut self, now: Timestamp, settings: &Settings) {
+        let mut has_prompt_peer = false;
+        for peer in self.peers.values_mut().filter(|peer| peer.is_watched(now)) {
+            if peer.is_suspected || peer.compute_lag(now) >= settings.failure_timeout / 2 {
+                peer.last_late_check = now;
+            }
+            // An overload of the whole network delays every server at first, even if only one queue
+            // remains later.
+            has_prompt_peer |= now - peer.last_late_check >= settings.primary_timeout;
+        }
+        for (&server, peer) in &mut self.peers {
+            let lag = peer.compute_lag(now);
+            let max_lag = match peer.is_lagging {
+                true => settings.failure_timeout,
+                false => settings.get_progress_timeout(),
+            };
+            let is_lagging = has_prompt_peer && peer.is_watched(now) && lag >= max_lag;
+            if is_lagging != peer.is_lagging {
+                tracing::info!(%server, ?lag, is_lagging, "the lag of a server has changed");
+                (peer.is_lagging, self.has_changed) = (is_lagging, true);
+            }
+        }
+    }
+
+    fn send_pings(&mut self, now: Timestamp, settings: &Settings, outbox: &mut Outbox) {
+        let is_late = |peer: &Peer| {
+            peer.is_watched(now) && !peer.is_suspected && peer.unanswered_ping_count > 0
+        };
+        // The send policy needs samples, and so does the order of the candidates before an election.
+        // That is one ping for each check, however many peers there are.
+        let needs_sample = outbox.policy.is_active() || self.peers.values().any(is_late);
+        let sampled = (self.peers.iter())
+            .filter(|(_, peer)| {
+                needs_sample && peer.is_watched(now) && peer.awaited_since.is_none()
+            })
+            .min_by_key(|(_, peer)| peer.last_ping)
+            .map(|(&server, _)| server);
+        for (&server, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_monitored(now)) {
+            let is_in_doubt = peer.is_suspected
+                || peer.is_bypassed
+                || !peer.has_heartbeats && now - peer.last_heard >= settings.failure_timeout / 2;
+            let interval = if !peer.is_watched(now) {
+                settings.failure_timeout / 2 + self.probe_backoff
+            } else if is_in_doubt || sampled == Some(server) || peer.needs_first_sample() {
+                Duration::ZERO
+            } else if self.deadline.min(now) - peer.last_write < settings.ping_interval
+                || peer.last_pong_delay >= SLOW_PING_DELAY
+            {
+                settings.failure_timeout
+            } else {
+                settings.keepalive_interval
+            };
+            if now - peer.last_ping >= interval {
+                peer.record_ping(now);
+                write_ping(self.worker_index, server, now, outbox);
+            }
+        }
+    }
+
+    /// Sets the deadline, and tells the heartbeat thread.
+    fn schedule_check(&mut self, now: Timestamp, settings: &Settings) {
+        let mut state = self.heartbeats.lock_state();
+        state.write_times.clear();
+        self.deadline = now + settings.keepalive_interval;
+        for (&server, peer) in self.peers.iter().filter(|(_, peer)| peer.is_monitored(now)) {
+            let is_quiet = peer.has_heartbeats
+                && !peer.is_unreachable()
+                && peer.awaited_since.is_none_or(|time| time == now);
+            let due_time = if is_quiet {
+                peer.last_ping + settings.keepalive_interval
+            } else {
+                self.next_check
+            };
+            self.deadline = self.deadline.min(due_time);
+            // The backups of a silent primary then suspect it together, and the first pre-vote wins.
+            let suspicion_time = peer.last_heard + settings.failure_timeout;
+            if !is_quiet && suspicion_time > now {
+                self.deadline = self.deadline.min(suspicion_time);
+            }
+            if let Some(incarnation) = peer.incarnation
+                && peer.is_watched(now)
+                && !peer.is_suspected
+            {
+                state.write_times.push((Member { server, incarnation }, peer.last_write));
+            }
+        }
+        self.next_check = self.next_check.min(self.deadline);
+        state.deadline = self.deadline;
+    }
+
+    fn update_delays(&mut self, now: Timestamp, settings: &Settings) {
         let watched = self.peers.values().filter(|peer| now < peer.watched_until);
         let probed_count = self.peers.len() - watched.clone().count();
         self.probe_backoff = (settings.failure_timeout / 2
@@ -467,19 +486,6 @@ impl FailureDetector {
             compared.map(|peer| peer.round_trips.compute_excess()).min().unwrap_or_default();
         self.queueing_delay =
             watched.map(|peer| peer.round_trips.compute_queueing_delay()).min().unwrap_or_default();
-        self.next_check
-    }
-
-    /// Pings the responsive watched peer that was pinged least recently. It is one ping for each
-    /// check, however many peers there are.
-    fn sample_delay(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let is_sampled = |peer: &Peer| now < peer.watched_until && peer.last_ping <= peer.last_pong;
-        let candidates = self.peers.iter_mut().filter(|(_, peer)| is_sampled(peer));
-        if let Some((&server, peer)) = candidates.min_by_key(|(_, peer)| peer.last_ping) {
-            self.awaiting_pong_since = self.awaiting_pong_since.min(now);
-            peer.last_ping = now;
-            write_ping(self.worker_index, server, now, outbox);
-        }
     }
 
     /// Returns whether a suspicion or an incarnation changed since the last call.
@@ -491,127 +497,4 @@ impl FailureDetector {
 fn write_ping(worker_index: u16, server: ServerId, now: Timestamp, outbox: &mut Outbox) {
     let ping = PeerMessage::Ping(Heartbeat { worker_index, sent_at: now });
     outbox.send_immediately(server, &ping);
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Returns the writes per second of a worker to which `peer_count` servers answer every message
-    /// late, and every ping at once.
-    fn measure_ping_rate(peer_count: u32) -> u32 {
-        let to_member = |server| Member { server, incarnation: Incarnation(1) };
-        let (member, settings) = (to_member(ServerId(0)), Settings::default());
-        let mut now = Timestamp(10_000_000);
-        let mut detector = FailureDetector::new(member, 0, now);
-        let mut outbox = Outbox::new(member, 0, 1);
-        let mut write_count = 0;
-        while now < Timestamp(30_000_000) {
-            (1..=peer_count).for_each(|id| detector.probe_peer(ServerId(id), now));
-            let deadline = detector.check_peers(now, &settings, &mut outbox);
-            outbox.drain_servers(now, |server, _| {
-                write_count += 1;
-                detector.record_pong(to_member(server), now);
-            });
-            assert!((1..=peer_count).all(|id| !detector.is_suspected(ServerId(id))));
-            now = deadline;
-        }
-        write_count / 20
-    }
-
-    /// Returns the milliseconds until server 1 is suspected, which sends frames but no pong, and
-    /// acknowledges appends for `acknowledged_ms`. Server 2 sends pongs if `is_other_prompt`.
-    fn measure_suspicion_delay_ms(acknowledged_ms: u64, is_other_prompt: bool) -> Option<u64> {
-        let [member, late, other] =
-            [0, 1, 2].map(|id| Member { server: ServerId(id), incarnation: Incarnation(1) });
-        let (start, settings) = (Timestamp(10_000_000), Settings::default());
-        let mut detector = FailureDetector::new(member, 0, start);
-        let mut outbox = Outbox::new(member, 0, 1);
-        (0..5000).find(|&elapsed_ms| {
-            let now = start + Duration::from_millis(elapsed_ms);
-            for peer in [late, other] {
-                detector.watch_peer(peer.server, now);
-                detector.record_frame(peer, now);
-            }
-            if elapsed_ms <= acknowledged_ms {
-                detector.record_acknowledgement(late.server, now);
-            }
-            detector.record_acknowledgement(other.server, now);
-            if is_other_prompt {
-                detector.record_pong(other, now);
-                detector.record_round_trip(other.server, now, now);
-            }
-            detector.check_peers(now, &settings, &mut outbox);
-            detector.is_suspected(late.server)
-        })
-    }
-
-    #[test]
-    fn pong_timeout_is_longer_while_all_pongs_are_late_and_appends_are_acknowledged() {
-        assert_eq!(measure_suspicion_delay_ms(5000, false), Some(2000));
-        assert_eq!(measure_suspicion_delay_ms(1000, false), Some(1200));
-        assert_eq!(measure_suspicion_delay_ms(0, false), Some(600));
-        assert_eq!(measure_suspicion_delay_ms(5000, true), Some(600));
-    }
-
-    const LAGGING: Member = Member { server: ServerId(1), incarnation: Incarnation(1) };
-    const LATE_PONG_TIME: Timestamp = Timestamp(13_000_000);
-
-    /// Returns a detector to which [`LAGGING`] has just answered a ping after 700 ms. A second earlier,
-    /// another server took `other_delay_ms`. The last check is late by `stall_ms`.
-    fn receive_late_pong(other_delay_ms: u64, stall_ms: u64) -> FailureDetector {
-        let [member, other] = [0, 2].map(|id| Member { server: ServerId(id), ..LAGGING });
-        let to_time = |remaining_ms: u64| Timestamp(LATE_PONG_TIME.0 - remaining_ms * 1000);
-        let mut detector = FailureDetector::new(member, 0, to_time(3000));
-        let mut outbox = Outbox::new(member, 0, 1);
-        for remaining_ms in (stall_ms + 1..3000).rev().chain([0]) {
-            let now = to_time(remaining_ms);
-            for (peer, late_at_ms, delay_ms) in [(LAGGING, 0, 700), (other, 1000, other_delay_ms)] {
-                let delay_ms = if remaining_ms == late_at_ms { delay_ms } else { 0 };
-                detector.watch_peer(peer.server, now);
-                detector.handle_pong(peer, to_time(remaining_ms + delay_ms), now);
-            }
-            if remaining_ms % 25 == 0 {
-                detector.check_peers(now, &Settings::default(), &mut outbox);
-            }
-        }
-        detector
-    }
-
-    #[test]
-    fn suspicion_for_a_late_pong_lasts_until_a_later_ping_is_answered() {
-        let mut detector = receive_late_pong(0, 0);
-        let now = LATE_PONG_TIME + Duration::from_secs(1);
-        detector.handle_pong(LAGGING, Timestamp(LATE_PONG_TIME.0 - 1), now);
-        assert!(detector.is_suspected(LAGGING.server));
-        detector.handle_pong(LAGGING, LATE_PONG_TIME, now);
-        assert!(!detector.is_suspected(LAGGING.server));
-    }
-
-    #[test]
-    fn constant_delay_causes_only_one_suspicion_for_a_late_pong() {
-        let [member, other] = [0, 2].map(|id| Member { server: ServerId(id), ..LAGGING });
-        let (mut detector, mut outbox) = (receive_late_pong(0, 0), Outbox::new(member, 0, 1));
-        for elapsed_ms in (25..5000).step_by(25) {
-            let now = LATE_PONG_TIME + Duration::from_millis(elapsed_ms);
-            for (peer, delay_us) in [(LAGGING, 700_000), (other, 0)] {
-                detector.watch_peer(peer.server, now);
-                detector.handle_pong(peer, Timestamp(now.0 - delay_us), now);
-            }
-            detector.check_peers(now, &Settings::default(), &mut outbox);
-            assert_eq!(detector.is_suspected(LAGGING.server), elapsed_ms < 700, "{elapsed_ms} ms");
-        }
-    }
-
-    #[test]
-    fn late_pong_causes_no_suspicion_after_a_shared_delay_or_a_stall() {
-        assert!(!receive_late_pong(50, 0).is_suspected(LAGGING.server));
-        assert!(!receive_late_pong(0, 700).is_suspected(LAGGING.server));
-    }
-
-    #[test]
-    fn pings_do_not_grow_with_the_number_of_late_servers() {
-        let rates = [4, 30, 150, 1000].map(measure_ping_rate);
-        assert!(rates[0] == 40 && rates[1] < 100 && rates[2] < 100 && rates[3] < 600, "{rates:?}");
-    }
 }

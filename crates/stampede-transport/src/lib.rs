@@ -5,6 +5,7 @@
 
 mod cluster_view;
 mod failure_detector;
+mod heartbeats;
 mod link_owner;
 mod local_frames;
 mod outbox;
@@ -13,6 +14,7 @@ mod peer_limits;
 
 pub use cluster_view::ClusterView;
 pub use failure_detector::{FailureDetector, SLOW_PING_DELAY};
+pub use heartbeats::{HeartbeatHandle, HeartbeatIo, HeartbeatMonitor};
 pub use link_owner::select_link_owner;
 pub use local_frames::{LocalAction, LocalFrames};
 pub use outbox::{ClientHandle, Destination, Origin, Outbox, RequestSource};

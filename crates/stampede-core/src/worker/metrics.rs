@@ -19,7 +19,7 @@ pub struct WorkerMetrics {
     pub replica_count: u64,
     /// The replicas that are primaries.
     pub primary_count: u64,
-    /// The replicas that hold a copy and know no responsive primary.
+    /// The replicas that hold a copy and know no responsive primary, nor a member that does.
     pub primaryless_count: u64,
     /// Whether the routing table names the primary of any data partition.
     pub has_routed_primary: bool,
@@ -99,7 +99,7 @@ impl Worker {
             let count_records = |space| replica.get_state().count_records(space) as u64;
             metrics.replica_count += 1;
             metrics.primaryless_count +=
-                u64::from(environment.inspect(replica).get_live_primary().is_none());
+                u64::from(!environment.inspect(replica).has_available_primary());
             metrics.row_count += count_records(Space::Rows);
             metrics.byte_count += replica.get_state().get_byte_count();
             if let Some(report) = environment.inspect(replica).get_report() {

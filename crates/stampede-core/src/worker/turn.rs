@@ -21,9 +21,6 @@ use super::test_version::append_test_frame;
 use super::{LocalBatch, LocalEvent, Worker};
 use crate::Environment;
 
-/// The failure detector counts the delay by a shorter turn as a stall.
-const MIN_LONG_TURN_TIME: Duration = Duration::from_millis(20);
-
 /// The output of one turn for one destination. The driver may take, swap or copy a buffer.
 pub enum Output<'a> {
     /// Whole frames for another server.
@@ -104,14 +101,6 @@ impl Worker {
         self.agent.stalls.record_stall(duration);
     }
 
-    /// Records the `cpu_time` of the previous turn. A driver may omit turns below 20 ms.
-    #[inline]
-    pub fn record_turn_cpu_time(&mut self, cpu_time: Duration) {
-        if cpu_time >= MIN_LONG_TURN_TIME {
-            self.environment.peers.record_long_turn(cpu_time);
-        }
-    }
-
     /// Dates the input that follows. The driver must read `now` after it has received that input.
     ///
     /// The start of the turn does not suffice: after a stall, it is earlier than the sending of the
@@ -181,7 +170,7 @@ impl Worker {
     /// arrived meanwhile. The failure detector discounts a stall itself.
     fn expire_timers(&mut self) -> Timestamp {
         let Environment { turn, peers, outbox, events, .. } = &mut self.environment;
-        let peer_deadline = peers.check_peers(turn.now, &turn.settings, outbox);
+        peers.check_peers(turn.now, &turn.settings, outbox);
         if peers.take_change() {
             for server in peers.iterate_suspected(turn.now) {
                 events.broadcast_event(|| LocalEvent::Suspected(server));
@@ -197,7 +186,7 @@ impl Worker {
         view.limits.expire_notices(turn.now);
         let notice_deadline = self.limit_notifier.send_due_notices(&self.partitions, turn, outbox);
         self.partitions.inject_move(&mut self.environment, &mut self.engine);
-        peer_deadline.min(notice_deadline).min(shutdown_deadline)
+        notice_deadline.min(shutdown_deadline)
     }
 
     /// Flushes the partitions. That releases messages between this worker's own partitions and
@@ -261,6 +250,7 @@ impl Worker {
                 frames.splice(..0, version_frame.iter().copied());
             }
             append_test_frame(written_version, frames);
+            peers.record_write(id, turn.now);
             io.transmit_output(Output::Server(id, frames));
         });
         let client_deadline = outbox
@@ -284,7 +274,8 @@ impl Worker {
         if self.has_loopback() || self.get_forwarded_bytes() > 0 {
             return now;
         }
-        self.admission.get_deadline(now).min(self.partitions.get_deadline(now))
+        let peer_deadline = self.environment.peers.get_deadline();
+        self.admission.get_deadline(now).min(self.partitions.get_deadline(now)).min(peer_deadline)
     }
 
     /// Passes newly learned routes to the other workers, ahead of the frames that depend on them.

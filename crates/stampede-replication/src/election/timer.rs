@@ -32,9 +32,14 @@ pub struct ElectionTimer {
     campaign_count: u32,
     /// The number of votes that were refused in those campaigns.
     refusal_count: u8,
+    /// Bit `n` is set if a voter had a primary `n` campaigns ago.
+    primary_reports: u8,
     /// Whether the replica's vote in the current epoch waits for the disk. The replica then joins no
     /// other election, whose vote would wait as long and would void this one.
     pub is_vote_unsynced: bool,
+    /// Whether the prompt members were a quorum at the last change of a peer or of the primary. Otherwise
+    /// a lagging primary is better than none (R51).
+    pub can_replace_lagging_primary: bool,
 }
 
 impl ElectionTimer {
@@ -52,7 +57,9 @@ impl ElectionTimer {
             last_primary_contact: now,
             campaign_count: 0,
             refusal_count: 0,
+            primary_reports: 0,
             is_vote_unsynced: false,
+            can_replace_lagging_primary: false,
         }
     }
 
@@ -62,11 +69,18 @@ impl ElectionTimer {
 
     /// Records that the partition has a primary.
     pub fn end_campaigns(&mut self) {
-        (self.campaign_count, self.refusal_count) = (0, 0);
+        (self.campaign_count, self.refusal_count, self.primary_reports) = (0, 0, 0);
     }
 
-    pub fn record_refusal(&mut self) {
+    /// Records the refusal of a voter, and whether it `has_primary`.
+    pub fn record_refusal(&mut self, has_primary: bool) {
         self.refusal_count = self.refusal_count.saturating_add(1);
+        self.primary_reports |= u8::from(has_primary);
+    }
+
+    /// Returns whether a voter had a primary in this campaign or the previous one.
+    pub fn is_primary_reported(&self) -> bool {
+        self.primary_reports & 0b11 != 0
     }
 
     /// Expires when the primary counts as lost if it sends nothing more.
@@ -84,6 +98,7 @@ impl ElectionTimer {
     /// Counts a campaign, and expires when the next is due.
     pub fn record_campaign(&mut self, turn: &mut Turn) {
         self.campaign_count += 1;
+        self.primary_reports <<= 1;
         self.deadline = turn.now + self.draw_campaign_interval(turn);
     }
 

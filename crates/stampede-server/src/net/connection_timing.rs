@@ -1,21 +1,21 @@
-//! What the kernel has measured of a connection before the server accepts it.
+//! What the kernel has measured of a connection.
 
 use std::io;
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ConnectionTiming {
-    /// The time that the connection has spent in the listen queue.
+    /// The time that the connection has spent in the listen queue, if nothing has been written to it.
     pub queue_time: Duration,
     pub round_trip: Duration,
+    /// The time since the last byte arrived.
+    pub input_age: Duration,
 }
 
-/// Reads the timing of `socket`, to which nothing has been written yet.
+/// Reads the timing of `socket`.
 #[expect(unsafe_code, reason = "TCP_INFO has no safe wrapper")]
-pub(super) fn read_timing(socket: &TcpStream) -> io::Result<ConnectionTiming> {
+pub(super) fn read_timing(socket: &impl AsRawFd) -> io::Result<ConnectionTiming> {
     // SAFETY: `tcp_info` consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -31,13 +31,14 @@ pub(super) fn read_timing(socket: &TcpStream) -> io::Result<ConnectionTiming> {
         // Until the first write, this counts from the establishment of the connection.
         queue_time: Duration::from_millis(info.tcpi_last_data_sent.into()),
         round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+        input_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
     })
 }
 
 #[cfg(test)]
 mod tests {
     use tokio::io::AsyncWriteExt;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
 

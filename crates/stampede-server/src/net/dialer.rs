@@ -47,7 +47,7 @@ impl Default for DialLimiter {
 
 impl DialLimiter {
     /// Runs `dial` in its turn. An unresponsive peer delays the other dials only briefly.
-    async fn run_dial<T>(&self, dial: impl Future<Output = T>) -> T {
+    pub(super) async fn run_dial<T>(&self, dial: impl Future<Output = T>) -> T {
         let mut dial = std::pin::pin!(dial);
         let permit = self.0.acquire().await;
         if let Ok(result) = timeout(DIAL_PERMIT_TIMEOUT, &mut dial).await {

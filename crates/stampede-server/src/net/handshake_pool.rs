@@ -30,7 +30,7 @@ struct HandshakeTask {
 impl HandshakeTask {
     /// Returns whether the caller was connected at `stall_time`, and has had the time for a handshake.
     fn is_overdue_in_backlog(&self, stall_time: Instant) -> bool {
-        let ConnectionTiming { queue_time, round_trip } = self.timing;
+        let ConnectionTiming { queue_time, round_trip, .. } = self.timing;
         let timeout = BACKLOG_PROCESSING_TIME + round_trip * BACKLOG_ROUND_TRIP_COUNT;
         self.start <= stall_time + queue_time && self.start.elapsed() >= timeout
     }
@@ -117,8 +117,7 @@ mod tests {
 
     /// Starts a handshake of each duration in turn. Returns when the last began, and which completed.
     async fn run_handshakes(durations_ms: &[u64]) -> (Duration, Vec<bool>) {
-        let create_timing =
-            |queue_time| ConnectionTiming { queue_time, round_trip: Duration::ZERO };
+        let create_timing = |queue_time| ConnectionTiming { queue_time, ..Default::default() };
         run_timed_handshakes(durations_ms, create_timing).await
     }
 
@@ -158,7 +157,8 @@ mod tests {
         let durations_ms = [5000, 5000, 5000, 200, 200, 200, 200];
         let expected = durations_ms.map(|duration_ms| duration_ms == 200);
         let round_trip = Duration::from_millis(100);
-        let create_distant_timing = |queue_time| ConnectionTiming { queue_time, round_trip };
+        let create_distant_timing =
+            |queue_time| ConnectionTiming { queue_time, round_trip, ..Default::default() };
         assert_eq!(run_timed_handshakes(&durations_ms, create_distant_timing).await.1, expected);
         // The caller at index 3 connects at the instant of the stall.
         let (_, completions) =

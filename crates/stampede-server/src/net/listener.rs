@@ -29,6 +29,7 @@ use super::handshake::{
     create_invalid_request, read_body, write_message,
 };
 use super::handshake_pool::HandshakePool;
+use super::heartbeats::assign_heartbeat_connection;
 use super::join::{create_starting_error, wait_for_acceptance};
 use super::reachability::check_address;
 use super::tls::accept_tls;
@@ -163,11 +164,12 @@ pub(super) async fn admit_transport(
         }
         Ok(Admission::Probe(probe)) => {
             write_message(&mut transport, &HelloReply::Ok(state.get_identity())).await?;
-            if let Probe::Callback(callback_id) = probe {
-                state.callbacks.complete_request(callback_id, transport);
-                return Ok(());
+            match probe {
+                Probe::Callback(id) => state.callbacks.complete_request(id, transport),
+                Probe::Heartbeats(peer) => assign_heartbeat_connection(state, transport, &peer)?,
+                _ => transport.shutdown().await?,
             }
-            return Ok(transport.shutdown().await?);
+            return Ok(());
         }
         Err(HandshakeError::Refused(error)) => {
             return refuse_connection(state, transport, error).await;

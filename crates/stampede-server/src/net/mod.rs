@@ -7,6 +7,7 @@ pub(crate) mod dialer;
 pub(crate) mod duplicate_id;
 mod handshake;
 mod handshake_pool;
+pub(crate) mod heartbeats;
 pub(crate) mod join;
 pub(crate) mod listener;
 pub(crate) mod proxy;

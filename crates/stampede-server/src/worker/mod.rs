@@ -193,7 +193,6 @@ impl WorkerLoop {
             // A long turn is work, which another server would need as long for.
             let cpu_time = self.io.load.measure_period_cpu_time(previous_start).min(delay);
             self.core.record_stall(delay - cpu_time);
-            self.core.record_turn_cpu_time(cpu_time);
         }
         self.io.now = now;
         self.core.set_unix_time(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());

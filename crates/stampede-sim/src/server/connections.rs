@@ -120,6 +120,7 @@ impl Connections {
                 self.handle_data(worker, queue_delay, socket, &bytes);
                 return bytes.len();
             }
+            Packet::HeartbeatHello(_) => unreachable!("the heartbeat thread receives it"),
             Packet::Reset => self.remove_connection(worker, socket),
         }
         0

@@ -2,6 +2,7 @@
 
 mod connections;
 mod disk;
+mod heartbeats;
 mod worker;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use stampede_wal::{LogOptions, MemoryFileSystem};
 
 pub use self::disk::{DiskCondition, DiskDamage, DiskSnapshot};
 use self::disk::{DiskThread, recover_workers};
+use self::heartbeats::HeartbeatThread;
 use self::worker::{Input, WorkerThread};
 use crate::message::Node;
 use crate::network::{Io, Packet, Socket};
@@ -54,6 +56,7 @@ pub(crate) struct Process {
     pub restarts_after_exit: bool,
     threads: Vec<WorkerThread>,
     disk_thread: DiskThread,
+    heartbeat_thread: HeartbeatThread,
     /// The virtual time at which the process's clock read zero.
     clock_origin: Timestamp,
     seeds: Vec<ServerId>,
@@ -168,11 +171,13 @@ impl Server {
             thread.wall_clock_offset_us = self.wall_clock_offset_us.unwrap_or(skew_us);
             thread
         };
+        let threads = Vec::from_iter(workers.into_iter().zip(0..).map(create_thread));
         let process = self.process.insert(Process {
             restarts_after_exit: false,
             is_paused: false,
             stop_deadline: None,
-            threads: workers.into_iter().zip(0..).map(create_thread).collect(),
+            heartbeat_thread: HeartbeatThread::new(&threads, now),
+            threads,
             disk_thread: DiskThread::new(log, id, self.file_system.clone(), options),
             clock_origin: now,
             seeds,
@@ -211,6 +216,9 @@ impl Server {
         let Some(process) = &mut self.process else {
             return io.network.close_socket(socket, &mut io.scheduler);
         };
+        if process.heartbeat_thread.is_receiver(socket, &packet) {
+            return process.heartbeat_thread.handle_packet(socket, packet, io);
+        }
         let threads = &mut process.threads;
         let thread_index = match packet {
             Packet::ClientHello | Packet::ProxyHello(_) => {
@@ -221,6 +229,15 @@ impl Server {
         };
         if let Some(thread_index) = thread_index {
             threads[thread_index].push_input(Input::Packet(socket, packet), io);
+        }
+    }
+
+    pub fn handle_heartbeat_timer(&mut self, io: &mut Io) {
+        if let Some(process) = &mut self.process
+            && process.heartbeat_thread.timer.take_expiry(io.scheduler.now)
+            && !process.is_paused
+        {
+            process.heartbeat_thread.exchange_heartbeats(&mut process.threads, io);
         }
     }
 
@@ -257,6 +274,7 @@ impl Process {
     }
 
     pub fn wake_threads(&mut self, io: &mut Io) {
+        self.heartbeat_thread.timer.set_deadline(io.scheduler.now, &mut io.scheduler);
         self.threads.iter_mut().for_each(|thread| thread.schedule_turn(io.scheduler.now, io));
     }
 

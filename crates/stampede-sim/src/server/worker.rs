@@ -145,7 +145,6 @@ impl WorkerThread {
         self.spend_time(
             cpu.turn_cost + cpu.kilobyte_cost * read_bytes as u32 / 1024 + execution_cost,
         );
-        self.worker.record_turn_cpu_time(self.busy_until - now);
         let is_idle = self.client_inputs.is_empty();
         output.deadline =
             if is_idle { Timestamp(deadline.0.saturating_add(origin.0)) } else { now };

@@ -240,6 +240,9 @@ impl Simulation {
             Event::DiskSync(server) => {
                 self.servers[get_index(server)].handle_disk_timer(&mut self.io)
             }
+            Event::Heartbeat(server) => {
+                self.servers[get_index(server)].handle_heartbeat_timer(&mut self.io)
+            }
             Event::ClientTurn(client_index) => {
                 for (requester, reply) in self.clients[client_index].handle_timer(&mut self.io) {
                     match requester {

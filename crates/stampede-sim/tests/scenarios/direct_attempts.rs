@@ -268,7 +268,9 @@ fn late_execute_starts_over_on_another_worker() {
         let initial_count = simulation.count_marks("partition moved between workers");
         script.send_prepare(&mut simulation);
         simulation.run_for(to_millis(1000));
-        assert!(simulation.count_marks("partition moved between workers") > initial_count);
+        assert!(simulation.run_until(to_millis(10_000), |simulation| {
+            simulation.count_marks("partition moved between workers") > initial_count
+        }));
         let result = script.send_execute(&mut simulation);
         assert_balances(&mut simulation, result.is_ok().into());
     }

@@ -114,9 +114,7 @@ fn no_server_is_ready_without_a_running_copy_of_the_system_partition() {
     assert_eq!(count_ready_servers(&simulation), 0);
 }
 
-/// An open bug: see `journal/failed-link-fires-the-unavailable-alert.md`.
 #[test]
-#[should_panic(expected = "partitions that commit count as unavailable")]
 fn one_failed_link_leaves_the_unavailable_metric_at_zero() {
     let mut simulation = create_cluster(Options { partition_count: 12, ..Options::new(1, 3) });
     // The server computes `partitions{state="unavailable"}` from these two counts.

@@ -7,9 +7,7 @@ use stampede_sim::Options;
 
 use crate::support::*;
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "large requests have caused an election")]
 fn large_requests_cause_no_election_when_page_faults_are_slow() {
     let mut options = Options { worker_counts: vec![1; 3], ..Options::new(1, 3) };
     // A hypervisor can take 4 us to supply each KiB, and a request is copied into several buffers.

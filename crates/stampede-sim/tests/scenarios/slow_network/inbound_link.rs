@@ -62,16 +62,12 @@ fn commits_continue_beside_a_server_with_slow_inbound_links() {
     assert_commits_continue_beside_growing_queues(Duration::ZERO);
 }
 
-/// An expected failure: see "Known issues" in the README.
 #[test]
-#[should_panic(expected = "commits paused")]
 fn commits_continue_beside_slow_inbound_links_while_all_pongs_are_late() {
     assert_commits_continue_beside_growing_queues(to_millis(40));
 }
 
-/// An expected failure: see "Known issues" in the README. About one seed in a hundred exceeds the limit.
 #[test]
-#[should_panic(expected = "commits paused")]
 fn commits_continue_beside_slow_inbound_links_with_equal_queues() {
     for seed in 1..=1000 {
         let gap = measure_gap_under_load(seed, [200; 3], Duration::ZERO);

@@ -1,0 +1,91 @@
+//! What one worker knows of another server.
+
+use std::time::Duration;
+
+use stampede_pacing::RoundTrips;
+use stampede_protocol::id::Incarnation;
+use stampede_protocol::time::Timestamp;
+
+#[derive(Default)]
+pub(super) struct Peer {
+    pub incarnation: Option<Incarnation>,
+    pub watched_until: Timestamp,
+    pub known_until: Timestamp,
+    pub is_probed: bool,
+    pub is_stopping: bool,
+
+    /// When the last frame or heartbeat arrived.
+    pub last_heard: Timestamp,
+    /// Whether its heartbeats were on time at the last check. The heartbeat thread then wakes the
+    /// worker if one is missing.
+    pub has_heartbeats: bool,
+    /// The checks that have pinged the peer since `last_heard`.
+    pub unanswered_ping_count: u8,
+    /// The last proof that the peer hears this worker: a pong or an acknowledgement.
+    pub last_answer: Timestamp,
+    pub last_write: Timestamp,
+    /// When the peer was last told that its frames do not arrive.
+    pub last_silence_report: Timestamp,
+    pub is_suspected: bool,
+    pub is_bypassed: bool,
+    /// The end of the last suspicion. Earlier pings measure the outage, not the link.
+    pub recovered_at: Timestamp,
+
+    pub last_ping: Timestamp,
+    /// When the unanswered pings left, other than those of a suspicion.
+    pub ping_times: Vec<Timestamp>,
+    /// The first of `ping_times`, plus the stalls since.
+    pub awaited_since: Option<Timestamp>,
+    pub round_trips: RoundTrips,
+    /// The delay of the last pong beyond the shortest round trip.
+    pub last_pong_delay: Duration,
+    /// The last check at which the lag was at least half of the failure timeout.
+    pub last_late_check: Timestamp,
+    pub is_lagging: bool,
+}
+
+impl Peer {
+    pub fn is_watched(&self, now: Timestamp) -> bool {
+        now < self.watched_until
+    }
+
+    pub fn is_monitored(&self, now: Timestamp) -> bool {
+        self.is_watched(now) || self.is_probed || self.is_suspected
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.is_suspected || self.is_bypassed || self.is_lagging
+    }
+
+    pub fn needs_first_sample(&self) -> bool {
+        self.round_trips.get_minimum().is_none() && self.awaited_since.is_none()
+    }
+
+    pub fn record_ping(&mut self, now: Timestamp) {
+        self.last_ping = now;
+        self.unanswered_ping_count = self.unanswered_ping_count.saturating_add(1);
+        self.awaited_since.get_or_insert(now);
+        if !self.is_suspected {
+            self.ping_times.push(now);
+        }
+    }
+
+    /// Returns by how much the age of a ping from `sent_at` exceeds the shortest round trip.
+    pub fn compute_delay(&self, sent_at: Timestamp, now: Timestamp) -> Duration {
+        now - (sent_at + self.round_trips.get_minimum().unwrap_or_default())
+    }
+
+    /// Returns the delay of the oldest unanswered ping. Unlike that of a pong, it shows a queue
+    /// while that grows.
+    pub fn compute_lag(&self, now: Timestamp) -> Duration {
+        self.awaited_since.map_or(Duration::ZERO, |sent_at| self.compute_delay(sent_at, now))
+    }
+
+    /// Takes `stall`, in which the worker neither pinged nor read, out of every running timeout.
+    pub fn discount_stall(&mut self, stall: Duration, now: Timestamp) {
+        let times = [&mut self.last_heard, &mut self.last_answer];
+        for time in times.into_iter().chain(&mut self.awaited_since) {
+            *time = now.min(*time + stall);
+        }
+    }
+}
