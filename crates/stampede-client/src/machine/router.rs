@@ -4,8 +4,10 @@
 //! asks its replicas for the route. A replica holds a probe until its election ends.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::Rng;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::handshake::ServerIdentity;
@@ -42,7 +44,9 @@ const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A changed route, or the need for a proxy, may mean that a server has restarted at another address. A
 /// busy client then fetches the routing table this many times, because the first server may not know yet.
 const ADDRESS_REFRESH_COUNT: u8 = 2;
-const ADDRESS_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// Each client draws its delay before a fetch from this range. A failover changes the routes of all clients
+/// at once, and their fetches would otherwise take the survivors' time in bursts.
+const ADDRESS_REFRESH_DELAYS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(3);
 
 /// How many other servers are asked at once to be proxies for replicas of which none is reachable.
 const PROXY_CANDIDATE_COUNT: usize = 2;
@@ -89,23 +93,24 @@ pub(super) struct Router {
     route_checked_at: Timestamp,
     remaining_address_refresh_count: u8,
     address_refresh_at: Timestamp,
+    address_refresh_delay: Duration,
     /// Where the rotation over all links continues.
     next_link: LinkIndex,
     follower_request_count: usize,
 }
 
 impl Router {
-    pub fn new(addresses: Vec<String>, settings: Settings) -> Self {
+    pub fn new(addresses: Vec<String>, settings: Settings, rng: &mut impl Rng) -> Self {
         let mut links = Links::new(settings);
         for address in addresses {
             links.add_link(None, address);
         }
-        Self::from_seeds(links)
+        Self::from_seeds(links, rng.random_range(ADDRESS_REFRESH_DELAYS))
     }
 
     /// Closes every connection and forgets the cluster. No request may be outstanding.
     pub fn reset(&mut self) {
-        *self = Self::from_seeds(self.links.take_seeds());
+        *self = Self::from_seeds(self.links.take_seeds(), self.address_refresh_delay);
     }
 
     /// Like [`Self::reset`], but accepts only `cluster`, and also looks for it at `servers`.
@@ -125,7 +130,7 @@ impl Router {
         self.cluster
     }
 
-    fn from_seeds(links: Links) -> Self {
+    fn from_seeds(links: Links, address_refresh_delay: Duration) -> Self {
         Self {
             seed_count: links.get_link_count(),
             links,
@@ -142,6 +147,7 @@ impl Router {
             table_search: Search::default(),
             route_checked_at: Timestamp::NEVER,
             remaining_address_refresh_count: 0,
+            address_refresh_delay,
             address_refresh_at: Timestamp::default(),
             follower_request_count: 0,
             next_link: 0,
@@ -253,7 +259,7 @@ impl Router {
     fn refresh_addresses(&mut self, now: Timestamp) {
         if self.remaining_address_refresh_count > 0 && now >= self.address_refresh_at {
             self.remaining_address_refresh_count -= 1;
-            self.address_refresh_at = now + ADDRESS_REFRESH_INTERVAL;
+            self.address_refresh_at = now + self.address_refresh_delay;
             self.request_table(now);
         }
     }
@@ -519,6 +525,9 @@ impl Router {
     /// Requests the routing table if `route` names a server whose address is unknown, or may be new.
     fn discover_servers(&mut self, partition: PartitionId, route: &Route, now: Timestamp) {
         if self.table.get_route(partition).is_some_and(|cached| cached.version < route.version) {
+            if self.remaining_address_refresh_count == 0 {
+                self.address_refresh_at = now + self.address_refresh_delay;
+            }
             self.remaining_address_refresh_count = ADDRESS_REFRESH_COUNT;
         }
         if route

@@ -134,7 +134,6 @@ impl<C> Executor<C> {
     ) -> Self {
         Self {
             now,
-            router: Router::new(addresses, settings),
             completions: VecDeque::new(),
             rejection: None,
             is_checking_cluster: false,
@@ -157,6 +156,7 @@ impl<C> Executor<C> {
             has_stalled_requests: false,
             needs_resend_pass: false,
             forwarding: ResponseForwarding::new(rng.random()),
+            router: Router::new(addresses, settings, rng),
         }
     }
 
