@@ -160,9 +160,11 @@ fn assert_gaps_within_limit(seed_count: u64, measure_gap: impl Fn(Options) -> Du
     }
 }
 
+/// An expected failure: see "Known issues" in the README.
 #[test]
+#[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_beside_jitter_just_below_the_failure_timeout() {
-    assert_gaps_within_limit(10, |options| {
+    assert_gaps_within_limit(100, |options| {
         let mut simulation = start_loaded_cluster(options);
         simulation.add_jitter(ServerId(1), to_millis(180));
         measure_probe_gap(simulation, ServerId(2), to_millis(1000), |_| {})
