@@ -70,6 +70,12 @@ impl AdmissionController {
         self.interval.has_refusal = true;
     }
 
+    /// Starts or extends an overload, because another queue of the same work has one.
+    pub fn start_overload(&mut self) {
+        self.is_overloaded = true;
+        self.record_refusal();
+    }
+
     /// Records the `timeout` of a request.
     #[inline]
     pub fn record_timeout(&mut self, timeout: Duration) {
@@ -88,7 +94,7 @@ impl AdmissionController {
     ///
     /// An overload starts when that delay reaches what the timeout permits. A lasting load above the
     /// capacity lowers that threshold, to [`OVERLOAD_QUEUE_DELAY`] at twice the capacity. It also
-    /// starts when a backlog has lasted that long, and still grows.
+    /// starts when a backlog has lasted that long, and has grown for another interval.
     #[inline]
     pub fn update_state(&mut self, in_flight_cost: usize, queue_delay: Duration, now: Timestamp) {
         let completed_cost = self.started_cost.saturating_sub(in_flight_cost);
@@ -106,7 +112,8 @@ impl AdmissionController {
             let headroom = (2.0 - load).clamp(0.0, 1.0);
             let max_delay = compute_max_queue_delay(self.timeout);
             self.is_overloaded = queue_delay >= max_delay.mul_f32(headroom)
-                || load > 1.0 && now - self.backlog_start >= max_delay;
+                || load > 1.0
+                    && self.interval.start - self.backlog_start >= max_delay + LOAD_INTERVAL;
         }
     }
 
@@ -210,7 +217,7 @@ mod tests {
     #[test]
     fn backlog_that_drains_is_not_refused() {
         for (name, phase) in
-            [("burst", (1, 15_000, 10)), ("stall", (1500, 8, 0)), ("surge", (1500, 15, 10))]
+            [("burst", (1, 15_000, 10)), ("stall", (1500, 8, 0)), ("surge", (2000, 15, 10))]
         {
             assert_eq!(find_refusal_period(&[(1000, 8, 10), phase, (9000, 8, 10)]), None, "{name}");
         }
