@@ -61,12 +61,8 @@ fn find_stalling_servers(cluster: &mut Cluster, max_count: usize) -> Vec<ServerI
     stalling.into_iter().map(|(id, _)| id).collect()
 }
 
-/// Leaves the delay of queues out if the network `is_congested`.
-fn get_ping_delay(server: &Server, is_congested: bool) -> Duration {
-    let delays = server.workers.iter().map(|worker| {
-        worker.ping_delay.saturating_sub(worker.queueing_delay * u32::from(is_congested))
-    });
-    delays.max().unwrap_or_default()
+fn get_ping_delay(server: &Server) -> Duration {
+    server.workers.iter().map(|worker| worker.ping_delay).max().unwrap_or_default()
 }
 
 fn has_network_delay(server: &Server) -> bool {
@@ -78,8 +74,8 @@ fn get_work_rate(server: &Server) -> f32 {
 }
 
 /// Returns the slow ones of `servers`, each with its delay.
-fn find_slow_servers(servers: &[&Server], is_congested: bool) -> BTreeMap<ServerId, Duration> {
-    let ping_delays = servers.iter().map(|&server| (server, get_ping_delay(server, is_congested)));
+fn find_slow_servers(servers: &[&Server]) -> BTreeMap<ServerId, Duration> {
+    let ping_delays = servers.iter().map(|&server| (server, get_ping_delay(server)));
     let outliers = find_outliers(ping_delays.collect());
     if outliers.is_empty() {
         return BTreeMap::new();
@@ -114,7 +110,7 @@ pub(crate) fn demote_slow_servers(cluster: &mut Cluster, mut handle_demotion: im
     // first. A small cluster has no capacity to spare for that server's roles.
     let is_congested = active_count < DEMOTED_SHARE_DIVISOR
         && running.iter().all(|server| has_network_delay(server));
-    let slow = find_slow_servers(&running, is_congested);
+    let slow = if is_congested { BTreeMap::new() } else { find_slow_servers(&running) };
     let stalling = find_stalling_servers(cluster, max_count);
     let mut confirmed = Vec::new();
     for (&id, server) in &mut cluster.servers {

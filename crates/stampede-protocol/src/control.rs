@@ -222,8 +222,6 @@ pub struct WorkerLoad {
     /// The delay that its pings to all peers share, beyond the distance and its own turns. It needs
     /// no traffic.
     pub ping_delay: Duration,
-    /// The part of that delay which varies, as that of a queue does.
-    pub queueing_delay: Duration,
     /// About the 95th percentile of the latency of its latest transactions, without their lock waits.
     pub commit_latency: Duration,
     /// Whether requests queue up. Cleared in a report if a move within the server will relieve it.

@@ -170,7 +170,6 @@ impl WorkerMeter {
                 busy_fraction,
                 turn_duration,
                 ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
-                queueing_delay: environment.peers.get_queueing_delay(),
                 network_delay: Duration::from_micros(delay_us),
                 commit_latency: environment.turn.metrics.get_tail_latency(),
                 is_saturated: self.detector.is_saturated(),
