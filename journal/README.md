@@ -43,6 +43,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [cluster-version](cluster-version.md) | One commit activates a version, which then travels ahead of the data. A graceful stop paces its handovers |
 | [copysets](copysets.md) | Twelve peers per server: of 64 servers, 20% of the pairs can stop a partition |
 | [partial-partitions](partial-partitions.md) | Relays and proxies. A client's gap behind a failed link fell from 7.4 to 0.3 s |
+| [liveness](liveness.md) | Heartbeats have their own thread, and a slow server still counts for a quorum |
 | [slow-peers](slow-peers.md) | Pings measure slowness, and a slow server gives up its roles |
 
 ## Storage

@@ -1,4 +1,4 @@
-# One failed link fires the alert for unavailable partitions (open)
+# One failed link fired the alert for unavailable partitions
 
 **Found by** a model tester of the operator's tools.
 
@@ -8,8 +8,10 @@ had no unavailable partition.
 
 **Cause.** The metric counts each copy that does not hear its primary, although that primary commits with its other backup.
 
-**Why it is open.** Using only the planner's count while a planner answers was considered, and not implemented. A new planner counts 0 until it is warm, so a server
+**Fix.** Such a copy keeps asking for pre-votes. Each answer now says whether the voter has a responsive primary, and the copy does not count while one of its last two campaigns had such an answer.
+
+**Rejected.** Using only the planner's count while a planner answers was considered, and not implemented. A new planner counts 0 until it is warm, so a server
 would have to know that the planner's count is valid, and the alert would depend on the scrape of one server. Either could hide a partition that is unavailable,
 which is worse than a false alert during a real network fault. `stampede status` distinguishes the two cases.
 
-**Test.** `one_failed_link_leaves_the_unavailable_metric_at_zero`, an expected failure. It reads the workers' counts from which the server computes the metric.
+**Test.** `one_failed_link_leaves_the_unavailable_metric_at_zero`, which failed before. It reads the workers' counts from which the server computes the metric.

@@ -101,3 +101,18 @@ The effect on real servers is unmeasured.
 | Waiting only for the home's window | The other homes' checkouts kept the hottest server's link 630 ms behind. A transaction now waits for the window of a participant whose round trip is over twice the target. Choosing a window four times smaller refused too many checkouts, and eight times allowed an election |
 | A shorter client window, whose target is an estimated base delay plus 40 ms | 1,300 to 1,910 over eight seeds, against 1,820 to 1,960 over sixteen |
 | A quantum of 11 requests | At 2 ms for each, a quiet connection waited 150 ms, and one of 200 failovers took 1.15 s. It is now three |
+
+## The queues that hid an overload
+
+With 450,000 a second of the production mix offered to three servers of two workers, the median checkout took 150 ms and the p99 2.5 s. After the load had fallen to 75,000, the servers committed 140,000 a second
+for 2.5 s more. So about 160,000 requests had waited where nothing refused them.
+
+| Place | Change |
+|---|---|
+| The requests that one worker forwards to another left that queue at 64 KiB a turn, and could fill 32 MiB. The scheduler saw neither their rate nor their number | A turn takes at least half of them |
+| A client's backlogs and the worker's queue each saw less than twice their capacity | A server's refusal starts the overload of that backlog, and so does the overload of another backlog |
+| 320 clients have a budget of 32,000 retries a second. In a run on four cores, one checkout in a hundred took 18 attempts | After 200 ms, a shed request is retried only while three quarters of the budget are left |
+
+A backlog that had lasted for two thirds of the timeout started an overload by arrival rates from before that instant, so a surge of exactly that length was refused as it ended. It must now grow for one more interval.
+
+None of this changed `triple_load_of_contended_transactions_is_refused_within_half_a_second`, whose median still reaches 1.4 s.

@@ -1,5 +1,7 @@
 # A server with a slow inbound link kept its primaries (partly fixed)
 
+[Liveness](liveness.md) has replaced the rules below, and both expected failures now pass.
+
 **Found by** a model tester of the operator's tools. With the packets to one of three servers limited to 1 Mbit/s, its partitions committed nothing for up to 11.8 s of 12 (P4).
 
 **Cause.** Any pong counted as a sign of life, however old its ping was. A queue of seconds delivers a stream of old pongs, and the next one ended each suspicion.
