@@ -22,9 +22,9 @@ pub use self::rules::{BUSY_FRACTION, is_hot, is_slow_under_load};
 pub use self::spreader::{Spreader, WorkerMove};
 use crate::cluster::Cluster;
 
-/// Load is the cause only if a worker has this multiple of a typical worker's. One that is merely
+/// Load is the cause only if a worker has this multiple of the median worker's. One that is merely
 /// preempted, or waits for a slow network, looks just as busy, and stays so whatever it gives up.
-const MIN_LOAD_FACTOR: f32 = 1.4;
+const MIN_MEDIAN_FACTOR: f32 = 1.4;
 /// Most workers may be saturated, so one that has had no idle time for a while needs no such proof.
 const FULL_BUSY_FRACTION: f32 = 0.98;
 /// A server that a plan involves is asked for a report if its last one is older than this.
@@ -61,7 +61,7 @@ impl Balancer {
         }
         workers.retain(|worker| is_overloaded(&worker.load));
         if !workers.is_empty() {
-            let min_rate = MIN_LOAD_FACTOR * compute_typical_work_rate(cluster);
+            let min_rate = MIN_MEDIAN_FACTOR * compute_median_work_rate(cluster);
             workers.retain(|WorkerReport { load, .. }| {
                 load.work_rate >= min_rate
                     || load.is_saturated && load.busy_fraction >= FULL_BUSY_FRACTION
@@ -120,13 +120,10 @@ fn find_stale_servers(cluster: &Cluster, transfers: &[Transfer]) -> BTreeSet<Ser
     servers.filter(|id| cluster.now - cluster.servers[id].reported_at > MAX_REPORT_AGE).collect()
 }
 
-/// Returns the lower of the median and the mean. One hot worker raises the mean of a small cluster, and
-/// the median ignores a minority of idle workers.
-fn compute_typical_work_rate(cluster: &Cluster) -> f32 {
+fn compute_median_work_rate(cluster: &Cluster) -> f32 {
     let running = cluster.servers.values().filter(|server| !server.is_down(cluster.now));
     let mut rates: Vec<_> =
         running.flat_map(|server| &server.workers).map(|load| load.work_rate).collect();
-    let mean_rate = rates.iter().sum::<f32>() / rates.len() as f32;
     let median_index = (rates.len() - 1) / 2;
-    mean_rate.min(*rates.select_nth_unstable_by(median_index, f32::total_cmp).1)
+    *rates.select_nth_unstable_by(median_index, f32::total_cmp).1
 }
