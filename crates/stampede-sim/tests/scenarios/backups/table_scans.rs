@@ -116,19 +116,25 @@ fn cursor_without_a_group_end_continues_its_scan() {
 
 #[test]
 fn scan_and_export_have_a_row_whose_renewal_is_prepared_at_its_expiry_time() {
+    [false, true].into_iter().for_each(check_prepared_renewal);
+}
+
+fn check_prepared_renewal(is_decided: bool) {
     let mut simulation = create_cluster(Options::new(1, 5));
     simulation.execute(1, &create_large_puts(&simulation, &["a", "b", "c"], 1000)).unwrap();
     let mut cursor = Vec::new();
     let mut sort_keys = read_page(&mut simulation, PARTICIPANT, &mut cursor);
-    intercept(&mut simulation, Verdict::Drop, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    intercept(&mut simulation, Verdict::Drop, move |message| match get_commit_body(message) {
+        Some(CommitBody::Commit(_)) => true,
+        Some(CommitBody::Prepare(_)) | None => false,
+        Some(_) => !is_decided,
     });
     let mut renewal = create_deposit(&simulation, &[HOME]);
     renewal
         .put((TABLE, &simulation.find_key(PARTICIPANT), "b"), &Row::new())
         .if_exists(true)
         .set_ttl_ms(60_000);
-    simulation.execute(0, &renewal).unwrap();
+    simulation.start_transaction(1, &renewal);
     simulation.run_for(to_millis(1500));
     assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
     while !cursor.is_empty() {

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::SystemTime;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use stampede_backup::continuous::format_time;
 use stampede_client::{Client, Transaction};
 use stampede_protocol::time::CommitTimestamp;
@@ -47,6 +48,17 @@ impl ContinuousBackup {
         if let Some(mut process) = self.process.take() {
             process.kill().await.unwrap();
         }
+    }
+
+    /// Replaces the directory by a file until a write has failed.
+    async fn interrupt_output(&self) {
+        let file = self.directory.path().join("file");
+        std::fs::write(&file, "").unwrap();
+        let exchange_paths =
+            || renameat_with(CWD, &file, CWD, &self.location, RenameFlags::EXCHANGE).unwrap();
+        exchange_paths();
+        wait_until("a write fails", async || self.read_log().contains("cannot write")).await;
+        exchange_paths();
     }
 
     fn create_command(&self, arguments: &[&str]) -> Command {
@@ -106,15 +118,17 @@ fn get_time() -> String {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn every_time_restores_whole_transactions_after_crashes_of_the_command_and_a_server() {
+async fn every_time_restores_whole_transactions_after_failures_of_the_command_its_output_and_a_server()
+ {
     let (mut source, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
     let load = CheckoutLoad::start(source.connect().await).await;
     backup.restart_command(&source, &[]).await;
     backup.wait_for_base().await;
     let mut samples = Vec::new();
-    for step in 0..3 {
+    for step in 0..4 {
         match step {
             1 => source.kill_server(1),
+            2 => backup.interrupt_output().await,
             _ => backup.restart_command(&source, &[]).await,
         }
         samples.push((load.wait_for_progress().await, get_time(), load.get_counts()));
