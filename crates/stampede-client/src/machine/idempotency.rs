@@ -63,12 +63,19 @@ impl KeyClaim {
             return Err(Error::new(ErrorCode::InvalidRequest, message));
         }
         let digest = xxh3_128(operations).to_le_bytes();
+        let key = IdempotencyKey { is_scope_stated: true, ..key.clone() };
+        let claim = Self { key, digest, source_tables: Vec::new(), retention };
+        Ok(claim.with_source_tables(operations))
+    }
+
+    /// Makes the rows that are stored under the key need `read` on the tables whose rows `operations`
+    /// may return.
+    pub fn with_source_tables(self, operations: &[u8]) -> Self {
         let sources = iterate_operations(operations)
             .filter(|operation| operation.has_result() || operation.returns_on_failure());
         let tables = BTreeSet::from_iter(sources.map(|operation| operation.table));
         let source_tables = tables.into_iter().map(|table| Value::Bytes(table.to_vec())).collect();
-        let key = IdempotencyKey { is_scope_stated: true, ..key.clone() };
-        Ok(Self { key, digest, source_tables, retention })
+        Self { source_tables, ..self }
     }
 
     pub fn get_retention(&self) -> Duration {

@@ -451,8 +451,15 @@ impl InteractiveState {
         self.finish_with_failure(Error::new(ErrorCode::Conflict, message).into(), None)
     }
 
+    /// Returns the claim with the tables of the buffered writes, whose failure may return a row.
+    fn create_final_claim(&self) -> Option<KeyClaim> {
+        Some(self.claim.clone()?.with_source_tables(self.workspace.get_writes().as_bytes()))
+    }
+
     fn finish_abort(&mut self) -> Step {
-        let Some(claim) = self.claim.clone() else { return Step::Emit(InteractiveEvent::Aborted) };
+        let Some(claim) = self.create_final_claim() else {
+            return Step::Emit(InteractiveEvent::Aborted);
+        };
         let failure = if self.keeps_key_open {
             Error::new(ErrorCode::Unavailable, "the function failed with a transient error").into()
         } else {
@@ -463,7 +470,7 @@ impl InteractiveState {
 
     fn finish_with_failure(&mut self, failure: Failure, key_index: Option<u32>) -> Step {
         let failure = failure.with_label_from(self.workspace.get_writes());
-        let settlement = match self.claim.clone() {
+        let settlement = match self.create_final_claim() {
             Some(claim) => Settlement::from_failure(claim, failure, key_index),
             None => Err(failure),
         };

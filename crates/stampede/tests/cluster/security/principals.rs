@@ -3,7 +3,9 @@
 use std::fs;
 
 use serde_json::{Value, json};
-use stampede_client::{Client, ClientOptions, ErrorCode, Transaction};
+use stampede_client::{
+    Client, ClientOptions, ErrorCode, Failure, IdempotencyKey, Transaction, TransactionOptions,
+};
 use stampede_credentials::PRINCIPALS_FILE;
 use stampede_protocol::handshake::AccessLevel;
 
@@ -172,6 +174,26 @@ async fn rows_under_an_idempotency_key_need_read_on_their_table() {
             );
         }
     }
+}
+
+#[tokio::test]
+async fn the_returned_row_of_an_interactive_transaction_needs_read_on_its_table() {
+    let cluster = start_cluster().await;
+    let options = TransactionOptions::default().with_idempotency_key(IdempotencyKey::new("key"));
+    let storefront = connect_client(&cluster, "storefront").await;
+    for _ in 0..2 {
+        let result = storefront.transact_with(options.clone(), async |transaction| {
+            transaction.write(|writes| {
+                writes.check(("stock", "boots")).if_exists(false).return_on_failure();
+            })?;
+            Ok::<_, Failure>(())
+        });
+        assert!(result.await.unwrap_err().error.rows.is_some());
+    }
+    let warehouse = connect_client(&cluster, "warehouse").await;
+    let result = warehouse.transact_with(options, async |_| Ok::<_, Failure>(())).await;
+    let error = result.unwrap_err().error;
+    assert!(error.code == ErrorCode::PermissionDenied && error.rows.is_none(), "{error:?}");
 }
 
 #[tokio::test]
