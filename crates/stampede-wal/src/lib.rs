@@ -42,7 +42,7 @@ pub use batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, LogPressure, Rec
 pub use error::WalError;
 pub use file_system::memory::MemoryFileSystem;
 pub use file_system::os::OsFileSystem;
-pub use file_system::{BlockFile, DiskFeatures, FileSystem};
+pub use file_system::{BlockBuffer, BlockFile, DiskFeatures, FileSystem};
 pub use format::batch::EncodedBatch;
 pub use images::ImageWrite;
 pub use options::LogOptions;

@@ -15,8 +15,10 @@ mod ring;
 mod space;
 #[cfg(test)]
 mod tests;
+mod zeroing;
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
@@ -30,6 +32,7 @@ use stampede_wal::{
 pub(crate) use self::health::{DiskStatus, HEALTH_CHECK_INTERVAL};
 pub(crate) use self::ring::DiskRing;
 pub(crate) use self::space::{StoredBytesCounter, monitor_disk_space, read_free_bytes};
+use self::zeroing::ZeroingPolicy;
 
 /// The backlog may take this part of the memory limit, within the bounds below.
 const BACKLOG_DIVISOR: u64 = 8;
@@ -50,6 +53,7 @@ struct SharedLog<F: FileSystem> {
     delegated_request: Option<WriteRequest<F>>,
     /// When the last write began.
     write_start: Instant,
+    zeroing: ZeroingPolicy,
     /// Whether that thread waits, and has not been notified.
     is_image_thread_idle: bool,
     /// Whether the maintenance thread waits for the log to grow.
@@ -223,6 +227,7 @@ impl<F: FileSystem> DiskQueue<F> {
             worker_count,
             delegated_request: None,
             write_start,
+            zeroing: ZeroingPolicy::default(),
             is_image_thread_idle: false,
             is_watermark_timer_stopped: false,
             is_closed: false,
@@ -314,15 +319,19 @@ impl<F: FileSystem> DiskQueue<F> {
         }
     }
 
-    /// Returns the next write for a ring, if one can start.
-    fn poll_write(&self) -> Option<WriteRequest<F>> {
+    /// Returns the next write for a ring, if one can start, and the offsets to zero beside it.
+    fn poll_write(&self) -> Option<(WriteRequest<F>, Option<Range<u64>>)> {
         if self.get_backlog_bytes() == 0 {
             return None;
         }
         let mut log = self.lock_log();
-        let request = log.poll_write();
+        let write = log.poll_write().map(|request| {
+            let zeroed_range =
+                log.zeroing.select_range(request.get_range(), request.get_unwritten_range());
+            (request, zeroed_range)
+        });
         self.unlock_log(log);
-        request
+        write
     }
 
     /// Passes a write that a ring could not perform to the write thread.
@@ -341,6 +350,7 @@ impl<F: FileSystem> DiskQueue<F> {
     ) {
         let mut log = self.lock_log();
         let duration = log.write_start.elapsed();
+        log.zeroing.last_sync_duration = duration;
         let result = log.writer.handle_completion(request, result);
         if result.is_err() {
             log.delegate_next_write();

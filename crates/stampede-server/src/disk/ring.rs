@@ -12,6 +12,7 @@ use mio::{Interest, Registry};
 use stampede_wal::{DiskFeatures, OsFileSystem, SyncReport, WriteRequest};
 
 use super::DiskQueue;
+use super::zeroing::get_zeros;
 use crate::mailbox::WAKER_TOKEN;
 
 /// `RWF_DSYNC` would not do: Linux 6.15 to 6.16.3 skip its sync if a direct write goes to a new or an
@@ -20,6 +21,10 @@ use crate::mailbox::WAKER_TOKEN;
 /// Without `RWF_NOWAIT`, a write that must wait would run on a kernel thread that has no priority
 /// over the workers.
 pub(super) const WRITE_FLAGS: i32 = libc::RWF_SYNC | libc::RWF_NOWAIT;
+
+/// The `user_data` of the write of a group. That of the zeros beside it is 0.
+const GROUP_USER_DATA: u64 = 1;
+pub(super) const MAX_ENTRY_COUNT: u32 = 2;
 
 /// Logs the features of the disk, and returns whether rings can write to it.
 pub(super) fn probe_support(features: DiskFeatures) -> bool {
@@ -39,17 +44,21 @@ pub(super) fn probe_support(features: DiskFeatures) -> bool {
 
 /// It fails before Linux 5.19, and where a container's policy forbids io_uring.
 fn create_ring() -> io::Result<IoUring> {
-    let ring = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(1)?;
+    let ring =
+        IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(MAX_ENTRY_COUNT)?;
     // A policy can forbid this system call alone.
     ring.submit()?;
     Ok(ring)
 }
 
-/// One worker's ring, with at most one write in progress.
+/// One worker's ring, with at most one group in progress.
 pub(crate) struct DiskRing {
     pub(super) ring: IoUring,
     /// The submitted request. It keeps its buffer and its file alive.
     write: Option<WriteRequest<OsFileSystem>>,
+    /// The entries without a completion. The write ends after all, because late zeros could erase the next group.
+    pending_count: usize,
+    group_result: i32,
     has_submission_failed: bool,
 }
 
@@ -58,7 +67,13 @@ impl DiskRing {
     pub fn new(registry: &Registry) -> io::Result<Self> {
         let ring = create_ring()?;
         registry.register(&mut SourceFd(&ring.as_raw_fd()), WAKER_TOKEN, Interest::READABLE)?;
-        Ok(Self { ring, write: None, has_submission_failed: false })
+        Ok(Self {
+            ring,
+            write: None,
+            pending_count: 0,
+            group_result: 0,
+            has_submission_failed: false,
+        })
     }
 
     pub fn is_writing(&self) -> bool {
@@ -68,16 +83,28 @@ impl DiskRing {
     /// Starts to write the queued batches of all workers, unless any thread has a write in progress.
     #[expect(unsafe_code, reason = "the kernel reads the buffer after the submission returns")]
     pub fn start_write(&mut self, queue: &DiskQueue) {
-        let Some(mut request) = queue.poll_write() else { return };
+        let Some((mut request, zeroed_range)) = queue.poll_write() else { return };
         let descriptor = types::Fd(request.get_file().as_raw_fd());
         let blocks = request.assemble_blocks();
         let entry = opcode::Write::new(descriptor, blocks.as_ptr(), blocks.len() as u32)
-            .offset(request.get_offset())
+            .offset(request.get_range().start)
             .rw_flags(WRITE_FLAGS)
-            .build();
-        // SAFETY: `self.write` holds the request, which owns the buffer and the file, and nothing
-        // uses it until the completion has been read. `Drop` leaks it otherwise.
-        unsafe { self.ring.submission().push(&entry) }.expect("the ring is empty");
+            .build()
+            .user_data(GROUP_USER_DATA);
+        // Its result is ignored: nothing reads the zeros.
+        let zeroing_entry = zeroed_range.map(|range| {
+            let zeros = get_zeros(&range);
+            opcode::Write::new(descriptor, zeros.as_ptr(), zeros.len() as u32)
+                .offset(range.start)
+                .rw_flags(libc::RWF_NOWAIT)
+                .build()
+        });
+        for entry in std::iter::once(entry).chain(zeroing_entry) {
+            // SAFETY: `self.write` holds the request, which owns the buffer and the file, and nothing
+            // uses it until the completion has been read. `Drop` leaks it otherwise. The zeros are static.
+            unsafe { self.ring.submission().push(&entry) }.expect("the ring was empty");
+            self.pending_count += 1;
+        }
         self.write = Some(request);
         self.enter_kernel(0);
     }
@@ -94,10 +121,20 @@ impl DiskRing {
         if needs_kernel {
             self.enter_kernel(0);
         }
-        let result = self.ring.completion().next().map(|entry| entry.result());
-        if let Some(result) = result {
+        if let Some(result) = self.poll_result() {
             self.handle_completion(result, queue, report);
         }
+    }
+
+    /// Returns the result of the group in progress, once all entries have completed.
+    pub(super) fn poll_result(&mut self) -> Option<i32> {
+        for entry in self.ring.completion() {
+            self.pending_count -= 1;
+            if entry.user_data() == GROUP_USER_DATA {
+                self.group_result = entry.result();
+            }
+        }
+        (self.pending_count == 0).then_some(self.group_result)
     }
 
     /// Ends the write in progress. `result` is a byte count or a negated error number.

@@ -231,7 +231,7 @@ fn refused_submission_is_repeated_by_a_later_poll() {
     let mut refusal_count = 0;
     let segment_count = write_log(1 << 20, |ring, disk, sequence| {
         // The kernel refuses every submission to a disabled ring.
-        ring.ring = IoUring::builder().setup_r_disabled().build(1).unwrap();
+        ring.ring = IoUring::builder().setup_r_disabled().build(ring::MAX_ENTRY_COUNT).unwrap();
         let is_refused = disk.start_ring_write(ring, sequence);
         ring.poll_completion(&disk.queue, |_, report| disk.record_report(report));
         assert_eq!(ring.is_writing(), is_refused);
@@ -250,7 +250,7 @@ fn failed_or_short_write_is_repeated_by_the_write_thread() {
         let mut failure_count = 0;
         let segment_count = write_log(1 << 20, |ring, disk, sequence| {
             if sequence % 2 == 0 && failure_count < 3 && disk.start_ring_write(ring, sequence) {
-                while ring.ring.completion().next().is_none() {
+                while ring.poll_result().is_none() {
                     ring.ring.submit_and_wait(1).ok();
                 }
                 let mut is_reported = false;

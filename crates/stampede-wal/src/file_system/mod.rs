@@ -76,6 +76,11 @@ pub trait BlockFile: Send + Sync {
     /// Makes the content and the length of the file durable.
     fn sync_content(&self) -> io::Result<()>;
 
+    /// Returns the offset of the first block that was never written, if the file system reports one.
+    fn find_first_hole(&self) -> Option<u64> {
+        None
+    }
+
     /// Does [`Self::write_blocks`], then [`Self::sync_content`].
     fn write_durably(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
         self.write_blocks(blocks, offset)?;

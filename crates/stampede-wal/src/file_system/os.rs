@@ -186,6 +186,10 @@ impl BlockFile for File {
     fn sync_content(&self) -> io::Result<()> {
         self.sync_data()
     }
+
+    fn find_first_hole(&self) -> Option<u64> {
+        rustix::fs::seek(self, rustix::fs::SeekFrom::Hole(0)).ok()
+    }
 }
 
 #[cfg(test)]

@@ -46,8 +46,11 @@ impl<F: FileSystem> WalWriter<F> {
 
     /// Ends the maintenance in progress. After an error, a necessary change is due again.
     pub fn handle_maintenance(&mut self, result: MaintenanceResult<F>) -> Result<(), WalError> {
-        let MaintenanceResult { maintenance: Maintenance { directory, change }, mut result } =
-            result;
+        let MaintenanceResult {
+            maintenance: Maintenance { directory, change },
+            mut result,
+            first_hole,
+        } = result;
         self.directory = Some(directory);
         self.can_extend_reserve &= result.is_ok();
         match change {
@@ -58,7 +61,7 @@ impl<F: FileSystem> WalWriter<F> {
                 }
                 match (purpose, result.as_mut().ok().and_then(Option::take)) {
                     (FilePurpose::Segment(entry), opened) => {
-                        self.segments.finish_preparation(entry, opened)
+                        self.segments.finish_preparation(entry, opened, first_hole)
                     }
                     (FilePurpose::Images, Some(_)) => self.images.add_file(file.number),
                     (FilePurpose::Reserve, Some(_)) => {

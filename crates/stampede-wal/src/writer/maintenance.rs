@@ -112,12 +112,15 @@ pub struct MaintenanceResult<F: FileSystem> {
     pub(super) maintenance: Maintenance<F>,
     /// The file of the next segment.
     pub(super) result: Result<Option<F::File>, WalError>,
+    /// Its [`BlockFile::find_first_hole`].
+    pub(super) first_hole: Option<u64>,
 }
 
 impl<F: FileSystem> Maintenance<F> {
     /// Performs the change. It blocks.
     pub fn change_files(mut self) -> MaintenanceResult<F> {
         let result = self.directory.apply_change(&mut self.change);
-        MaintenanceResult { result, maintenance: self }
+        let first_hole = result.iter().flatten().find_map(BlockFile::find_first_hole);
+        MaintenanceResult { result, first_hole, maintenance: self }
     }
 }

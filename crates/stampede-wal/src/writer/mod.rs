@@ -220,7 +220,9 @@ impl<F: FileSystem> WalWriter<F> {
             group: Group { marker: segment.entry.marker, number, batches, history },
             file: segment.file.clone(),
             file_number: segment.entry.file_number,
-            offset: segment.length,
+            range: segment.length..segment.length + length as u64,
+            unwritten_range: segment.first_hole.unwrap_or(segment.entry.length)
+                ..segment.entry.length,
             blocks: self.blocks.take().expect("no write is in progress"),
         })
     }

@@ -1,6 +1,7 @@
 //! The write of one group.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::file_system::{BlockBuffer, BlockFile, FileSystem};
@@ -12,7 +13,8 @@ pub struct WriteRequest<F: FileSystem> {
     pub(super) group: Group,
     pub(super) file: Arc<F::File>,
     pub(super) file_number: u64,
-    pub(super) offset: u64,
+    pub(super) range: Range<u64>,
+    pub(super) unwritten_range: Range<u64>,
     pub(super) blocks: BlockBuffer,
 }
 
@@ -22,15 +24,20 @@ impl<F: FileSystem> WriteRequest<F> {
         &self.file
     }
 
-    /// Returns the position of the blocks in the file.
-    pub fn get_offset(&self) -> u64 {
-        self.offset
+    /// Returns the offsets of the blocks in the file.
+    pub fn get_range(&self) -> Range<u64> {
+        self.range.clone()
+    }
+
+    /// Returns the offsets that were allocated but unwritten when the segment began.
+    pub fn get_unwritten_range(&self) -> Range<u64> {
+        self.unwritten_range.clone()
     }
 
     /// Copies the batches into blocks that are aligned for direct I/O. Their address is stable until
     /// the next call, even if the request moves.
     pub fn assemble_blocks(&mut self) -> &[u8] {
-        self.group.write_to(&mut self.blocks, self.offset);
+        self.group.write_to(&mut self.blocks, self.range.start);
         &self.blocks
     }
 
@@ -42,6 +49,6 @@ impl<F: FileSystem> WriteRequest<F> {
     /// Performs the request on the calling thread.
     pub fn write_blocking(&mut self) -> io::Result<()> {
         self.assemble_blocks();
-        self.file.write_durably(&self.blocks, self.offset)
+        self.file.write_durably(&self.blocks, self.range.start)
     }
 }

@@ -16,6 +16,8 @@ const PREPARATION_DIVISOR: u64 = 4;
 pub(super) struct OpenSegment<F: FileSystem> {
     pub(super) entry: SegmentEntry,
     pub(super) file: Arc<F::File>,
+    /// The offset from which the file was unwritten before this segment, if that is known.
+    pub(super) first_hole: Option<u64>,
     /// The length of the durable groups.
     pub(super) length: u64,
     /// What fills the segment: `length`, but with each group at no less than two thirds of its
@@ -25,7 +27,7 @@ pub(super) struct OpenSegment<F: FileSystem> {
 
 impl<F: FileSystem> OpenSegment<F> {
     pub(super) fn new(entry: SegmentEntry, file: F::File) -> Self {
-        Self { entry, file: Arc::new(file), length: 0, used_bytes: 0 }
+        Self { entry, file: Arc::new(file), first_hole: None, length: 0, used_bytes: 0 }
     }
 
     /// Counts durable groups of `length` bytes, from which compression has removed `saved_bytes`.
@@ -159,11 +161,18 @@ impl<F: FileSystem> SegmentManager<F> {
     }
 
     /// Ends the preparation of `entry`. `file` is `None` if it has failed.
-    pub(super) fn finish_preparation(&mut self, entry: SegmentEntry, file: Option<F::File>) {
+    pub(super) fn finish_preparation(
+        &mut self,
+        entry: SegmentEntry,
+        file: Option<F::File>,
+        first_hole: Option<u64>,
+    ) {
         // A failed write may have given the segment up meanwhile.
         let is_listed = self.manifest.open_segments.last() == Some(&entry);
         match file {
-            Some(file) if is_listed => self.next = Some(OpenSegment::new(entry, file)),
+            Some(file) if is_listed => {
+                self.next = Some(OpenSegment { first_hole, ..OpenSegment::new(entry, file) })
+            }
             Some(_) => self.spares.add_reserve_file(entry.file_number),
             None => drop(self.manifest.open_segments.pop_if(|_| is_listed)),
         }

@@ -165,7 +165,7 @@ fn no_write_touches_a_block_of_an_earlier_one() {
     for number in 2..=60 {
         append_batch(&mut log, create_batch(number));
         let mut request = log.poll_write().unwrap();
-        assert_eq!(request.get_offset(), end_offset as u64);
+        assert_eq!(request.get_range().start, end_offset as u64);
         end_offset += request.assemble_blocks().len();
         assert!(end_offset.is_multiple_of(BLOCK_BYTES));
         let result = request.write_blocking();
@@ -181,7 +181,7 @@ fn damage_after_the_watermark_is_detected_unless_it_is_in_the_last_write() {
     for number in 5..=13 {
         log.append_batch(0, EncodedBatch::new(create_batch(number)));
         let mut request = log.poll_write().unwrap();
-        let is_first_of_segment = request.get_offset() == 0;
+        let is_first_of_segment = request.get_range().start == 0;
         let result = request.write_blocking();
         log.handle_completion(request, result).unwrap();
         let disk = original.duplicate();
