@@ -16,8 +16,6 @@ use stampede_transaction::Engine;
 
 /// How many partitions a pass over the table prefetches ahead.
 const PREFETCH_DISTANCE: usize = 24;
-/// The number of consecutive partitions that share an element of `block_deadlines`.
-const TIMER_BLOCK_LENGTH: usize = 32;
 /// The size of a typical entry that a timer logs.
 const TIMER_ENTRY_BYTES: usize = 128;
 /// `recover` waits for longer than this before it leaves a silent server out.
@@ -31,9 +29,7 @@ pub struct PartitionTable {
     slots: Vec<Option<Box<Partition>>>,
     /// Scanning this array when a timer is due costs less than keeping a heap in order.
     deadlines: Vec<Timestamp>,
-    /// For each block of `deadlines`, a time that is not after any of them. A scan skips the later blocks.
-    block_deadlines: Vec<Timestamp>,
-    /// Not after any element of `block_deadlines`.
+    /// Not after any element of `deadlines`.
     earliest_deadline: Timestamp,
     /// The partitions to flush at the end of the turn.
     dirty: Vec<PartitionId>,
@@ -60,8 +56,6 @@ impl PartitionTable {
             self.slots.push(slot);
         }
         self.earliest_deadline = environment.turn.now;
-        self.block_deadlines =
-            vec![environment.turn.now; self.slots.len().div_ceil(TIMER_BLOCK_LENGTH)];
         environment.view.routing.routes = vec![Route::default(); self.slots.len()];
         environment.outbox.owners = owners;
     }
@@ -245,7 +239,15 @@ impl PartitionTable {
         if environment.turn.start_time < self.earliest_deadline {
             return;
         }
-        let due_ids = self.collect_due_ids(environment.turn.start_time);
+        self.earliest_deadline = Timestamp::NEVER;
+        let mut due_ids = Vec::new();
+        for (index, &deadline) in self.deadlines.iter().enumerate() {
+            if deadline > environment.turn.start_time {
+                self.earliest_deadline = self.earliest_deadline.min(deadline);
+            } else {
+                due_ids.push(PartitionId::from_index(index));
+            }
+        }
         for ids in due_ids.chunks(PREFETCH_DISTANCE) {
             self.prefetch_timeouts(ids, environment.turn.now, engine);
             for &id in ids {
@@ -255,27 +257,6 @@ impl PartitionTable {
             }
             self.flush(environment, engine);
         }
-    }
-
-    /// Returns the partitions whose timers are due at `now`. Their next flush must restore the minima.
-    fn collect_due_ids(&mut self, now: Timestamp) -> Vec<PartitionId> {
-        self.earliest_deadline = Timestamp::NEVER;
-        let mut due_ids = Vec::new();
-        let blocks = self.deadlines.chunks(TIMER_BLOCK_LENGTH).zip(&mut self.block_deadlines);
-        for (block_index, (deadlines, block_deadline)) in blocks.enumerate() {
-            if *block_deadline <= now {
-                *block_deadline = Timestamp::NEVER;
-                for (&deadline, index) in deadlines.iter().zip(block_index * TIMER_BLOCK_LENGTH..) {
-                    if deadline > now {
-                        *block_deadline = deadline.min(*block_deadline);
-                    } else {
-                        due_ids.push(PartitionId::from_index(index));
-                    }
-                }
-            }
-            self.earliest_deadline = self.earliest_deadline.min(*block_deadline);
-        }
-        due_ids
     }
 
     /// Loads what the timers of the partitions `ids` access, one level of pointers in each pass.
@@ -344,8 +325,6 @@ impl PartitionTable {
             partition.update_in_flight_count(&mut self.in_flight_count);
             let deadline = partition.get_deadline();
             self.deadlines[id.to_index()] = deadline;
-            let block_deadline = &mut self.block_deadlines[id.to_index() / TIMER_BLOCK_LENGTH];
-            *block_deadline = deadline.min(*block_deadline);
             self.earliest_deadline = self.earliest_deadline.min(deadline);
         }
     }

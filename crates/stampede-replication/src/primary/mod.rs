@@ -406,7 +406,7 @@ impl Primary {
         if !self.is_steady || !is_small || self.is_clock_due {
             return self.finish_unsteady_turn(has_deferred_work, copy, context);
         }
-        if self.schedule.poll_round(has_deferred_work, copy.get_partition(), context.turn) {
+        if self.schedule.poll_round(has_deferred_work, context.turn) {
             let previous_index = self.submitted_index;
             self.submit_entries(copy, context);
             self.tracker.send_steady_round(previous_index, &self.schedule, copy, context);
@@ -442,8 +442,7 @@ impl Primary {
         if has_deferred_work && self.handover.is_some() {
             self.schedule.request_round();
         }
-        let is_round_due =
-            self.schedule.poll_round(has_deferred_work, copy.get_partition(), context.turn);
+        let is_round_due = self.schedule.poll_round(has_deferred_work, context.turn);
         if is_round_due {
             self.submit_entries(copy, context);
         }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
-use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::Timestamp;
 
 use crate::election::TIMER_PERIOD;
@@ -86,12 +85,7 @@ impl RoundSchedule {
     /// Starts a round if one is due, and returns whether it did. Otherwise schedules one if
     /// `has_deferred_work`.
     #[inline]
-    pub fn poll_round(
-        &mut self,
-        has_deferred_work: bool,
-        partition: PartitionId,
-        turn: &Turn,
-    ) -> bool {
+    pub fn poll_round(&mut self, has_deferred_work: bool, turn: &Turn) -> bool {
         let now = turn.now;
         let is_due = self.is_round_due || has_deferred_work && now >= self.deferred_deadline;
         if is_due {
@@ -103,11 +97,10 @@ impl RoundSchedule {
             self.last_round_time = now;
             let retransmit_time = now + turn.settings.retransmit_interval;
             if retransmit_time < self.check_deadline {
-                self.check_deadline = retransmit_time.round_up_to_phase(TIMER_PERIOD, partition);
+                self.check_deadline = retransmit_time.round_up(TIMER_PERIOD);
             }
         } else if has_deferred_work && self.deferred_deadline == Timestamp::NEVER {
-            self.deferred_deadline =
-                (now + DEFERRED_ROUND_DELAY).round_up_to_phase(DEFERRED_ROUND_DELAY, partition);
+            self.deferred_deadline = (now + DEFERRED_ROUND_DELAY).round_up(DEFERRED_ROUND_DELAY);
         }
         is_due
     }

@@ -23,6 +23,7 @@ use self::outcomes::Outcomes;
 use self::reservations::Reservations;
 use self::scheduler::Scheduler;
 use crate::admission::OUTCOME_BASELINE_GROUP;
+use crate::compute_next_tick;
 use crate::concurrency::LockManager;
 use crate::feed::FeedSlot;
 use crate::keys::{KEY_FLOOR_GROUP, KeyFloor};
@@ -185,8 +186,7 @@ impl PartitionService {
     #[inline]
     pub(crate) fn complete_decision(&mut self, index: LogIndex, now: Timestamp) {
         if self.completed_decisions.is_empty() {
-            self.completion_deadline =
-                (now + COMPLETION_PERIOD / 2).round_up_to_phase(COMPLETION_PERIOD, self.partition);
+            self.completion_deadline = compute_next_tick(now, COMPLETION_PERIOD);
         }
         self.completed_decisions.push(index);
     }
