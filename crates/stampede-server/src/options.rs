@@ -55,8 +55,8 @@ pub struct ServerOptions {
     pub shutdown_timeout: Duration,
     /// The time after which a failing or stalled disk stops the server.
     pub disk_timeout: Duration,
-    /// The shortest time between the starts of two turns of a worker, or `None` to adapt it to the load.
-    pub min_turn_duration: Option<Duration>,
+    /// The shortest time between the starts of two turns of a worker.
+    pub min_turn_duration: Duration,
     /// The network delay from which the workers of a lightly loaded server share one thread.
     pub min_shared_thread_delay: Duration,
     /// The durability, timeouts and budgets of the workers.

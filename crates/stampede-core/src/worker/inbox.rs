@@ -58,12 +58,6 @@ impl Worker {
         self.ingress.frame_count
     }
 
-    /// Returns the number of requests that the worker has received for its own partitions. The `Prepare`s
-    /// of a client are part of one request.
-    pub fn get_request_count(&self) -> u64 {
-        self.ingress.request_count
-    }
-
     /// Returns the size of the requests that other workers have forwarded, and that still wait.
     pub fn get_forwarded_bytes(&self) -> usize {
         self.ingress.forwarded.get_byte_count()
@@ -211,7 +205,6 @@ impl Worker {
         }
         // The home of a transaction admits it, and a worker with a backlog drops a client's `Prepare`.
         let is_prepare = Request::is_prepare_frame(&frame);
-        self.ingress.request_count += u64::from(!is_prepare);
         if is_prepare || self.admission.admit_request(source, frame, &mut self.environment) {
             self.push_to_inbox(Origin::Client(source.client), frame.bytes);
         }

@@ -20,8 +20,6 @@ pub(super) struct Ingress {
     pub queue_delay: QueueDelayMeter,
     /// The number of frames received, those for other workers included.
     pub frame_count: u64,
-    /// The number of requests received for this worker's partitions.
-    pub request_count: u64,
     /// The peers that have asked to be dialed, each with the id of its request.
     pub callback_requests: Vec<(ServerId, u64)>,
 }

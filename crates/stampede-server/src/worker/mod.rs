@@ -1,7 +1,6 @@
 //! The loop of a worker thread: it waits for input, and runs a turn.
 
 mod backlog;
-mod batching;
 mod channels;
 mod connections;
 mod disk;
@@ -25,7 +24,6 @@ use stampede_protocol::time::Timestamp;
 use stampede_wal::SyncReport;
 use tokio::sync::{mpsc, oneshot};
 
-use self::batching::TurnBatching;
 use self::io::WorkerIo;
 pub(crate) use self::shared_thread::GuestQueue;
 use self::shared_thread::{is_sharing_due, share_thread};
@@ -80,7 +78,6 @@ pub(crate) struct WorkerLoop {
     events: Events,
     gateway: EventLoopHost,
     io: WorkerIo,
-    batching: TurnBatching,
     /// When the next turn is due if no input arrives.
     deadline: Timestamp,
     last_turn_start: Timestamp,
@@ -102,7 +99,6 @@ impl WorkerLoop {
         Ok(Self {
             index,
             core,
-            batching: TurnBatching::new(state.options.min_turn_duration, now),
             io: WorkerIo::new(index, Arc::clone(&state), poll.registry(), mailbox)?,
             state,
             poll,
@@ -171,7 +167,7 @@ impl WorkerLoop {
 
     /// Extends a short turn that began at `start`, so that the next one has a larger batch.
     fn wait_for_batching(&mut self, start: Timestamp) {
-        let min_duration = self.batching.get_min_turn_duration();
+        let min_duration = self.state.options.min_turn_duration;
         if min_duration < MIN_SLEEP_DURATION
             || self.io.network.has_pending_work()
             || self.core.get_forwarded_bytes() > 0
@@ -213,7 +209,6 @@ impl WorkerLoop {
     fn finish_load_period(&mut self, now: Timestamp) {
         let connections = &mut self.io.network.connections;
         connections.counters.busy_time += self.io.load.finish_period(now);
-        self.batching.update_duration(self.core.get_request_count(), now);
         self.core.set_resources(*self.state.lock_resources());
         self.next_load_period = now + LOAD_INTERVAL;
         if now >= self.next_sweep {

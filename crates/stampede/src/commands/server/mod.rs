@@ -106,12 +106,11 @@ pub struct Arguments {
     /// The time after which a full, failing or stalled disk stops the server.
     #[arg(long, env = "STAMPEDE_DISK_TIMEOUT_MS", value_name = "MS", default_value_t = 30_000)]
     disk_timeout_ms: u64,
-    /// The shortest loop turn of a worker. Longer turns batch more and add latency [default: 0 to
-    /// 200, by load]
-    // 400 saves about a tenth more CPU time. It is off because it adds over 1 ms to a checkout.
+    /// The shortest loop turn of a worker. Longer turns batch more and add latency
+    // 200 saves about a sixth of the CPU time below saturation. It is off because it adds 1 to 2 ms to a checkout.
     // Turn it on where CPUs are shared or billed: `journal/flush-policy.md`.
-    #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", value_parser = clap::value_parser!(u64).range(..=10_000))]
-    min_turn_us: Option<u64>,
+    #[arg(long, env = "STAMPEDE_MIN_TURN_US", value_name = "US", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=10_000))]
+    min_turn_us: u64,
     /// The queueing delay in the network from which the workers of a lightly loaded server share a thread.
     // On a faster network it saves CPU time, but a burst waits for one core: `journal/shared-thread.md`.
     #[arg(
@@ -189,7 +188,7 @@ impl Arguments {
             shutdown_delay: Duration::from_millis(self.shutdown_delay_ms),
             shutdown_timeout: Duration::from_millis(self.shutdown_timeout_ms),
             disk_timeout: Duration::from_millis(self.disk_timeout_ms),
-            min_turn_duration: self.min_turn_us.map(Duration::from_micros),
+            min_turn_duration: Duration::from_micros(self.min_turn_us),
             min_shared_thread_delay: Duration::from_micros(self.min_shared_thread_delay_us),
             settings,
         })
