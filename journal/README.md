@@ -39,6 +39,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [forced-recovery](forced-recovery.md) | `recover` and `restore` are elections, so no epoch is taken twice |
 | [copy-comparison](copy-comparison.md) | Copies compare a digest of their records at one log index, without a pause |
 | [migration](migration.md) | One stream from a backup instead of dirty rounds, so a copy ends at any write rate |
+| [moves-copy-the-replaced-member](moves-copy-the-replaced-member.md) | A move duplicates no copy, so it needs no comparison |
+| [first-second-of-a-sale](first-second-of-a-sale.md) | Detection in samples of 10 ms, and handovers before copies |
 | [planner](planner.md) | Full reports, logged routes, and a move as one logged record |
 | [cluster-version](cluster-version.md) | One commit activates a version, which then travels ahead of the data. A graceful stop paces its handovers |
 | [copysets](copysets.md) | Twelve peers per server: of 64 servers, 20% of the pairs can stop a partition |

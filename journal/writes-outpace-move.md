@@ -35,6 +35,5 @@ The last row is the best that a throttle could reach.
 A model tester used open-loop writes: 6 of 7 moves refused writes for 15 s and still failed, up to 802 writes had unknown outcomes, and two runs left two current copies.
 It was undone. Refusing the excess at once would avoid that queue, but not the last row, and was not built.
 
-**Test.** `move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none` asserts the last two rows. F2 has no exception for a slow target, so the expected failure
-`move_finishes_when_the_write_rate_exceeds_the_link_bandwidth` remains. It has the setup of `link_slower_than_the_write_rate_ends_the_move_with_a_reason`, and demands the opposite.
-That setup slows only the links toward the target. It could serve as a primary there, but could not rejoin under that load after a restart or a failover.
+An operator's move [now refuses the excess](moves-copy-the-replaced-member.md#a-target-that-is-slower-than-the-writes).
+`automatic_move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_delays_none` asserts the last two rows.
