@@ -95,6 +95,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [http-gateway](http-gateway.md) | Budgets for connections and memory, and one event loop per worker, which runs in that worker's thread under load: 18% more at saturation |
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [long-turns](long-turns.md) | The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps |
+| [sustained-sale-latency](sustained-sale-latency.md) | A trace of 60 s, and thirteen variants. The minimum turn is removed, and blocks are zeroed ahead of a light log |
 | [tls-records](tls-records.md) | Servers encrypt in their own buffers, with the keys of rustls |
 | [principals](principals.md) | One module maps each request to its permissions, for both ports |
 | [proxy](proxy.md) | Client connections become channels of one connection per server and token |
@@ -235,6 +236,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 | A write pacer | f7c17ef | 96829e2 | It saved packets, but never improved the tail |
 | Reads confirmed by one backup | 0d5860c | the next commit | See [prefetching](prefetching.md) |
 | Other orders and slices of a turn's stages | 2c7b9b45 | the next commit | See [long-turns](long-turns.md) |
+| A phase per partition for the timers of rounds and decisions | 8bdaa8fc | 0ae15de2 | See [sustained-sale-latency](sustained-sale-latency.md) |
 | The standby backup | the parent of its removal | 053cd4a | Beside the send policy it saved 2% of the writes and no latency |
 | Variants of the disk policy | 53cf1e0 | 0f63d86 | They existed to be measured in one build |
 | Variants of the sync's timing; of compression and admission | fb6c2c5; 8e2e22c | ce55c70; e3ae0a6 | The same |

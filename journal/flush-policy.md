@@ -1,6 +1,6 @@
 # Flush policy
 
-The mechanisms for a slow network below were later replaced by [one send policy](send-policy.md).
+The mechanisms for a slow network below were later replaced by [one send policy](send-policy.md). The adaptive minimum turn was [removed](sustained-sale-latency.md).
 
 **Problem.** A worker that flushes at the end of every turn, and starts the next turn at once, makes small
 batches whenever it is not saturated. At 400,000 tx/s, less than half of their peak, 18 workers were 92% busy.
