@@ -106,6 +106,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The continuous backup fell behind and copied partitions again. Some times cannot be restored."
+      - alert: StampedeStandbyLagging
+        expr: max(stampede_standby_lag_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby is behind, or has no complete copy. Check `stampede standby` and its log."
       - alert: StampedeCertificateExpiring
         expr: stampede_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 0s

@@ -15,11 +15,9 @@ use stampede_protocol::id::{ClientGeneration, PartitionId, ServerId};
 use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use stampede_protocol::recovery::{ReplicaRequest, ReplicaStatus};
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
-use tokio::time::{Instant, sleep, timeout};
 
 use crate::BackupError;
 use crate::error::{create_response_error, create_unavailable_error};
-use crate::file::get_unix_time;
 
 /// The number of small requests in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 512;
@@ -41,11 +39,14 @@ async fn call_until_admitted(
     body: &RequestBody<'_>,
     timeout: Option<Duration>,
 ) -> Result<CallResponse, Error> {
-    let deadline = Instant::now() + ADMISSION_TIMEOUT;
+    let runtime = client.get_runtime();
+    let deadline = runtime.read_clock() + ADMISSION_TIMEOUT;
     loop {
         match client.call_with(target, body, timeout).await {
-            Err(error) if error.code == ErrorCode::Overloaded && Instant::now() < deadline => {
-                sleep(MIN_POLL_INTERVAL).await;
+            Err(error)
+                if error.code == ErrorCode::Overloaded && runtime.read_clock() < deadline =>
+            {
+                runtime.start_timer(MIN_POLL_INTERVAL).await;
             }
             result => return result,
         }
@@ -102,7 +103,7 @@ pub async fn record_key_loss(
     partitions: impl Iterator<Item = PartitionId>,
 ) -> Result<(), BackupError> {
     raise_key_floors(client, partitions.collect(), |time| time + MAX_KEY_CLOCK_SKEW).await?;
-    sleep(MAX_KEY_CLOCK_SKEW).await;
+    client.get_runtime().start_timer(MAX_KEY_CLOCK_SKEW).await;
     Ok(())
 }
 
@@ -122,7 +123,7 @@ async fn raise_key_floors(
     });
     let mut times = try_join_all(queries).await?;
     if times.len().is_multiple_of(2) {
-        times.push(get_unix_time());
+        times.push(client.get_runtime().read_unix_time());
     }
     times.sort_unstable();
     let floor_ms = compute_floor(times[times.len() / 2]).as_millis() as u64 + 1;
@@ -167,9 +168,12 @@ pub(crate) async fn wait_for_generation(
     target: Target,
     generation: ClientGeneration,
 ) -> Result<(), Error> {
-    wait_until("a server learned the client generation", GENERATION_TIMEOUT, async || {
-        Ok(fetch_client_generation(client, target).await? >= generation)
-    })
+    wait_until(
+        client,
+        "a server learned the client generation",
+        GENERATION_TIMEOUT,
+        move || async move { Ok(fetch_client_generation(client, target).await? >= generation) },
+    )
     .await
 }
 
@@ -193,6 +197,48 @@ pub(crate) async fn advance_server_generations(
         .await
 }
 
+/// Precedes a restore or a promotion of a source that was at `source_generation`. The outcomes of the source's
+/// later ids are lost, and so are those of this cluster's own.
+pub(crate) async fn skip_lost_generations(
+    client: &Client,
+    source_generation: ClientGeneration,
+) -> Result<(), Error> {
+    let ClientGeneration(own_generation) =
+        fetch_client_generation(client, Target::AnyServer).await?;
+    let generation = (source_generation.skip_lost_generations(client.get_runtime().draw_random()))
+        .max(ClientGeneration(own_generation.saturating_add(UNCERTAIN_GENERATION_COUNT)));
+    client.advance_client_generation(generation).await?;
+    let wait_for_partition = |partition| {
+        wait_for_generation(client, Target::Primary(PartitionId(partition)), generation)
+    };
+    stream::iter(0..client.get_partition_count().await?)
+        .map(Ok)
+        .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
+        .await
+}
+
+/// Follows a restore or a promotion of all partitions. Afterward, new ids and keys have definite outcomes.
+pub(crate) async fn finish_new_lineage(client: &Client) -> Result<(), BackupError> {
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    let (floors, generations) =
+        tokio::join!(record_key_loss(client, partitions), end_uncertain_generations(client));
+    generations?;
+    floors
+}
+
+/// Returns the output of `future`, or `None` if it takes longer than `timeout`.
+pub(crate) async fn run_with_timeout<T>(
+    client: &Client,
+    timeout: Duration,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    tokio::select! {
+        biased;
+        output = future => Some(output),
+        () = client.get_runtime().start_timer(timeout) => None,
+    }
+}
+
 /// Moves clients on to ids whose outcomes are definite, after a recovery or a restore.
 pub(crate) async fn end_uncertain_generations(client: &Client) -> Result<(), Error> {
     let ClientGeneration(current) = fetch_client_generation(client, Target::AnyServer).await?;
@@ -203,22 +249,24 @@ pub(crate) async fn end_uncertain_generations(client: &Client) -> Result<(), Err
     let waits = stream::iter(servers)
         .for_each_concurrent(REQUEST_CONCURRENCY, |server| wait_for_server(server).map(drop));
     // A server that is down or cut off from the planner learns the generation when it returns.
-    timeout(PROPAGATION_TIMEOUT, waits).await.ok();
+    run_with_timeout(client, PROPAGATION_TIMEOUT, waits).await;
     Ok(())
 }
 
 /// Repeats `check` until it returns true. The error after `timeout` names `condition`.
-pub(crate) async fn wait_until(
+pub(crate) async fn wait_until<F: Future<Output = Result<bool, Error>>>(
+    client: &Client,
     condition: &str,
     timeout: Duration,
-    mut check: impl AsyncFnMut() -> Result<bool, Error>,
+    mut check: impl FnMut() -> F,
 ) -> Result<(), Error> {
-    let (deadline, mut interval) = (Instant::now() + timeout, MIN_POLL_INTERVAL);
-    while Instant::now() < deadline {
+    let runtime = client.get_runtime();
+    let (deadline, mut interval) = (runtime.read_clock() + timeout, MIN_POLL_INTERVAL);
+    while runtime.read_clock() < deadline {
         if check().await? {
             return Ok(());
         }
-        sleep(interval).await;
+        runtime.start_timer(interval).await;
         interval = MAX_POLL_INTERVAL.min(interval * 2);
     }
     Err(create_unavailable_error(format!("waited {timeout:?} until {condition}")))

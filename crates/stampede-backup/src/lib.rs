@@ -17,6 +17,7 @@ mod export;
 mod file;
 pub mod recovery;
 mod restore;
+pub mod standby;
 mod versions;
 
 pub use backup::Backup;

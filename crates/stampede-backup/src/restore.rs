@@ -13,25 +13,22 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
 use stampede_core::transaction::Snapshot;
-use stampede_protocol::client::{RequestBody, SOURCE_CLUSTERS_GROUP};
+use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{decode, encode};
-use stampede_protocol::id::{ClientGeneration, LogPosition, PartitionId};
+use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::recovery::{
-    RESTORE_TIME_GROUP, ReplicaStatus, RestorePart, RestoreRequest, VERSION_CLOCK_GROUP,
-};
+use stampede_protocol::recovery::{ReplicaStatus, RestoreMetadata, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
 
 use self::capacity::check_capacity;
 use self::contents::BackupContents;
 use crate::backup::Loaded;
 use crate::cluster::{
-    REQUEST_CONCURRENCY, UNCERTAIN_GENERATION_COUNT, call_replica, end_uncertain_generations,
-    fetch_client_generation, inspect_replica, query_primary, record_key_loss, wait_for_generation,
+    REQUEST_CONCURRENCY, call_replica, finish_new_lineage, inspect_replica, query_primary,
+    skip_lost_generations,
 };
-use crate::versions::{compute_version_clock_offset, fetch_median_time, wait_for_next_era};
-use crate::{Backup, BackupError, BackupInfo, ReportProgress, choose_first_index};
+use crate::versions::{RestoreSource, fetch_median_time, wait_for_next_era};
+use crate::{Backup, BackupError, BackupInfo, ReportProgress};
 
 /// A longer part holds one record. The longest, a stored reply, only fits a frame by itself.
 const PART_BYTES: usize = 128 << 10;
@@ -106,19 +103,7 @@ pub async fn restore_backup(
     let (restore_id, ref restored_partitions) =
         close_remaining_partitions(client, backup, &contents, report).await?;
 
-    // The outcomes of the source's ids since the cut are lost, and so are those of this cluster's own.
-    let ClientGeneration(own_generation) =
-        fetch_client_generation(client, Target::AnyServer).await?;
-    let generation = (info.client_generation.skip_lost_generations(rand::random()))
-        .max(ClientGeneration(own_generation.saturating_add(UNCERTAIN_GENERATION_COUNT)));
-    client.advance_client_generation(generation).await?;
-    let wait_for_partition =
-        |partition| wait_for_generation(client, Target::Primary(partition), generation);
-    stream::iter(backup.iterate_partitions())
-        .map(Ok)
-        .try_for_each_concurrent(REQUEST_CONCURRENCY, wait_for_partition)
-        .await?;
-
+    skip_lost_generations(client, info.client_generation).await?;
     let unix_time = fetch_median_time(client).await?;
     wait_for_next_era().await;
     let source = Arc::clone(backup);
@@ -142,12 +127,7 @@ pub async fn restore_backup(
         (restored_count, total_row_count) = (restored_count + 1, total_row_count + row_count);
         report("restoring", restored_count, backup_count.into());
     }
-    let (floors, generations) = tokio::join!(
-        record_key_loss(client, backup.iterate_partitions()),
-        end_uncertain_generations(client)
-    );
-    generations?;
-    floors?;
+    finish_new_lineage(client).await?;
     Ok(total_row_count)
 }
 
@@ -289,10 +269,13 @@ fn encode_image(
     info: BackupInfo,
     unix_time: Duration,
 ) -> Image {
-    let backup_time = Duration::from_millis(info.created_unix_ms);
-    let source_offset = decode(snapshot.get_metadata(VERSION_CLOCK_GROUP)).unwrap_or_default();
-    let index =
-        choose_first_index(cut.index, source_offset, backup_time, unix_time, &mut rand::rng());
+    let source = RestoreSource {
+        cluster: info.cluster.id,
+        last_index: cut.index,
+        unix_time: Duration::from_millis(info.created_unix_ms),
+        metadata: RestoreMetadata::from_records(|group| snapshot.get_metadata(group)),
+    };
+    let (index, metadata) = source.plan_continuation(unix_time, &mut rand::rng());
     let (mut parts, mut part) = (Vec::new(), Vec::new());
     let mut add_record = |record: VersionedMutation| {
         let record_offset = part.len();
@@ -301,19 +284,12 @@ fn encode_image(
             parts.push(part.drain(..record_offset).collect());
         }
     };
-    let mut sources: Vec<_> =
-        decode(snapshot.get_metadata(SOURCE_CLUSTERS_GROUP)).unwrap_or_default();
-    sources.push(info.cluster.id);
-    let (space, groups) =
-        (Space::Metadata, [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP, RESTORE_TIME_GROUP]);
-    let mut values = groups.map(|_| Vec::new());
-    encode(&mut values[0], &sources);
-    encode(&mut values[1], &compute_version_clock_offset(index, unix_time));
-    encode(&mut values[2], &(unix_time.as_millis() as u64));
+    let (space, metadata_records) = (Space::Metadata, metadata.encode_records());
+    let groups = metadata_records.each_ref().map(|(group, _)| *group);
     (snapshot.iterate_records())
         .filter(|record| record.mutation.space != space || !groups.contains(&record.mutation.group))
         .for_each(&mut add_record);
-    for (group, value) in groups.into_iter().zip(&values) {
+    for (group, value) in &metadata_records {
         let mutation = Mutation { space, group, sort_key: &[], value: Some(value) };
         add_record(VersionedMutation { version: index, mutation });
     }

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use rand::Rng;
 use stampede_protocol::feed::MIN_DATA_LOSS_INDEX_GAP;
-use stampede_protocol::id::LogIndex;
-use stampede_protocol::recovery::ForcedQuorum;
+use stampede_protocol::id::{ClusterId, LogIndex};
+use stampede_protocol::recovery::{ForcedQuorum, RestoreMetadata};
 
 pub(crate) use self::clock::fetch_median_time;
 
@@ -39,7 +39,7 @@ const MAX_BACKUP_AGE_US: u64 = 1 << 48;
 const MAX_BACKUP_CLOCK_SKEW: Duration = Duration::from_secs(30 * 86_400);
 /// Commands whose times differ by this choose indexes at least `MIN_DATA_LOSS_INDEX_GAP` apart. The earlier
 /// index can include the jitter of both a restore and a recovery.
-const DATA_LOSS_INTERVAL: Duration =
+pub(crate) const DATA_LOSS_INTERVAL: Duration =
     Duration::from_micros(MIN_DATA_LOSS_INDEX_GAP + 2 * MAX_CLOCK_JITTER_US);
 
 /// A restore or a lossy recovery calls this after it has chosen its Unix time, and before any partition
@@ -80,6 +80,40 @@ pub(crate) fn compute_lossy_recovery_delay(
     Duration::from_micros((MIN_DATA_LOSS_INDEX_GAP + MAX_CLOCK_JITTER_US).saturating_sub(gap))
 }
 
+/// The partition that a restore or a promotion continues.
+pub(crate) struct RestoreSource {
+    pub cluster: ClusterId,
+    pub last_index: LogIndex,
+    /// When its log ended at `last_index`.
+    pub unix_time: Duration,
+    pub metadata: RestoreMetadata,
+}
+
+impl RestoreSource {
+    /// Returns the first index and the metadata of a partition that continues this one at `unix_time`.
+    pub fn plan_continuation(
+        self,
+        unix_time: Duration,
+        rng: &mut impl Rng,
+    ) -> (LogIndex, RestoreMetadata) {
+        let RestoreMetadata { mut source_clusters, version_clock_offset, .. } = self.metadata;
+        let index = choose_first_index(
+            self.last_index,
+            version_clock_offset,
+            self.unix_time,
+            unix_time,
+            rng,
+        );
+        source_clusters.push(self.cluster);
+        let metadata = RestoreMetadata {
+            source_clusters,
+            version_clock_offset: compute_version_clock_offset(index, unix_time),
+            unix_ms: unix_time.as_millis() as u64,
+        };
+        (index, metadata)
+    }
+}
+
 /// Returns the first index after the restore of a log that ended at `known_index` at `backup_time`.
 /// `version_clock_offset` is that of the source, or 0 if it was never restored.
 pub fn choose_first_index(
@@ -100,7 +134,7 @@ pub fn choose_first_index(
 }
 
 /// Returns the offset of the version clock that shows `first_index` at `unix_time`.
-pub(crate) fn compute_version_clock_offset(first_index: LogIndex, unix_time: Duration) -> u64 {
+fn compute_version_clock_offset(first_index: LogIndex, unix_time: Duration) -> u64 {
     first_index.saturating_sub(to_clock_us(unix_time))
 }
 

@@ -39,6 +39,7 @@ pub mod result;
 pub mod round;
 pub mod routing;
 pub mod row;
+pub mod standby;
 pub mod table_scan;
 pub mod time;
 pub mod transaction;

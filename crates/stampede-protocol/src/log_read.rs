@@ -48,3 +48,24 @@ pub struct LogPage<'a> {
     #[serde(with = "serde_bytes")]
     pub records: &'a [u8],
 }
+
+/// A range of timestamps, at each of which the captured records yield the state of the whole cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// No image holds a commit above this timestamp. Nor is any commit above it that was acknowledged before
+    /// the first image began.
+    pub min_timestamp: CommitTimestamp,
+    /// The records hold every commit at or below this timestamp.
+    pub timestamp: CommitTimestamp,
+    /// The highest client generation that a primary has reported.
+    pub client_generation: ClientGeneration,
+}
+
+/// How far a capture has read one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionPosition {
+    /// The last entry.
+    pub index: LogIndex,
+    /// The index of the last restore or forced recovery. After another one, the log may lack that entry.
+    pub recovery_index: LogIndex,
+}

@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use self::history::{RecoveryHistory, RecoveryId};
+use crate::client::SOURCE_CLUSTERS_GROUP;
 use crate::frame::read_trailing_field;
-use crate::id::{Epoch, Lineage, LogIndex, LogPosition, ServerId};
+use crate::frame::{decode, encode};
+use crate::id::{ClusterId, Epoch, Lineage, LogIndex, LogPosition, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::membership::{Configuration, Member};
 
@@ -18,6 +20,38 @@ use crate::membership::{Configuration, Member};
 pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
 /// The group of the metadata record in which a restore stores its Unix time in milliseconds.
 pub const RESTORE_TIME_GROUP: &[u8] = b"restore time";
+
+/// What the last restore or promotion has recorded in a partition. Without one, all fields are empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RestoreMetadata {
+    /// The clusters that the partition descends from, the oldest first.
+    pub source_clusters: Vec<ClusterId>,
+    /// See [`ReplicaStatus::version_clock_offset`].
+    pub version_clock_offset: u64,
+    /// The time of the restore.
+    pub unix_ms: u64,
+}
+
+impl RestoreMetadata {
+    /// `get_value` returns the value of the metadata record of a group, which is empty if there is none.
+    pub fn from_records<'a>(get_value: impl Fn(&[u8]) -> &'a [u8]) -> Self {
+        Self {
+            source_clusters: decode(get_value(SOURCE_CLUSTERS_GROUP)).unwrap_or_default(),
+            version_clock_offset: decode(get_value(VERSION_CLOCK_GROUP)).unwrap_or_default(),
+            unix_ms: decode(get_value(RESTORE_TIME_GROUP)).unwrap_or_default(),
+        }
+    }
+
+    /// Returns the group and the value of each metadata record.
+    pub fn encode_records(&self) -> [(&'static [u8], Vec<u8>); 3] {
+        let mut records = [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP, RESTORE_TIME_GROUP]
+            .map(|group| (group, Vec::new()));
+        encode(&mut records[0].1, &self.source_clusters);
+        encode(&mut records[1].1, &self.version_clock_offset);
+        encode(&mut records[2].1, &self.unix_ms);
+        records
+    }
+}
 
 /// A request to one replica. Each is answered with the resulting [`ReplicaStatus`].
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -88,6 +88,9 @@ pub enum TransactionRequest<'a> {
     ReadLog(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Ends the lease of the log reader with this id. Answered by [`TransactionResponse::Committed`].
     ReleaseLog(u64),
+    /// An encoded [`StandbyRequest`](crate::standby::StandbyRequest). Answered by
+    /// [`TransactionResponse::Committed`], whose results are an encoded [`RoleReport`](crate::standby::RoleReport).
+    Standby(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// A transaction to run.

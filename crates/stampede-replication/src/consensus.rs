@@ -12,6 +12,7 @@ use crate::follower::Follower;
 use crate::hard_state::HardState;
 use crate::marks::Mark;
 use crate::primary::Primary;
+use crate::restore::append_promotion_barrier;
 use crate::{Context, LocalCopy, View};
 
 /// What a replica is in its current epoch.
@@ -442,6 +443,15 @@ impl Consensus {
         let mut primary = Box::new(Primary::new(copy, context));
         if let Purpose::Recovery(election) = purpose {
             primary.append_recovery_barrier(&election, configuration, copy, context);
+        } else if let Purpose::Promotion(first_index, mutations) = purpose {
+            append_promotion_barrier(
+                &mut primary,
+                first_index,
+                &mutations,
+                configuration,
+                copy,
+                context,
+            );
         } else {
             primary.append_barrier(configuration, copy, context);
         }

@@ -52,20 +52,22 @@ mod shared;
 
 pub use self::batch_receipt::{AppendOutcome, BatchReceipt};
 pub use self::context::{Context, View};
+pub use self::election::MAX_FIRST_INDEX;
 pub use self::forwarding::{
     AcceptedAttachment, AttachmentSender, ClientDirectory, OutputForwarder,
 };
 pub use self::image::CheckpointStep;
 pub use self::image::FetchAdmission;
 pub use self::inspector::ReplicaInspector;
-pub use self::local_copy::LocalCopy;
+pub use self::local_copy::{LocalCopy, RECOVERY_GROUP, RESTORE_GROUP};
 pub use self::primary::{
     Delivery, MembershipError, PrimaryHandle, PrimaryReport, ReplacementReport, ReplacementStage,
 };
 pub use self::replay::ReplicaReplay;
 pub use self::replica::Replica;
 pub use self::restore::{
-    apply_restore_request, get_data_loss_index, get_restore_index, get_restore_stream_id,
+    DATA_LOSS_GROUP, apply_restore_request, get_data_loss_index, get_restore_index,
+    get_restore_stream_id, start_promotion,
 };
 pub use self::shared::disk::DiskWriter;
 pub use self::shared::{BatchSender, SentPart, SharedResources};

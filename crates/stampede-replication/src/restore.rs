@@ -5,10 +5,13 @@
 //!
 //! Until a quorum holds the barrier after it, the image is like any uncommitted entry: a primary
 //! that is elected without it abandons it. Unlike an entry, it can only be undone by another image.
+//!
+//! The copies of a standby already have their records, so its promotion needs only such an election.
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::membership::Configuration;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RestorePart, RestoreRequest, VERSION_CLOCK_GROUP};
 use stampede_protocol::replication::ElectionKind;
@@ -16,11 +19,12 @@ use stampede_state::PartitionState;
 use stampede_store::Key;
 
 use crate::election::{Candidate, MAX_FIRST_INDEX, Purpose};
-use crate::local_copy::RESTORE_GROUP;
-use crate::{Context, Replica};
+use crate::local_copy::{RECOVERY_GROUP, RESTORE_GROUP};
+use crate::primary::Primary;
+use crate::{Context, LocalCopy, Replica};
 
 /// The group of the metadata record that the barrier of a lossy recovery writes. Only its version is read.
-pub(crate) const DATA_LOSS_GROUP: &[u8] = b"data loss";
+pub const DATA_LOSS_GROUP: &[u8] = b"data loss";
 
 /// Returns the id of the stream that last restored the partition, if any has.
 pub fn get_restore_stream_id(state: &PartitionState) -> Option<u64> {
@@ -99,4 +103,43 @@ fn start_election(
     };
     consensus.start_election(candidate, copy, context);
     Ok(())
+}
+
+/// Makes the serving primary `replica` campaign for a barrier at `first_index` or above, which counts as a
+/// restore and writes the encoded `mutations` (R62).
+pub fn start_promotion(
+    Replica { consensus, copy }: &mut Replica,
+    first_index: LogIndex,
+    mutations: Vec<u8>,
+    context: &mut Context<'_>,
+) {
+    consensus.step_down(copy, context);
+    let candidate = Candidate {
+        purpose: Purpose::Promotion(first_index, mutations),
+        ..Candidate::new(ElectionKind::Ordinary, copy)
+    };
+    consensus.start_election(candidate, copy, context);
+}
+
+/// Appends the barrier of the election of [`start_promotion`].
+pub(crate) fn append_promotion_barrier(
+    primary: &mut Primary,
+    first_index: LogIndex,
+    mut mutations: &[u8],
+    configuration: Configuration,
+    copy: &mut LocalCopy,
+    context: &mut Context<'_>,
+) {
+    let create_record =
+        |group, value| Mutation { space: Space::Metadata, group, sort_key: &[], value };
+    // The first record of a barrier that skips indexes is the recovery history.
+    let history =
+        copy.state.get_store(Space::Metadata).get(Key { group: RECOVERY_GROUP, sort_key: &[] });
+    let (history, stream_id) = (history.map(|record| record.value.to_vec()), 0_u64.to_le_bytes());
+    let mut records = vec![
+        create_record(RECOVERY_GROUP, history.as_deref()),
+        create_record(RESTORE_GROUP, Some(&stream_id)),
+    ];
+    records.extend(std::iter::from_fn(|| Mutation::read(&mut mutations)));
+    primary.append_skipping_barrier(first_index, &records, configuration, copy, context);
 }

@@ -215,6 +215,16 @@ fn write_workers(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::R
 fn write_partitions(writer: &mut MetricWriter, statuses: &[WorkerStatus]) -> fmt::Result {
     let sum_workers =
         |get_count: fn(&WorkerStatus) -> u64| statuses.iter().map(get_count).sum::<u64>();
+    let help = "Primaries that belong to a standby";
+    writer.write_value("standby_partitions", help, sum_workers(|s| s.core.standby_count))?;
+    let lag = statuses.iter().map(|status| status.core.standby_lag).max().unwrap_or_default();
+    writer.write_value(
+        "standby_lag_seconds",
+        "Age of the last cut of a standby",
+        lag.as_secs_f64(),
+    )?;
+    let help = "Primaries that are fenced for a switchover";
+    writer.write_value("fenced_partitions", help, sum_workers(|s| s.core.fenced_count))?;
     let closed_count = sum_workers(|s| s.core.awaiting_restore_count);
     // Only the planner knows of a partition that has no running copy.
     let primaryless_count =

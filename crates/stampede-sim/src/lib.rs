@@ -37,6 +37,7 @@ pub use network::NetworkOptions;
 pub use options::{CpuOptions, Options};
 pub use random::{
     BatchReport, FAILOVER_LIMIT, RunReport, run_holds, run_seed, run_seed_with_options, run_seeds,
+    run_standby,
 };
 pub use server::{DiskCondition, DiskDamage, DiskSnapshot};
 pub use simulation::sale_latency::{SaleExperiment, SaleLatency};

@@ -19,6 +19,7 @@ use stampede_protocol::time::CommitTimestamp;
 
 use crate::change_buffers::encode_change_group;
 use crate::cursor::StateCursor;
+use crate::import::decode_import;
 use crate::log_record::LogRecord;
 use crate::{PartitionState, to_versioned_mutation};
 
@@ -129,6 +130,9 @@ fn get_open_chunk(chunks: &mut VecDeque<Vec<u8>>, chunk_bytes: usize) -> &mut Ve
 /// Appends the image records for the committed entry `index`, whose payload is `payload`. See
 /// [`LogRecord::from_image`].
 pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec<u8>) {
+    if let Some(records) = decode_import(payload) {
+        return output.extend_from_slice(records);
+    }
     while let start @ [_, ..] = payload {
         let group;
         let mutation = match LogRecord::read(&mut payload).expect("a primary logs valid records") {

@@ -220,8 +220,9 @@ impl KeyTable {
             .is_some_and(|fingerprint| self.find_key(fingerprint.to_tombstone()).is_some())
     }
 
+    /// Returns the key with `fingerprint`.
     #[inline]
-    fn find_key(&self, fingerprint: Fingerprint) -> Option<&PackedKey> {
+    pub fn find_key(&self, fingerprint: Fingerprint) -> Option<&PackedKey> {
         self.segments.get(self.find_segment_index(fingerprint))?.find_key(fingerprint)
     }
 

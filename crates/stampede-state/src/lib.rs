@@ -13,6 +13,7 @@ mod digest;
 mod expiry_index;
 mod format_3;
 mod image;
+mod import;
 mod intent;
 mod key_table;
 mod log_record;
@@ -39,12 +40,13 @@ use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 use stampede_store::{Key, Record, Store};
 
 pub use self::access::{AccessKind, AccessRecord, Term};
-use self::apply::apply_batch;
+use self::apply::{Batch, apply_batch};
 pub use self::change_buffers::{QUEUE_ID_SHIFT, encode_change_group};
 pub use self::compaction::CompactionCursor;
 use self::digest::DigestPass;
 pub use self::expiry_index::{decode_expiry_key, encode_expiry_key};
 pub use self::image::{ImageReader, select_table_records, write_image_changes};
+use self::import::{apply_import, decode_import};
 pub use self::intent::{
     BindingTable, Decision, Intent, IntentBody, IntentHeader, IntentList, KeyLocation,
     ReportCondition,
@@ -270,6 +272,10 @@ impl PartitionState {
     pub fn apply_entries<'a>(&mut self, entries: impl Iterator<Item = (LogIndex, &'a [u8])>) {
         let result = apply_batch(self, |batch| {
             for (index, mut payload) in entries {
+                if let Some(records) = decode_import(payload) {
+                    add_image_records(batch, VersionedMutation::iterate(records))?;
+                    continue;
+                }
                 while !payload.is_empty() {
                     batch.add_record(LogRecord::read(&mut payload)?, index)?;
                 }
@@ -289,13 +295,7 @@ impl PartitionState {
         &mut self,
         records: impl IntoIterator<Item = Result<VersionedMutation<'a>, FrameError>>,
     ) -> Result<(), FrameError> {
-        let result = apply_batch(self, |batch| {
-            for record in records {
-                let VersionedMutation { version, mutation } = record.ok()?;
-                batch.add_record(LogRecord::from_image(mutation)?, version)?;
-            }
-            Some(())
-        });
+        let result = apply_batch(self, |batch| add_image_records(batch, records));
         result.ok_or(FrameError::Malformed(postcard::Error::DeserializeBadEncoding))
     }
 
@@ -327,6 +327,9 @@ impl PartitionState {
 
     /// Applies the entry `index`, which a new primary has inherited and may have to undo.
     pub fn apply_uncommitted(&mut self, index: LogIndex, mut payload: &[u8]) {
+        if let Some(records) = decode_import(payload) {
+            return apply_import(self, records, index);
+        }
         while !payload.is_empty() {
             let record = LogRecord::read(&mut payload).expect("a primary logs valid records");
             writer::apply_inherited_record(self, record, index);
@@ -400,6 +403,18 @@ impl PartitionState {
         self.stores.digest = digest.is_none().then_some(pass);
         digest
     }
+}
+
+#[inline(never)]
+fn add_image_records<'a>(
+    batch: &mut Batch<'_, 'a>,
+    records: impl IntoIterator<Item = Result<VersionedMutation<'a>, FrameError>>,
+) -> Option<()> {
+    for record in records {
+        let VersionedMutation { version, mutation } = record.ok()?;
+        batch.add_record(LogRecord::from_image(mutation)?, version)?;
+    }
+    Some(())
 }
 
 fn to_versioned_mutation(space: Space, record: Record<'_>) -> VersionedMutation<'_> {

@@ -20,6 +20,8 @@ pub(crate) const DECISION_CODE: u8 = 11;
 pub(crate) const COMPLETION_CODE: u8 = 12;
 pub(crate) const OUTCOME_CODE: u8 = 13;
 pub(crate) const TIMESTAMP_CODE: u8 = 14;
+/// Starts an entry, and is no record.
+pub(crate) const IMPORT_CODE: u8 = 15;
 pub(crate) const CHANGE_CODE: u8 = 29;
 pub(crate) const TRIM_CODE: u8 = 30;
 // The other codes up to 30 are free. 31 is reserved for records with a second byte of code.

@@ -10,6 +10,7 @@ use stampede_store::{GroupHash, Key, Record};
 use crate::PartitionState;
 use crate::access::AccessRecord;
 use crate::format_3::apply_keyed_item;
+use crate::import::apply_import;
 use crate::intent::{Decision, Intent};
 use crate::key_table::PackedKey;
 use crate::log_record::{LogRecord, write_payload};
@@ -33,7 +34,7 @@ impl<F: FnMut(Option<Record>)> UndoSink for ObservedUndo<'_, F> {
         self.1(previous);
     }
 }
-use crate::tag::{DECISION_CODE, INTENT_CODE};
+use crate::tag::{DECISION_CODE, IMPORT_CODE, INTENT_CODE, to_tag};
 
 /// Adds records to the open entry of a primary's log, and applies them.
 pub struct EntryWriter<'a> {
@@ -67,6 +68,13 @@ impl<'a> EntryWriter<'a> {
     pub fn write_mutation(&mut self, mutation: Mutation<'_>) {
         mutation.write(self.payload);
         self.state.stores.apply_mutation(mutation, self.index, &mut self.state.undo);
+    }
+
+    /// Writes valid image `records` that change stores, each with its own version. They are the whole entry.
+    pub fn write_import(&mut self, records: &[u8]) {
+        self.payload.push(to_tag(IMPORT_CODE));
+        self.payload.extend_from_slice(records);
+        apply_import(self.state, records, self.index);
     }
 
     /// Puts the queued change `sequence`.

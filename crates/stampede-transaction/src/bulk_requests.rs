@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::feed::FeedSlot;
 use crate::records::{read_metadata, write_metadata};
 use crate::service::AWAITING_RESTORE_GROUP;
+use crate::standby::create_role_error;
 use crate::table_scan::PageReader;
 
 /// Exceeds the size of every valid request.
@@ -110,14 +111,14 @@ pub(crate) fn hold_value(context: &mut Context, caller: Caller, value: impl serd
     hold_result(context, caller, Ok(results));
 }
 
-/// Rejects work in a partition whose rows are still in a backup.
+/// Rejects work in a partition whose rows are still in a backup, in a standby and in a fenced partition.
 #[inline]
 pub(crate) fn check_restored(context: &Context) -> Result<(), Error> {
     if context.service.is_awaiting_restore {
         let message = "the partition awaits its restore; if that was interrupted, repeat it";
         return Err(Error::new(ErrorCode::Unavailable, message));
     }
-    Ok(())
+    context.service.passive_role.map_or(Ok(()), |role| Err(create_role_error(role)))
 }
 
 /// Rejects a request that would lengthen a turn that is already long.

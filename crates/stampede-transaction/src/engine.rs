@@ -8,6 +8,7 @@ use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessag
 use stampede_protocol::error::Error;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::peer::Relay;
+use stampede_protocol::standby::PassiveRole;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::{DirectPrepare, Execute, TransactionRequest};
 use stampede_replication::PrimaryHandle;
@@ -27,7 +28,7 @@ use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
     Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feed,
-    interactive, keys, log_readers, outcomes,
+    interactive, keys, log_readers, outcomes, standby,
 };
 
 /// The timeouts that one turn checks.
@@ -148,7 +149,9 @@ impl Engine {
     pub fn attach_partition(&mut self, partition: ServingPartition) {
         let (coordinator, participant, mut context) = self.split_roles(partition);
         log_readers::inherit_leases(&mut context);
-        keys::update_floor(&mut context);
+        if context.service.passive_role != Some(PassiveRole::Standby) {
+            keys::update_floor(&mut context);
+        }
         context.finish_entry();
         context
             .messenger
@@ -180,7 +183,9 @@ impl Engine {
     /// Logs what the successor of a primary that hands over should know.
     pub fn prepare_handover(&mut self, partition: ServingPartition) {
         let (.., mut context) = self.split_roles(partition);
-        expiry::log_clock_if_used(&mut context);
+        if context.service.passive_role != Some(PassiveRole::Standby) {
+            expiry::log_clock_if_used(&mut context);
+        }
         context.finish_entry();
     }
 
@@ -261,6 +266,7 @@ impl Engine {
                 log_readers::handle_log_read(context, caller, bytes)
             }
             TransactionRequest::ReleaseLog(id) => log_readers::release_lease(context, caller, id),
+            TransactionRequest::Standby(bytes) => standby::handle_request(context, caller, bytes),
             TransactionRequest::IsAwaitingRestore => {
                 bulk_requests::hold_value(context, caller, context.service.is_awaiting_restore);
                 Ok(())
@@ -448,11 +454,13 @@ fn run_timers(context: &mut Context) {
             match timer {
                 Timer::Reservations => interactive::check_reservations(context),
                 Timer::Scheduler => interactive::check_scheduler(context),
+                Timer::LogLeases => log_readers::expire_leases(context),
+                // A standby and its fenced source change nothing by themselves (R61, R63).
+                _ if context.service.passive_role.is_some() => {}
                 Timer::Expiry => expiry::sweep_overdue_rows(context),
                 Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
                 Timer::Outcomes => outcomes::advance_floor(context),
                 Timer::FeedRetention => feed::enforce_retention(context),
-                Timer::LogLeases => log_readers::expire_leases(context),
             }
         }
     }
@@ -461,9 +469,13 @@ fn run_timers(context: &mut Context) {
 
 #[inline]
 fn check_request(context: &Context, request: &TransactionRequest) -> Result<(), Error> {
+    if let Some(role) = context.service.passive_role {
+        return standby::check_passive_request(role, request);
+    }
     if matches!(
         request,
-        TransactionRequest::SetAwaitingRestore { .. }
+        TransactionRequest::Standby(_)
+            | TransactionRequest::SetAwaitingRestore { .. }
             | TransactionRequest::IsAwaitingRestore
             | TransactionRequest::Feed(_)
             | TransactionRequest::RecordKeyLoss

@@ -39,6 +39,7 @@ mod retry;
 mod service;
 mod slots;
 mod snapshot;
+mod standby;
 mod statistics;
 mod table_scan;
 mod work_budget;
@@ -58,6 +59,7 @@ pub use snapshot::{
     CommittedIntent, Snapshot, SnapshotError, SnapshotRow, find_cut_offset, is_settled_record,
 };
 use stampede_protocol::time::Timestamp;
+pub use standby::{RoleChange, read_role};
 pub use statistics::{Counters, Statistics};
 
 /// While anything is in progress, one timer with this period serves every timeout.

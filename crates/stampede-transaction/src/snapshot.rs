@@ -4,6 +4,7 @@
 //! to 3 it is a marker, and the decisions of all partitions do (R9). Restore and export use the settled state.
 
 mod cut;
+mod excerpt;
 mod tail;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use stampede_protocol::operation::{
     validate_stored_on_expire,
 };
 use stampede_protocol::placeholder::Bindings;
+use stampede_protocol::standby::Role;
 use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
@@ -44,6 +46,7 @@ use crate::outcomes::is_valid_outcome_record;
 use crate::records::to_key;
 use crate::service::AWAITING_RESTORE_GROUP;
 use crate::service::clock::CLOCK_GROUP;
+use crate::standby::ROLE_GROUP;
 use crate::table_scan::{ScanOrders, compute_ttl_ms};
 
 /// Leaves the clock room to advance without overflow.
@@ -115,6 +118,7 @@ pub fn is_settled_record(mutation: Mutation) -> bool {
         Space::Metadata if group == AWAITING_RESTORE_GROUP => decode::<bool>(value).is_ok(),
         Space::Metadata if group == AWAITED_RESTORE_GROUP => decode::<Option<u64>>(value).is_ok(),
         Space::Metadata if group == LOG_READERS_GROUP => decode::<Vec<ReaderName>>(value).is_ok(),
+        Space::Metadata if group == ROLE_GROUP => decode::<Role>(value).is_ok(),
         Space::Metadata if group == SCAN_ORDERS_GROUP => decode::<ScanOrders>(value).is_ok(),
         Space::Metadata if group == CLOCK_GROUP => {
             decode(value).is_ok_and(|clock_ms: u64| clock_ms <= MAX_CLOCK_MS)
@@ -195,8 +199,16 @@ impl Snapshot {
         committed: &BTreeSet<CommittedIntent>,
         tables: &[String],
     ) -> Result<(), SnapshotError> {
-        let clock_ms = self.read_clock_ms()?;
-        let (mut feeds, intents) = (Feeds::load(&self.state, 0), self.state.take_intents());
+        self.settle_with_feeds(committed, tables, Feeds::load(&self.state, 0))
+    }
+
+    fn settle_with_feeds(
+        &mut self,
+        committed: &BTreeSet<CommittedIntent>,
+        tables: &[String],
+        mut feeds: Option<Box<Feeds>>,
+    ) -> Result<(), SnapshotError> {
+        let (clock_ms, intents) = (self.read_clock_ms()?, self.state.take_intents());
         let mut max_timestamp = self.state.get_max_timestamp();
         for (index, payload) in intents.iterate() {
             let Intent { header: IntentHeader { home, attempt, vote, .. }, body } =
@@ -244,13 +256,10 @@ impl Snapshot {
         if self.late_commits.as_ref().is_some_and(|commits| !commits.is_empty()) {
             return Err(SnapshotError::Invalid(Space::Intents));
         }
-        let mutation = Mutation {
-            space: Space::Metadata,
-            group: LOG_READERS_GROUP,
-            sort_key: &[],
-            value: None,
-        };
-        self.state.apply_record(VersionedMutation { version: self.settled_version, mutation });
+        for group in [LOG_READERS_GROUP, ROLE_GROUP] {
+            let mutation = Mutation { space: Space::Metadata, group, sort_key: &[], value: None };
+            self.state.apply_record(VersionedMutation { version: self.settled_version, mutation });
+        }
         let mut payload = Vec::new();
         LogRecord::Timestamp(max_timestamp).write(&mut payload);
         write_image_changes(self.settled_version, &payload, &mut self.timestamp_record);
@@ -408,7 +417,7 @@ fn select_operations(operations: &[u8], tables: &[String]) -> Vec<u8> {
 }
 
 /// Returns the record that `mutation`, from an untrusted source, stands for in an image.
-fn decode_log_record(mutation: Mutation) -> Result<LogRecord, SnapshotError> {
+pub(crate) fn decode_log_record(mutation: Mutation) -> Result<LogRecord, SnapshotError> {
     let record = LogRecord::from_image(mutation).filter(|&record| is_valid_log_record(record));
     record.ok_or(SnapshotError::Invalid(mutation.space))
 }

@@ -71,7 +71,8 @@ impl ClusterArguments {
     }
 }
 
-fn parse_entry(text: &str) -> Result<String, String> {
+/// Validates one entry of a connection string.
+pub fn parse_entry(text: &str) -> Result<String, String> {
     let entry = ConnectionString::from_entries(&[text]).map_err(|error| error.message)?;
     Ok(entry.to_string())
 }

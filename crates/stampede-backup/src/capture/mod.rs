@@ -15,7 +15,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{ClientGeneration, LogIndex, PartitionId, ServerId};
+use stampede_protocol::id::{PartitionId, ServerId};
+pub use stampede_protocol::log_read::{Cut, PartitionPosition};
 use stampede_protocol::time::CommitTimestamp;
 
 pub use self::machine::Capture;
@@ -46,18 +47,6 @@ pub enum CaptureEvent {
     Cut(Cut),
 }
 
-/// A range of timestamps, at each of which the captured records yield the state of the whole cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
-    /// No image holds a commit above this timestamp. Nor is any commit above it that was acknowledged before
-    /// the first image began.
-    pub min_timestamp: CommitTimestamp,
-    /// The records hold every commit at or below this timestamp.
-    pub timestamp: CommitTimestamp,
-    /// The highest client generation that a primary has reported.
-    pub client_generation: ClientGeneration,
-}
-
 /// Where a new capture continues the events of an earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumePosition {
@@ -75,15 +64,6 @@ impl ResumePosition {
         let partitions = vec![None; partition_count.into()];
         Self { reader_id, min_timestamp: CommitTimestamp::ZERO, partitions }
     }
-}
-
-/// How far a capture has read one partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PartitionPosition {
-    /// The last entry.
-    pub index: LogIndex,
-    /// The index of the last restore or forced recovery. After another one, the log may lack that entry.
-    pub recovery_index: LogIndex,
 }
 
 /// A request that the driver of a [`Capture`] must send.

@@ -5,6 +5,7 @@
 mod discovery;
 mod plan;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -261,7 +262,7 @@ async fn recover_partition(
     // A drain can remove the copy between two polls. Its tombstone holds a committed position (R4).
     let is_removed_by_new_primary =
         |status: &ReplicaStatus| status.configuration.is_none() && status.last.epoch > last.epoch;
-    wait_until("the inspected servers elected a primary", ELECTION_TIMEOUT, async || {
+    wait_until(client, "the inspected servers elected a primary", ELECTION_TIMEOUT, || async {
         match call_replica(client, target, &body, None).await {
             Err(error) if error.code == ErrorCode::InvalidRequest => {
                 let status = inspect_replica(client, target).await?;
@@ -271,20 +272,20 @@ async fn recover_partition(
         }
     })
     .await?;
-    let (mut last_primary_time, mut lineage) = (Instant::now(), max_lineage);
-    wait_until("a second copy had the recovered log", REPLICATION_TIMEOUT, async || {
+    let (last_primary_time, lineage) = (Cell::new(Instant::now()), Cell::new(max_lineage));
+    wait_until(client, "a second copy had the recovered log", REPLICATION_TIMEOUT, || async {
         let status = inspect_replica(client, target).await?;
-        lineage = status.last.epoch.get_lineage();
+        lineage.set(status.last.epoch.get_lineage());
         if is_removed_by_new_primary(&status) {
             return Ok(true);
         }
         if status.primary.is_some() {
-            last_primary_time = Instant::now();
-        } else if last_primary_time.elapsed() > ELECTION_TIMEOUT {
+            last_primary_time.set(Instant::now());
+        } else if last_primary_time.get().elapsed() > ELECTION_TIMEOUT {
             return Err(create_unavailable_error("it lost its quorum again; repeat the command"));
         }
         Ok(status.committed.epoch == status.epoch)
     })
     .await?;
-    Ok(plan.remedy == Remedy::AcceptDataLoss && lineage <= max_lineage)
+    Ok(plan.remedy == Remedy::AcceptDataLoss && lineage.get() <= max_lineage)
 }

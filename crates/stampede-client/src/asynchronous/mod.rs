@@ -321,7 +321,9 @@ impl Client {
         self.shared.rejection.initialized()
     }
 
-    pub(crate) fn get_runtime(&self) -> &dyn Runtime {
+    /// Returns the clocks, timers and randomness with which an operation also runs in the simulator.
+    #[doc(hidden)]
+    pub fn get_runtime(&self) -> &dyn Runtime {
         &*self.shared.runtime
     }
 

@@ -289,6 +289,13 @@ impl<T> ClientMachine<T> {
             );
             return self.reject_successor(&Error::new(ErrorCode::ClusterChanged, message));
         }
+        if self.cluster_change.known.ids.contains(&successor) {
+            let message = format!(
+                "the addresses lead to cluster {successor}, which cluster {own} has replaced; this client \
+                 does not return to it"
+            );
+            return self.reject_successor(&Error::new(ErrorCode::ClusterChanged, message));
+        }
         let mut message = format!("expected cluster {own}, found cluster {successor}");
         if !self.cluster_change.is_pinned {
             message = format!(

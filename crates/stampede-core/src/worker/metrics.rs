@@ -1,12 +1,14 @@
 //! A snapshot of a worker's gauges and counters.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use stampede_base::TransactionTotals;
 use stampede_protocol::handshake::Durability;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::REPLICA_COUNT;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::standby::Role;
 use stampede_store::Store;
 
 use super::Worker;
@@ -29,6 +31,12 @@ pub struct WorkerMetrics {
     pub awaiting_restore_count: u64,
     /// The other primaries with fewer than three current members.
     pub degraded_count: u64,
+    /// The primaries that belong to a standby.
+    pub standby_count: u64,
+    /// The age of the oldest cut that one of those knows to be complete. Without a cut, it counts from 1970.
+    pub standby_lag: Duration,
+    /// The primaries that are fenced.
+    pub fenced_count: u64,
     /// The rows of all copies.
     pub row_count: u64,
     /// The intents on the primaries.
@@ -107,6 +115,17 @@ impl Worker {
                     metrics.awaiting_restore_count += 1;
                 } else if report.current_members.len() < REPLICA_COUNT {
                     metrics.degraded_count += 1;
+                }
+                match transaction::read_role(replica.get_state()) {
+                    Role::Standby(standby) => {
+                        let cut_time =
+                            Duration::from_nanos(standby.applied_cut.unwrap_or_default().0);
+                        let lag = environment.turn.unix_time.saturating_sub(cut_time);
+                        metrics.standby_lag = metrics.standby_lag.max(lag);
+                        metrics.standby_count += 1;
+                    }
+                    Role::Fenced(_) => metrics.fenced_count += 1,
+                    Role::Serving | Role::Promoted(_) => {}
                 }
                 metrics.primary_count += 1;
                 metrics.intent_count += count_records(Space::Intents);

@@ -15,8 +15,11 @@ use stampede_protocol::peer::{PeerMessage, Relay};
 use stampede_protocol::routing::Route;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{Execute, TransactionRequest};
+use stampede_replication::start_promotion;
 use stampede_store::prefetch::prefetch_bytes;
-use stampede_transaction::{Caller, Engine, FollowerCopy, Job, PartitionService, ServingPartition};
+use stampede_transaction::{
+    Caller, Engine, FollowerCopy, Job, PartitionService, RoleChange, ServingPartition,
+};
 
 use super::agent::PartitionMeter;
 use super::planner_service::PlannerContext;
@@ -101,6 +104,9 @@ impl Partition {
                 TransactionRequest::SetAwaitingRestore { .. } => {
                     environment.replication.changed_routes.push(frame.partition);
                 }
+                TransactionRequest::Standby(_) => {
+                    self.apply_role_change((client, frame), request_id, environment, engine);
+                }
                 _ => {}
             }
             return;
@@ -135,6 +141,36 @@ impl Partition {
             if u128::from(execute.timeout_ms) < park_ms);
         if is_urgent || !self.park_frame(Origin::Client(client), frame, environment) {
             self.redirect_or_refuse(client, request_id, environment);
+        }
+    }
+
+    /// Takes the step that the standby request in `frame` has left to the worker, if any.
+    #[cold]
+    fn apply_role_change(
+        &mut self,
+        (client, frame): (ClientHandle, Frame<'_>),
+        request_id: u64,
+        environment: &mut Environment,
+        engine: &mut Engine,
+    ) {
+        let Some(Service::Transactions(service)) = self.service.get_serving() else { return };
+        match service.take_role_change() {
+            Some(RoleChange::RestartService) => {
+                self.service.detach_service(&mut self.replica, environment, engine);
+            }
+            Some(RoleChange::Promote(first_index, mutations)) => {
+                start_promotion(
+                    &mut self.replica,
+                    first_index,
+                    mutations,
+                    &mut environment.borrow_context(),
+                );
+                // The winner of the election answers the request.
+                if !self.park_frame(Origin::Client(client), frame, environment) {
+                    self.redirect_or_refuse(client, request_id, environment);
+                }
+            }
+            None => {}
         }
     }
 

@@ -22,6 +22,7 @@ use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 use crate::peer::GrowthLimit;
 use crate::routing::{Route, RoutingTable, ServerInfo};
+use crate::standby::PassiveRole;
 
 /// In a snapshot, a [`PartitionReport::failure`] with this id, which no move has, says why the repair
 /// cannot start.
@@ -38,6 +39,9 @@ pub(super) const AWAITED_RESTORE_REASON: &str = "it awaits its restore";
 pub const SPLIT_MOVE_ID: u64 = u64::MAX - 1;
 /// Starts the [`PartitionStatus::reason`] of such a partition.
 pub(super) const SPLIT_REASON: &str = "two groups serve it";
+/// A [`PartitionReport::failure`] with one of these ids, which no move has, gives the role of the partition.
+pub const PASSIVE_ROLE_MOVE_IDS: [(PassiveRole, u64); 2] =
+    [(PassiveRole::Standby, u64::MAX - 2), (PassiveRole::Fenced, u64::MAX - 3)];
 
 /// The number of hot rows that a server reports and that a status lists.
 pub const HOT_ROW_COUNT: usize = 10;
@@ -137,6 +141,12 @@ impl ClusterSnapshot {
     /// Derives the state of each partition and the totals of each server.
     pub fn into_status(mut self) -> ClusterStatus {
         let headroom = predict_headroom(&self);
+        let passive_role = self.partitions.iter().find_map(|partition| {
+            let (move_id, _) = partition.report.as_ref()?.failure.as_ref()?;
+            PASSIVE_ROLE_MOVE_IDS
+                .into_iter()
+                .find_map(|(role, id)| (id == *move_id).then_some(role))
+        });
         let to_entry = |server: ServerSnapshot| {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
             let resident_bytes =
@@ -172,6 +182,7 @@ impl ClusterSnapshot {
             name: None,
             planner: self.planner,
             is_balancing_paused: self.is_balancing_paused,
+            passive_role,
             servers: servers.into_values().collect(),
             partitions,
             system_partition,

@@ -18,6 +18,8 @@ pub struct ClusterStatus {
     pub planner: Option<ServerId>,
     /// Whether an operator has paused automatic balancing.
     pub is_balancing_paused: bool,
+    /// Present if the cluster refuses transactions because it is a standby, or is fenced.
+    pub passive_role: Option<crate::standby::PassiveRole>,
     /// The servers, by id.
     pub servers: Vec<ServerStatus>,
     /// The data partitions, by id.

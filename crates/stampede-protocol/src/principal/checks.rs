@@ -15,6 +15,7 @@ use crate::operation::{
 };
 use crate::quote_bytes;
 use crate::recovery::ReplicaRequest;
+use crate::standby::StandbyRequest;
 use crate::transaction::{DirectPrepare, Execute, TransactionRequest};
 
 /// The least [`Action`] that permits one part of an operation.
@@ -215,6 +216,21 @@ impl Principal {
                 self.authorize_command(Capability::Import, "expiring idempotency keys")
             }
             SetAwaitingRestore { .. } => self.authorize_command(Capability::Admin, "restore"),
+            Standby(bytes) => match crate::frame::decode(bytes) {
+                Ok(StandbyRequest::Claim(_)) => {
+                    self.authorize_command(Capability::Admin, "standby")
+                }
+                Ok(StandbyRequest::Freeze) => {
+                    self.authorize_command(Capability::Admin, "standby promote")
+                }
+                Ok(StandbyRequest::SetFenced(true)) => {
+                    self.authorize_command(Capability::Admin, "standby fence")
+                }
+                Ok(StandbyRequest::SetFenced(false)) => {
+                    self.authorize_command(Capability::Admin, "standby unfence")
+                }
+                _ => self.require_capability(Capability::Admin),
+            },
             IsAwaitingRestore => self.require_capability(Capability::Admin),
             LogMarker(_) | SendMarker(_) | GetKeyHorizon | GetUnixTime | Feed(_) | ReadLog(_)
             | ReleaseLog(_) => Ok(()),

@@ -15,6 +15,8 @@ pub enum Purpose {
     Succession,
     /// The winner installs the image that it has staged, at this index.
     Restore(LogIndex),
+    /// The barrier of the winner has at least this index, and writes these encoded mutations (R62).
+    Promotion(LogIndex, Vec<u8>),
     /// An operator has forced the election.
     Recovery(Box<ForcedElection>),
 }

@@ -11,7 +11,7 @@ use stampede_transport::{Destination, FailureDetector};
 
 use super::Primary;
 use super::gate::{Delivery, HeldTrace};
-use crate::LocalCopy;
+use crate::{LocalCopy, get_restore_index};
 
 /// All that a service may use of its replica.
 pub struct PrimaryHandle<'a> {
@@ -173,8 +173,12 @@ impl<'a> PrimaryHandle<'a> {
 
     /// Returns the partition's clock, after starting it at `logged_ms` or later if it is new.
     pub fn start_clock(&mut self, logged_ms: u64, now: Timestamp) -> u64 {
-        let LocalCopy { log, clock, hard_state, .. } = self.copy;
-        let previous_epoch = log.get_epoch_before(self.primary.barrier_index);
+        let LocalCopy { log, clock, hard_state, state, .. } = self.copy;
+        let barrier_index = self.primary.barrier_index;
+        // A promoted standby continues the clock of its source, and not its own.
+        let is_promoted = get_restore_index(state) == barrier_index;
+        let previous_epoch =
+            if is_promoted { hard_state.epoch } else { log.get_epoch_before(barrier_index) };
         clock.start_epoch(hard_state.epoch, previous_epoch, logged_ms, now)
     }
 

@@ -240,8 +240,7 @@ impl Primary {
         let epoch = copy.get_epoch();
         tracing::warn!(partition = %copy.get_partition(), %epoch, "forced recovery");
         context.record_mark(Mark::ForcedElectionWon);
-        let previous_index = copy.log.finish_entry();
-        let index = election.first_index.max(previous_index + 1);
+        let index = election.first_index.max(copy.log.finish_entry() + 1);
         let record = copy.encode_recovery_record(election, index);
         let mutation = Mutation {
             space: Space::Metadata,
@@ -249,15 +248,29 @@ impl Primary {
             sort_key: &[],
             value: Some(&record),
         };
-        let mut data = Vec::new();
+        let mut mutations = vec![mutation];
+        if matches!(election.quorum, ForcedQuorum::NewLineage { .. }) {
+            mutations.push(Mutation { group: DATA_LOSS_GROUP, ..mutation });
+        }
+        self.append_skipping_barrier(index, &mutations, configuration, copy, context);
+    }
+
+    /// Appends a barrier at `first_index` or above, which writes `mutations`.
+    pub fn append_skipping_barrier(
+        &mut self,
+        first_index: LogIndex,
+        mutations: &[Mutation],
+        configuration: Configuration,
+        copy: &mut LocalCopy,
+        context: &mut Context<'_>,
+    ) {
+        let previous_index = copy.log.finish_entry();
+        let (index, mut data) = (first_index.max(previous_index + 1), Vec::new());
         let mut writer =
             EntryWriter::new(&mut copy.state, &mut data, index, copy.log.get_commit_index());
-        writer.write_mutation(mutation);
-        if matches!(election.quorum, ForcedQuorum::NewLineage { .. }) {
-            writer.write_mutation(Mutation { group: DATA_LOSS_GROUP, ..mutation });
-        }
-        copy.log
-            .append_recovery_barrier(epoch, &RecoveryBarrier { index, configuration, data: &data });
+        mutations.iter().for_each(|&mutation| writer.write_mutation(mutation));
+        let barrier = RecoveryBarrier { index, configuration, data: &data };
+        copy.log.append_recovery_barrier(copy.get_epoch(), &barrier);
         self.barrier_index = index;
         self.handle_new_configuration(previous_index, copy, context);
     }

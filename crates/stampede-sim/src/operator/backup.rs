@@ -63,6 +63,11 @@ impl CaptureDriver {
     pub fn start(simulation: &mut Simulation) -> Self {
         let position =
             ResumePosition::new(simulation.get_digest(), simulation.get_options().partition_count);
+        Self::resume(simulation, position)
+    }
+
+    /// Starts a capture at `position`.
+    pub fn resume(simulation: &mut Simulation, position: ResumePosition) -> Self {
         let cluster_id = simulation.start_image_receiver();
         Self {
             events: Vec::new(),
@@ -72,6 +77,11 @@ impl CaptureDriver {
             tickets: Vec::new(),
             source_deadlines: BTreeMap::new(),
         }
+    }
+
+    /// Returns the state machine, for its position.
+    pub fn get_capture_mut(&mut self) -> &mut Capture {
+        &mut self.capture
     }
 
     /// Makes the events so far durable.

@@ -14,7 +14,7 @@ use stampede_core::Settings;
 use stampede_protocol::id::ServerId;
 
 pub use self::batch::{BatchReport, run_seeds};
-pub use self::commands::run_holds;
+pub use self::commands::{run_holds, run_standby};
 use self::commands::{run_random_command, run_rollbacks};
 use self::faults::{FaultInjector, draw_direction};
 use crate::options::choose_value;

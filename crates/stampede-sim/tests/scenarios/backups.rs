@@ -13,6 +13,7 @@ mod continuous;
 mod feeds;
 mod forced_elections;
 mod restores;
+mod standby;
 mod table_scans;
 
 use crate::support::*;

@@ -1,6 +1,6 @@
 //! Lost replies, resends and status queries (P3, R11, R12).
 
-mod dated_keys;
+pub mod dated_keys;
 mod deadlines;
 mod delayed_requests;
 mod final_answers;

@@ -170,6 +170,13 @@ pub(crate) fn check_reply_growth(context: &Context) -> Result<(), Error> {
     })
 }
 
+/// At a limit, rejects further records of a standby's source.
+pub(crate) fn check_standby_growth(context: &Context) -> Result<(), Error> {
+    find_reached_limit(context).map_or(Ok(()), |(server, limit)| {
+        Err(create_growth_error(server, limit, "to store further records of its source"))
+    })
+}
+
 #[inline]
 pub(crate) fn find_reached_limit(context: &Context) -> Option<(ServerId, GrowthLimit)> {
     let is_member = |server| context.primary.is_counted_member(server);

@@ -261,6 +261,16 @@ impl Feeds {
     }
 }
 
+/// Iterates over the records of the cursors that were written since the data loss at `data_loss_index`.
+pub(crate) fn iterate_current_cursors(
+    state: &PartitionState,
+    data_loss_index: LogIndex,
+) -> impl Iterator<Item = stampede_store::Record<'_>> {
+    let range = (Bound::Unbounded, Bound::Unbounded);
+    let records = state.get_store(Space::Metadata).scan(CURSOR_GROUP, range, false);
+    records.filter(move |record| record.version >= data_loss_index)
+}
+
 /// Returns the position of the first change of the commit with `stamp`, which the entry `index` applies.
 #[inline]
 pub(crate) fn locate_commit(

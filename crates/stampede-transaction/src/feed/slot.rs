@@ -24,6 +24,7 @@ const QUEUED_DELETION_BYTES: usize = 64;
 const PACKED_DELETION_SAVED_BYTES: usize = 16;
 
 /// The feeds of one primary, behind a filter that spares most writes to other tables a cache miss.
+#[derive(Default)]
 pub(crate) struct FeedSlot {
     feeds: Option<Box<Feeds>>,
     /// The union of [`hash_table`] over their tables.

@@ -13,6 +13,7 @@ use stampede_base::prefetch::Depth;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
+use stampede_protocol::standby::PassiveRole;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_replication::PrimaryHandle;
 use stampede_store::prefetch::{prefetch_bytes, prefetch_value};
@@ -29,6 +30,7 @@ use crate::feed::FeedSlot;
 use crate::keys::{KEY_FLOOR_GROUP, KeyFloor};
 use crate::log_readers::LogLease;
 use crate::records::read_metadata;
+use crate::standby::{RoleChange, read_role};
 
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
 pub(crate) const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
@@ -81,6 +83,7 @@ pub(crate) struct InteractiveState {
 pub struct PartitionService {
     pub(crate) partition: PartitionId,
     pub(crate) is_awaiting_restore: bool,
+    pub(crate) passive_role: Option<PassiveRole>,
     pub(crate) feeds: FeedSlot,
     pub(crate) epoch: Epoch,
     pub(crate) attempt_count: u64,
@@ -102,6 +105,7 @@ pub struct PartitionService {
     /// The worker's clock when the partition was attached. The row history starts there.
     pub(crate) attach_timestamp: CommitTimestamp,
     pub(crate) log_leases: Vec<LogLease>,
+    pub(crate) role_change: Option<Box<RoleChange>>,
 }
 
 impl PartitionService {
@@ -111,10 +115,17 @@ impl PartitionService {
     /// Creates the service of a new primary. It takes messages once it is
     /// [attached](crate::Engine::attach_partition).
     pub fn new(primary: &mut PrimaryHandle, now: Timestamp) -> Self {
+        let passive_role = read_role(primary.get_state()).to_passive_role();
         Self {
+            passive_role,
+            role_change: None,
             partition: primary.get_partition(),
             is_awaiting_restore: crate::is_awaiting_restore(primary.get_state()),
-            feeds: FeedSlot::load(primary),
+            feeds: match passive_role {
+                // Its feeds may be those of an incomplete image. Its promotion starts a new service.
+                Some(PassiveRole::Standby) => FeedSlot::default(),
+                _ => FeedSlot::load(primary),
+            },
             epoch: primary.get_epoch(),
             attempt_count: 0,
             early_test_deadline: Timestamp::default(),
@@ -140,6 +151,11 @@ impl PartitionService {
     #[inline]
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Returns what the last request has left for the worker to do, once.
+    pub fn take_role_change(&mut self) -> Option<RoleChange> {
+        self.role_change.take().map(|change| *change)
     }
 
     /// Makes the pass `depth` over what the insert of an idempotency key reads.

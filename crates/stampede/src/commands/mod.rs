@@ -14,6 +14,7 @@ mod local;
 mod migrate;
 mod proxy;
 mod server;
+mod standby;
 mod status;
 mod upgrade;
 mod verify;
@@ -85,6 +86,10 @@ pub enum Command {
     Backup(backup::create::Arguments),
     /// Loads a backup into an empty cluster with the same partition count.
     Restore(backup::restore::Arguments),
+    /// Keeps the empty cluster in --cluster a copy of the one in --source, until it is promoted.
+    ///
+    /// The process stores nothing, so it may be killed and started again anywhere.
+    Standby(Box<standby::Arguments>),
     /// Shows the partitions that have lost their quorum, and with a flag forces them to continue.
     Recover(backup::recover::Arguments),
 }
@@ -121,6 +126,7 @@ impl Command {
             Self::Export(arguments) => block_on(backup::export::run(arguments)),
             Self::Backup(arguments) => block_on(backup::create::run(arguments)),
             Self::Restore(arguments) => block_on(backup::restore::run(arguments)),
+            Self::Standby(arguments) => block_on(standby::run(*arguments)),
             Self::Recover(arguments) => block_on(backup::recover::run(arguments)),
             Self::Import(arguments) => block_on(data::import::run(arguments)),
         }

@@ -11,6 +11,7 @@ use stampede_protocol::admin::status::{
     TransactionSummary,
 };
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::standby::PassiveRole;
 
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
@@ -77,8 +78,15 @@ fn format_summary(status: &ClusterStatus, addresses: Vec<String>) -> String {
         Some(server) => format!("on server {server}"),
         None => "unavailable; repair and balancing wait for it".to_owned(),
     };
+    let role = match status.passive_role {
+        Some(PassiveRole::Standby) => {
+            "\nrole: standby; it refuses transactions. See `stampede standby status`"
+        }
+        Some(PassiveRole::Fenced) => "\nrole: fenced for a switchover; it refuses transactions",
+        None => "",
+    };
     format!(
-        "cluster: {}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
+        "cluster: {}{role}\npartitions: {} healthy, {} degraded, {} unavailable\nplanner: {planner}",
         ConnectionString { cluster_name: status.name, addresses, proxy_socket: None },
         count(PartitionState::Healthy),
         count(PartitionState::Degraded),

@@ -18,7 +18,7 @@ use crate::identity::{ExtraServer, build_arguments};
 /// A new cluster at the addresses of some stopped servers.
 struct OtherCluster {
     addresses: Vec<String>,
-    _servers: Vec<(ExtraServer, TempDir)>,
+    servers: Vec<(ExtraServer, TempDir)>,
 }
 
 impl OtherCluster {
@@ -35,7 +35,7 @@ impl OtherCluster {
                 directory,
             )
         };
-        let cluster = Self { _servers: templates.iter().map(spawn_server).collect(), addresses };
+        let cluster = Self { servers: templates.iter().map(spawn_server).collect(), addresses };
         cluster.run_command(&["init", "--partitions", "16"]).await;
         cluster
     }
@@ -73,6 +73,14 @@ async fn wait_for_result(client: &Client, expected: Result<i64, ErrorCode>) {
     .await;
 }
 
+async fn wait_until_addresses_are_free(server: &LocalServer) {
+    wait_until("the addresses are free", async || {
+        tokio::net::TcpStream::connect(&server.address).await.is_err()
+            && tokio::net::TcpStream::connect(&server.http_address).await.is_err()
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn restored_copy_at_one_address_is_not_used_while_the_own_cluster_restarts() {
     let (mut cluster, mut unused) = (TestCluster::start().await, TestCluster::start().await);
@@ -98,11 +106,7 @@ async fn restored_copy_at_one_address_is_not_used_while_the_own_cluster_restarts
         }
     }
     drop(staging);
-    wait_until("the address is free", async || {
-        tokio::net::TcpStream::connect(&templates[0].address).await.is_err()
-            && tokio::net::TcpStream::connect(&templates[0].http_address).await.is_err()
-    })
-    .await;
+    wait_until_addresses_are_free(&templates[0]).await;
     cluster.restart_all_and_wait().await;
     for client in &clients {
         wait_for_result(client, Ok(2)).await;
@@ -233,4 +237,35 @@ async fn named_client_refuses_a_restored_copy_with_another_name_at_all_of_its_ad
         let error = read_counter(&client, "key").await.unwrap_err().error;
         assert_eq!(error.code, ErrorCode::ClusterChanged, "{error}");
     }
+}
+
+#[tokio::test]
+async fn client_never_returns_to_a_cluster_that_it_has_left() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let path = create_backup(&cluster, &directory).await;
+    let client = create_client(&cluster.get_addresses(), &Default::default());
+    wait_for_result(&client, Ok(1)).await;
+    cluster.shut_down().await;
+    let mut directories = Vec::new();
+    // Both replacements descend from the first cluster, which the client still knows.
+    for _ in 0..2 {
+        let replacement = OtherCluster::start(cluster.get_servers()).await;
+        replacement.run_command(&["restore", "--input", &path]).await;
+        wait_for_result(&client, Ok(1)).await;
+        directories.extend(replacement.servers.into_iter().map(|(_, directory)| directory));
+        for server in cluster.get_servers() {
+            wait_until_addresses_are_free(server).await;
+        }
+    }
+    let _servers = Vec::from_iter(cluster.get_servers().iter().zip(&directories).map(
+        |(template, directory)| {
+            ExtraServer::spawn(&build_arguments(
+                template,
+                &cluster.get_addresses(),
+                directory.path(),
+            ))
+        },
+    ));
+    wait_for_result(&create_client(&cluster.get_addresses(), &Default::default()), Ok(1)).await;
+    wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
 }

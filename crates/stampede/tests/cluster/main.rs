@@ -26,6 +26,7 @@ mod resources;
 mod saved_formats;
 mod security;
 mod slots;
+mod standby;
 mod stock_holds;
 mod system_calls;
 mod table_scans;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stampede_protocol::admin::snapshot::AWAITED_RESTORE_MOVE_ID;
+use stampede_protocol::admin::snapshot::{AWAITED_RESTORE_MOVE_ID, PASSIVE_ROLE_MOVE_IDS};
 use stampede_protocol::admin::status::MovePhase;
 use stampede_protocol::control::{Command, CommandAction, PartitionReport, ReplacementReport};
 use stampede_protocol::id::{Epoch, PartitionId};
@@ -108,6 +108,11 @@ impl CommandLog {
         let failure = failure.or_else(|| {
             is_awaiting_restore(replica.get_state())
                 .then(|| (AWAITED_RESTORE_MOVE_ID, String::new()))
+        });
+        let failure = failure.or_else(|| {
+            let own_role = crate::transaction::read_role(replica.get_state()).to_passive_role()?;
+            let (_, id) = PASSIVE_ROLE_MOVE_IDS.into_iter().find(|&(role, _)| role == own_role)?;
+            Some((id, String::new()))
         });
         Some(PartitionReport {
             partition,

@@ -9,6 +9,7 @@ mod orders;
 mod race;
 mod recover;
 mod rollback;
+mod standby;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -24,6 +25,17 @@ pub fn run_rollbacks(simulation: &mut Simulation, rng: &mut SmallRng) {
 /// Runs stock holds under faults on the healthy `simulation`, and checks their history.
 pub fn run_holds(simulation: &mut Simulation, rng: &mut SmallRng) {
     holds::run_holds(&mut Race::new(simulation, SmallRng::from_rng(rng)));
+}
+
+/// Gives the healthy `simulation` a standby, promotes that under faults, and returns it.
+pub fn run_standby(simulation: &mut Simulation, rng: &mut SmallRng) -> Simulation {
+    let mut standby =
+        Simulation::new(Options { seed: rng.random(), ..simulation.get_options().clone() });
+    standby::follow_and_promote(
+        &mut Race::new(simulation, SmallRng::from_rng(rng)),
+        &mut Race::new(&mut standby, SmallRng::from_rng(rng)),
+    );
+    standby
 }
 
 /// Runs a random command on the healthy `simulation`, and audits the result. Returns the second

@@ -60,6 +60,7 @@ impl Engine {
             || !is_local
             || !can_read_without_locks(execute)
             || is_awaiting_restore(state)
+            || crate::read_role(state).to_passive_role().is_some()
         {
             return None;
         }

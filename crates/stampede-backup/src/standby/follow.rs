@@ -1,0 +1,113 @@
+//! The process between a source and its standby. It keeps no state of its own.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::time::Duration;
+
+use stampede_client::{Client, ClientOptions};
+use stampede_protocol::error::Error;
+use stampede_protocol::routing::ClusterInfo;
+use tokio::time::{Instant, sleep};
+
+use super::{StandbyBatch, StandbyError, StandbyWriter};
+use crate::capture::{CaptureOptions, CaptureStream};
+
+/// How often each partition of the source is read, and each one of the standby is written.
+const BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// The capture pauses while this much waits for the previous batch.
+const MAX_BATCH_BYTES: usize = 64 << 20;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How long the cut may stand still before that is logged, and how often it is then logged again.
+const STALL_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Copies the cluster of `source` to that of `standby`, until the promotion of the latter begins. It outlasts
+/// any outage of either.
+pub async fn follow_source(
+    source: &ClientOptions,
+    standby: &ClientOptions,
+) -> Result<(), StandbyError> {
+    loop {
+        let Err(error) = run_session(source, standby).await;
+        match error {
+            StandbyError::Promoted => return Ok(()),
+            error if error.is_transient() => tracing::warn!(
+                error = &error as &dyn std::error::Error,
+                "cannot follow the source; retrying"
+            ),
+            error => return Err(error),
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn run_session(
+    source: &ClientOptions,
+    standby: &ClientOptions,
+) -> Result<Infallible, StandbyError> {
+    let cluster = fetch_cluster_info(source).await?;
+    let client = Client::connect(standby.clone()).await?;
+    client.check_server_release("a standby").await?;
+    let (source_name, name) = (cluster.id.get_name(), client.get_cluster_id().await?.get_name());
+    let (mut writer, position) = StandbyWriter::claim_standby(client, cluster).await?;
+    if name != source_name {
+        tracing::warn!(
+            "the clients of cluster {source_name} will refuse its standby {name}; to avoid that, create the \
+             standby with --cluster {source_name}@HOST:PORT,..."
+        );
+    }
+    let image_count = position.partitions.iter().filter(|position| position.is_none()).count();
+    tracing::info!("following cluster {}; {image_count} partitions need a full copy", cluster.id);
+    let options =
+        CaptureOptions { poll_interval: BATCH_INTERVAL, tables: Vec::new(), is_resumable: true };
+    let mut stream = CaptureStream::connect(source, options, Some((cluster, position))).await?;
+    let mut next_batch = StandbyBatch::new(cluster.partition_count);
+    let (mut last_cut, mut advanced_at, mut is_advancing) = (None, Instant::now(), false);
+    let mut last_failure = None;
+    loop {
+        let capture = stream.get_capture_mut();
+        // The position includes the events from while the capture was paused.
+        std::iter::from_fn(|| capture.poll_event()).for_each(|event| next_batch.add_event(event));
+        let position = capture.get_position();
+        let batch = std::mem::replace(&mut next_batch, StandbyBatch::new(cluster.partition_count));
+        let mut store = pin!(async {
+            tokio::join!(writer.store_batch(&batch, &position), sleep(BATCH_INTERVAL)).0
+        });
+        let cut = loop {
+            if next_batch.get_byte_count() >= MAX_BATCH_BYTES {
+                break stream.pause_during(store).await?;
+            }
+            tokio::select! {
+                result = &mut store => break result?,
+                received = stream.receive_batch() => {
+                    let mut received = received?;
+                    received.events.into_iter().for_each(|event| next_batch.add_event(event));
+                    last_failure = received.failures.pop().or(last_failure);
+                }
+            }
+        };
+        let capture = stream.get_capture_mut();
+        capture.confirm_position(&position);
+        if batch.has_cut() && cut > last_cut {
+            if !std::mem::replace(&mut is_advancing, true) {
+                tracing::info!("the standby is current, and can be promoted");
+            }
+            (last_cut, advanced_at, last_failure) = (cut, Instant::now(), None);
+        } else if advanced_at.elapsed() >= STALL_REPORT_INTERVAL {
+            tracing::warn!(
+                copied_partitions = capture.count_copied_partitions(),
+                slowest_partition = %capture.find_slowest_partition(),
+                last_error = last_failure.take().map(|failure| failure.error.to_string()),
+                "the standby has received no new cut for {STALL_REPORT_INTERVAL:?}"
+            );
+            (advanced_at, is_advancing) = (Instant::now(), false);
+        }
+    }
+}
+
+async fn fetch_cluster_info(options: &ClientOptions) -> Result<ClusterInfo, Error> {
+    let client = Client::connect(options.clone()).await?;
+    Ok(ClusterInfo {
+        id: client.get_cluster_id().await?,
+        partition_count: client.get_partition_count().await?,
+    })
+}

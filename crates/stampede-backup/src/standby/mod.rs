@@ -1,0 +1,182 @@
+//! A standby cluster: a restore that keeps running (R61 to R63).
+//!
+//! [`follow_source`] passes the [capture](crate::capture) of the source to a [`StandbyWriter`]. All progress is
+//! stored in the standby's partitions, so [`promote_standby`] needs neither that process nor the source.
+
+mod follow;
+mod promote;
+mod switchover;
+mod writer;
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use stampede_client::Client;
+use stampede_protocol::error::Error;
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::{ClusterId, PartitionId};
+use stampede_protocol::standby::{Role, RoleReport, StandbyPhase, StandbyRequest, find_common_cut};
+use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::transaction::TransactionRequest;
+
+pub use self::follow::follow_source;
+pub use self::promote::promote_standby;
+pub use self::switchover::{set_fenced, switch_over};
+pub use self::writer::{StandbyBatch, StandbyWriter};
+use crate::BackupError;
+use crate::cluster::{REQUEST_CONCURRENCY, query_primary};
+
+/// Why following, a promotion or a switchover failed.
+#[derive(Debug, thiserror::Error)]
+pub enum StandbyError {
+    /// Both connection strings lead to one cluster.
+    #[error("the source and the standby are the same cluster")]
+    SameCluster,
+    /// Keys would hash to other partitions.
+    #[error("the source has {source_count} partitions, but the standby has {standby_count}")]
+    PartitionCountMismatch {
+        /// The partition count of the source.
+        source_count: u16,
+        /// The partition count of the standby.
+        standby_count: u16,
+    },
+    /// Following would overwrite data.
+    #[error(
+        "the cluster cannot become a standby: partition {0} holds rows or feeds, is fenced or awaits a restore"
+    )]
+    NotEmpty(PartitionId),
+    /// The standby holds the data of another cluster.
+    #[error("the standby follows cluster {expected}, but the source is cluster {found}")]
+    OtherSource {
+        /// The cluster that the standby has recorded.
+        expected: ClusterId,
+        /// The cluster at the addresses of the source.
+        found: ClusterId,
+    },
+    /// A later process has claimed the standby.
+    #[error("another process has taken over the standby")]
+    Superseded,
+    /// The standby accepts no further records.
+    #[error("the promotion of the standby has begun")]
+    Promoted,
+    /// No process has ever claimed the cluster.
+    #[error("the cluster is not a standby")]
+    NotAStandby,
+    /// The first copy is not complete.
+    #[error(
+        "the standby holds no complete copy of its source yet; keep `stampede standby` running"
+    )]
+    NoCut,
+    /// The cut of the standby has not advanced in time.
+    #[error("the standby has not caught up within {0:?}; check that `stampede standby` is running")]
+    NotCaughtUp(Duration),
+    /// A switchover failed after its first change.
+    #[error(
+        "the source may be fenced; repeat the switchover, or run `stampede standby unfence` on the source if \
+         `stampede standby status` shows that the standby still follows"
+    )]
+    PartialSwitchover(#[source] Box<StandbyError>),
+    /// A request to a partition failed.
+    #[error(transparent)]
+    Partition(#[from] BackupError),
+    /// Another request failed.
+    #[error("a request to the cluster failed")]
+    Cluster(#[from] Error),
+}
+
+impl StandbyError {
+    /// Returns whether the cause is an outage or an overload, which may end by itself.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Cluster(cause)
+            | Self::Partition(BackupError::Cluster(cause) | BackupError::Partition { source: cause, .. })
+            if cause.code.is_retryable())
+    }
+}
+
+/// The roles of all partitions of a cluster, each at some time during one call.
+pub struct ClusterRoles(pub Vec<RoleReport>);
+
+impl ClusterRoles {
+    /// Asks the primary of each partition.
+    pub async fn fetch_roles(client: &Client) -> Result<Self, StandbyError> {
+        call_partitions(client, &StandbyRequest::Inspect).await
+    }
+
+    /// Iterates over the roles, in the order of the partitions.
+    pub fn iterate_roles(&self) -> impl Iterator<Item = &Role> {
+        self.0.iter().map(|report| &report.role)
+    }
+
+    /// Returns the cluster that this one follows, or has followed until its promotion.
+    pub fn find_source(&self) -> Option<ClusterId> {
+        self.iterate_roles().find_map(|role| match role {
+            Role::Standby(state) => Some(state.claim.source),
+            Role::Promoted(promotion) => Some(promotion.source),
+            Role::Serving | Role::Fenced(_) => None,
+        })
+    }
+
+    /// Returns whether any partition has stopped following for a promotion.
+    pub fn has_promotion_begun(&self) -> bool {
+        self.iterate_roles().any(has_promotion_begun)
+    }
+
+    /// Returns the cut of the promotion. While the standby follows, it is a lower bound.
+    pub fn find_last_cut(&self) -> Option<CommitTimestamp> {
+        let applied_cuts = self.iterate_roles().filter_map(|role| match role {
+            Role::Standby(state) => state.applied_cut,
+            Role::Promoted(promotion) => Some(promotion.cut),
+            Role::Serving | Role::Fenced(_) => None,
+        });
+        let states = Option::<Vec<_>>::from_iter(self.iterate_roles().map(Role::get_standby));
+        states.and_then(|states| find_common_cut(&states)).max(applied_cuts.max())
+    }
+
+    fn check_source(&self, found: ClusterId) -> Result<(), StandbyError> {
+        match self.find_source() {
+            Some(expected) if expected != found => {
+                Err(StandbyError::OtherSource { expected, found })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn has_promotion_begun(role: &Role) -> bool {
+    matches!(role, Role::Promoted(_))
+        || role.get_standby().is_some_and(|state| state.phase != StandbyPhase::Following)
+}
+
+async fn call_partition(
+    client: &Client,
+    partition: PartitionId,
+    request: &StandbyRequest<'_>,
+) -> Result<RoleReport, StandbyError> {
+    let mut bytes = Vec::new();
+    encode(&mut bytes, request);
+    Ok(query_primary(client, partition, TransactionRequest::Standby(&bytes)).await?)
+}
+
+/// Repeats `request` at each partition until it leaves no work.
+async fn call_partitions(
+    client: &Client,
+    request: &StandbyRequest<'_>,
+) -> Result<ClusterRoles, StandbyError> {
+    let complete_request = |partition| async move {
+        loop {
+            let report = call_partition(client, PartitionId(partition), request).await?;
+            if !report.has_work {
+                return Ok(report);
+            }
+        }
+    };
+    let partition_count = client.get_partition_count().await?;
+    collect_reports(Vec::from_iter((0..partition_count).map(complete_request))).await
+}
+
+/// Runs `calls`, of which there is one for each partition.
+async fn collect_reports(
+    calls: Vec<impl Future<Output = Result<RoleReport, StandbyError>>>,
+) -> Result<ClusterRoles, StandbyError> {
+    stream::iter(calls).buffered(REQUEST_CONCURRENCY).try_collect().await.map(ClusterRoles)
+}

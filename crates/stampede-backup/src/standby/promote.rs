@@ -1,0 +1,74 @@
+//! Turns a standby into a serving cluster (R62).
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use stampede_client::Client;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::standby::{Opening, Promotion, Role, RoleReport, StandbyRequest};
+use stampede_protocol::time::CommitTimestamp;
+
+use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
+use crate::cluster::{finish_new_lineage, skip_lost_generations};
+use crate::versions::{DATA_LOSS_INTERVAL, RestoreSource, fetch_median_time};
+
+/// Makes the standby of `client` serve the last cut that all of its partitions hold. A repetition completes an
+/// interrupted call, at the same cut. `fence` is the result of fencing the source, if that was done.
+pub async fn promote_standby(
+    client: &Client,
+    fence: Option<CommitTimestamp>,
+) -> Result<Promotion, StandbyError> {
+    let mut roles = ClusterRoles::fetch_roles(client).await?;
+    let source = roles.find_source().ok_or(StandbyError::NotAStandby)?;
+    // A standby without a cut must go on following.
+    roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    roles = call_partitions(client, &StandbyRequest::Freeze).await?;
+    let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    let states = roles.iterate_roles().filter_map(Role::get_standby);
+    if let Some(generation) = states.map(|state| state.client_generation).max() {
+        let request = StandbyRequest::Settle(cut);
+        let (settled, skipped) = tokio::join!(
+            call_partitions(client, &request),
+            skip_lost_generations(client, generation)
+        );
+        skipped?;
+        roles =
+            open_partitions(client, settled?, cut, fence.is_some_and(|fence| fence <= cut)).await?;
+    }
+    let has_all = |condition: fn(&Promotion) -> bool| {
+        (roles.iterate_roles())
+            .all(|role| matches!(role, Role::Promoted(promotion) if condition(promotion)))
+    };
+    let is_lossless = has_all(|promotion| promotion.is_lossless);
+    if !has_all(|promotion| promotion.is_complete) {
+        finish_new_lineage(client).await?;
+        call_partitions(client, &StandbyRequest::Complete).await?;
+    }
+    Ok(Promotion { source, cut, is_lossless, is_complete: true })
+}
+
+/// Opens those partitions of `roles` that are settled at `cut`.
+async fn open_partitions(
+    client: &Client,
+    roles: ClusterRoles,
+    cut: CommitTimestamp,
+    is_lossless: bool,
+) -> Result<ClusterRoles, StandbyError> {
+    // A restore waits for this long. No other command continues this cut, so the wait can lie in the past.
+    let unix_time = fetch_median_time(client).await?.saturating_sub(DATA_LOSS_INTERVAL);
+    let open_partition = |(report, partition): (RoleReport, u16)| async move {
+        let Role::Standby(state) = report.role else { return Ok(report) };
+        let source = RestoreSource {
+            cluster: state.claim.source,
+            last_index: state.max_source_index + 1,
+            unix_time: Duration::from_micros(cut.to_unix_us()),
+            metadata: report.source_metadata,
+        };
+        let rng = &mut SmallRng::seed_from_u64(client.get_runtime().draw_random());
+        let (first_index, metadata) = source.plan_continuation(unix_time, rng);
+        let request = StandbyRequest::Open(Opening { first_index, metadata, is_lossless });
+        call_partition(client, PartitionId(partition), &request).await
+    };
+    collect_reports(roles.0.into_iter().zip(0..).map(open_partition).collect()).await
+}

@@ -1,0 +1,214 @@
+//! Stores the events of a capture in the partitions of a standby (R61).
+
+use std::time::{Duration, Instant};
+
+use stampede_client::Client;
+use stampede_protocol::id::PartitionId;
+use stampede_protocol::mutation::VersionedMutation;
+use stampede_protocol::routing::ClusterInfo;
+use stampede_protocol::standby::{CaptureProgress, Claim, Role, RoleReport, Stage, StandbyRequest};
+use stampede_protocol::time::CommitTimestamp;
+
+use super::{
+    ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports,
+    has_promotion_begun,
+};
+use crate::capture::{CaptureEvent, Cut, ResumePosition};
+use crate::error::create_unavailable_error;
+
+/// A longer part holds one record.
+const PART_BYTES: usize = 256 << 10;
+/// How long a batch goes on to apply the backlog of a partition, such as an image.
+const MAX_APPLY_DURATION: Duration = Duration::from_millis(100);
+/// The low bits of a session, which separate processes that start together.
+const SESSION_RANDOM_BIT_COUNT: u32 = 32;
+
+#[derive(Clone, Default)]
+struct PartitionBatch {
+    starts_image: bool,
+    records: Vec<u8>,
+}
+
+/// The events of a capture that are yet to be stored.
+pub struct StandbyBatch {
+    partitions: Vec<PartitionBatch>,
+    cut: Option<Cut>,
+    byte_count: usize,
+}
+
+impl StandbyBatch {
+    /// Creates a batch without events.
+    pub fn new(partition_count: u16) -> Self {
+        Self {
+            partitions: vec![PartitionBatch::default(); partition_count.into()],
+            cut: None,
+            byte_count: 0,
+        }
+    }
+
+    /// Adds the next event.
+    pub fn add_event(&mut self, event: CaptureEvent) {
+        match event {
+            CaptureEvent::ImageStarted(id) => {
+                self.partitions[usize::from(id.0)] =
+                    PartitionBatch { starts_image: true, records: Vec::new() };
+                self.cut = None;
+            }
+            CaptureEvent::Image(id, records) | CaptureEvent::Log(id, records) => {
+                self.byte_count += records.len();
+                self.partitions[usize::from(id.0)].records.extend(records);
+            }
+            CaptureEvent::Cut(cut) => self.cut = Some(cut),
+        }
+    }
+
+    /// Returns whether the events hold a cut.
+    pub fn has_cut(&self) -> bool {
+        self.cut.is_some()
+    }
+
+    /// Returns the size of the records that were added.
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+}
+
+/// The only writer of a standby, until another one claims it.
+pub struct StandbyWriter {
+    client: Client,
+    session: u64,
+    /// The last answer of each partition.
+    roles: ClusterRoles,
+}
+
+impl StandbyWriter {
+    /// Makes the empty cluster of `client` a standby of `source`, or takes over from its earlier writer. Also
+    /// returns the position at which the capture must start.
+    pub async fn claim_standby(
+        client: Client,
+        source: ClusterInfo,
+    ) -> Result<(Self, ResumePosition), StandbyError> {
+        let (source_count, standby_count) =
+            (source.partition_count, client.get_partition_count().await?);
+        if source_count != standby_count {
+            return Err(StandbyError::PartitionCountMismatch { source_count, standby_count });
+        }
+        if client.get_cluster_id().await? == source.id {
+            return Err(StandbyError::SameCluster);
+        }
+        let roles = ClusterRoles::fetch_roles(&client).await?;
+        check_claimable(&roles, source)?;
+        let claims = roles.iterate_roles().filter_map(Role::get_standby).map(|state| state.claim);
+        let last_claim = claims.max_by_key(|claim| claim.session);
+        let (runtime, bit_count) = (client.get_runtime(), SESSION_RANDOM_BIT_COUNT);
+        let claim_count = last_claim.map_or(0, |claim| claim.session >> bit_count) + 1;
+        let claim = Claim {
+            source: source.id,
+            session: (claim_count << bit_count) + runtime.draw_random() % (1 << bit_count),
+            reader_id: last_claim.map_or_else(|| runtime.draw_random(), |claim| claim.reader_id),
+        };
+        let roles = call_partitions(&client, &StandbyRequest::Claim(claim)).await?;
+        if let Err(error) = check_claimable(&roles, source) {
+            // A client has written to the cluster since the inspection.
+            call_partitions(&client, &StandbyRequest::Release(claim.session)).await?;
+            return Err(error);
+        }
+        let mut position = ResumePosition::new(claim.reader_id, 0);
+        for role in roles.iterate_roles() {
+            let state = role.get_standby().filter(|state| state.claim == claim);
+            let state = state.ok_or(StandbyError::Superseded)?;
+            position.min_timestamp = position.min_timestamp.max(state.min_timestamp);
+            position.partitions.push(state.position);
+        }
+        Ok((Self { client, session: claim.session, roles }, position))
+    }
+
+    /// Makes `batch` durable, after whose events the capture is at `position`. Returns the cut at which the
+    /// standby would now be promoted. After a failure, only a new claim can continue.
+    pub async fn store_batch(
+        &mut self,
+        batch: &StandbyBatch,
+        position: &ResumePosition,
+    ) -> Result<Option<CommitTimestamp>, StandbyError> {
+        let common_cut = self.roles.find_last_cut();
+        let deadline = self.client.get_runtime().read_clock() + MAX_APPLY_DURATION;
+        let calls = Vec::from_iter(batch.partitions.iter().enumerate().map(|(index, records)| {
+            let progress = CaptureProgress {
+                position: position.partitions[index],
+                min_timestamp: position.min_timestamp,
+                cut: batch.cut,
+            };
+            let state = self.roles.0[index].role.get_standby().expect("each answer is checked");
+            let stage = Stage {
+                session: self.session,
+                sequence: state.next_sequence,
+                common_cut,
+                starts_image: records.starts_image,
+                records: &records.records,
+                progress: Some(progress),
+            };
+            send_parts(&self.client, PartitionId(index as u16), stage, deadline)
+        }));
+        self.roles = collect_reports(calls).await?;
+        Ok(self.roles.find_last_cut())
+    }
+}
+
+fn check_claimable(roles: &ClusterRoles, source: ClusterInfo) -> Result<(), StandbyError> {
+    roles.check_source(source.id)?;
+    if roles.has_promotion_begun() {
+        return Err(StandbyError::Promoted);
+    }
+    let is_used = |report: &RoleReport| !report.is_empty && report.role.get_standby().is_none();
+    (roles.0.iter().position(is_used))
+        .map_or(Ok(()), |index| Err(StandbyError::NotEmpty(PartitionId(index as u16))))
+}
+
+/// Sends `stage` in parts, and then empty parts while the partition has a backlog, until `deadline`.
+async fn send_parts(
+    client: &Client,
+    partition: PartitionId,
+    mut stage: Stage<'_>,
+    deadline: Instant,
+) -> Result<RoleReport, StandbyError> {
+    loop {
+        let (records, remainder) = stage.records.split_at(measure_part(stage.records));
+        let part =
+            Stage { records, progress: stage.progress.filter(|_| remainder.is_empty()), ..stage };
+        let report = call_partition(client, partition, &StandbyRequest::Stage(part)).await?;
+        stage = Stage {
+            sequence: stage.sequence + 1,
+            starts_image: false,
+            records: remainder,
+            ..stage
+        };
+        if has_promotion_begun(&report.role) {
+            return Err(StandbyError::Promoted);
+        }
+        let state = report.role.get_standby().filter(|state| state.claim.session <= stage.session);
+        let state = state.ok_or(StandbyError::Superseded)?;
+        if (state.claim.session, state.next_sequence) != (stage.session, stage.sequence) {
+            let message =
+                format!("a forced recovery of partition {partition} has lost staged records");
+            return Err(create_unavailable_error(message).into());
+        }
+        if remainder.is_empty()
+            && !(report.has_work && client.get_runtime().read_clock() < deadline)
+        {
+            return Ok(report);
+        }
+    }
+}
+
+/// Returns the size of the first part of `records`.
+fn measure_part(records: &[u8]) -> usize {
+    let (mut remainder, mut length) = (records, 0);
+    while records.len() > PART_BYTES && VersionedMutation::read(&mut remainder).is_ok() {
+        let next_length = records.len() - remainder.len();
+        if next_length > PART_BYTES {
+            return if length == 0 { next_length } else { length };
+        }
+        length = next_length;
+    }
+    records.len()
+}

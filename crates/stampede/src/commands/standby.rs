@@ -1,0 +1,202 @@
+//! `stampede standby`.
+
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use serde_json::json;
+use stampede_backup::standby::{
+    ClusterRoles, follow_source, promote_standby, set_fenced, switch_over,
+};
+use stampede_protocol::standby::{Promotion, Role};
+use stampede_protocol::time::CommitTimestamp;
+use stampede_server::ShutdownSignals;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+
+use super::server::logging::{LogFormat, install_logger};
+use crate::cluster_arguments::{ClusterArguments, parse_entry};
+use crate::output::{print_json, print_line};
+
+/// The arguments of `standby`.
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Arguments {
+    #[command(subcommand)]
+    action: Option<Action>,
+    #[command(flatten)]
+    clusters: ClusterPairArguments,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Shows whether the cluster is a standby, its last cut and its lag.
+    Status(SingleClusterArguments),
+    /// Makes the standby serve its last cut. Later commits of the source are lost.
+    ///
+    /// It needs neither the source nor the following process. If it is interrupted, repeat it.
+    Promote(SingleClusterArguments),
+    /// Fences the source, and promotes the standby once it has every commit.
+    ///
+    /// The following process must be running. If it is interrupted, repeat it.
+    Switchover(ClusterPairArguments),
+    /// Makes a source refuse all reads and writes.
+    Fence(SingleClusterArguments),
+    /// Lets a fenced source serve again. Never do this once its standby is promoted.
+    Unfence(SingleClusterArguments),
+}
+
+#[derive(Args)]
+struct SingleClusterArguments {
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArguments,
+}
+
+#[derive(Args)]
+struct ClusterPairArguments {
+    /// The cluster that the standby in --cluster follows
+    #[arg(
+        long,
+        required = true,
+        value_name = "NAME@HOST:PORT,...",
+        value_delimiter = ',',
+        value_parser = parse_entry,
+        help_heading = "Source"
+    )]
+    source: Vec<String>,
+    /// The certificate authority of the source, if it is not that of the standby
+    #[arg(long, value_name = "PATH", help_heading = "Source")]
+    source_ca_file: Option<PathBuf>,
+    /// The admin token of the source, if it is not that of the standby
+    #[arg(long, value_name = "PATH", help_heading = "Source")]
+    source_token_file: Option<PathBuf>,
+    #[command(flatten)]
+    standby: SingleClusterArguments,
+}
+
+impl ClusterPairArguments {
+    fn to_source_arguments(&self) -> ClusterArguments {
+        let ClusterArguments { ca_file, token_file, .. } = self.standby.cluster.clone();
+        ClusterArguments {
+            cluster: self.source.clone(),
+            ca_file: self.source_ca_file.clone().or(ca_file),
+            token_file: self.source_token_file.clone().or(token_file),
+        }
+    }
+}
+
+/// Follows a source, or runs a subcommand.
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    match arguments.action {
+        None => run_follower(&arguments.clusters).await,
+        Some(Action::Status(arguments)) => print_status(&arguments).await,
+        Some(Action::Promote(arguments)) => {
+            let result = promote_standby(&arguments.cluster.connect().await?, None).await;
+            print_promotion(result.context("cannot promote the standby")?, arguments.json)
+        }
+        Some(Action::Switchover(arguments)) => {
+            let source =
+                arguments.to_source_arguments().connect().await.context("cannot use --source")?;
+            let result = switch_over(&source, &arguments.standby.cluster.connect().await?).await;
+            print_promotion(result.context("cannot switch over")?, arguments.standby.json)
+        }
+        Some(Action::Fence(arguments)) => change_fence(&arguments, true).await,
+        Some(Action::Unfence(arguments)) => change_fence(&arguments, false).await,
+    }
+}
+
+async fn run_follower(arguments: &ClusterPairArguments) -> anyhow::Result<()> {
+    let standby = arguments.standby.cluster.to_client_options()?;
+    let source =
+        arguments.to_source_arguments().to_client_options().context("cannot use --source")?;
+    let format = if arguments.standby.json { LogFormat::Json } else { LogFormat::Text };
+    let _flush_guard = install_logger(Targets::new().with_default(Level::INFO), format)?;
+    let mut signals = ShutdownSignals::register()?;
+    tokio::select! {
+        result = follow_source(&source, &standby) => {
+            result.context("cannot follow the source")?;
+            tracing::info!("stopped following, because the promotion of the standby has begun");
+        }
+        () = signals.wait_for_signal() => {}
+    }
+    Ok(())
+}
+
+async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> {
+    let roles = ClusterRoles::fetch_roles(&arguments.cluster.connect().await?).await?;
+    let (source, cut) = (roles.find_source(), roles.find_last_cut());
+    let is_complete =
+        |role: &Role| matches!(role, Role::Promoted(promotion) if promotion.is_complete);
+    let state = match (source, cut) {
+        _ if roles.iterate_roles().any(|role| matches!(role, Role::Fenced(_))) => "fenced",
+        _ if roles.iterate_roles().all(is_complete) => "promoted",
+        _ if roles.has_promotion_begun() => "promoting",
+        (Some(_), Some(_)) => "following",
+        (Some(_), None) => "copying",
+        (None, _) => "serving",
+    };
+    let lag = (cut.filter(|_| state == "following"))
+        .map(|cut| to_system_time(cut).elapsed().unwrap_or_default().as_secs_f64());
+    if arguments.json {
+        return print_json(&json!({
+            "state": state,
+            "source": source.map(|source| source.to_string()),
+            "cut": cut.map(|cut| cut.0.to_string()),
+            "cut_time": cut.map(format_time),
+            "lag_seconds": lag,
+        }));
+    }
+    let lines = [
+        Some(format!("state: {state}")),
+        source.map(|source| format!("source: cluster {source}")),
+        cut.map(|cut| format!("last cut: {} (commit timestamp {})", format_time(cut), cut.0)),
+        lag.map(|lag| format!("lag: {lag:.3} s")),
+    ];
+    print_line(Vec::from_iter(lines.into_iter().flatten()).join("\n"))
+}
+
+fn print_promotion(promotion: Promotion, is_json: bool) -> anyhow::Result<()> {
+    let Promotion { source, cut, is_lossless, .. } = promotion;
+    if is_json {
+        return print_json(&json!({
+            "source": source.to_string(),
+            "cut": cut.0.to_string(),
+            "cut_time": format_time(cut),
+            "is_lossless": is_lossless,
+        }));
+    }
+    let consequence = if is_lossless {
+        "The source is fenced, and no commit is lost."
+    } else {
+        "Later commits of the source are lost, and feeds are suspended. Stop or fence the source if it runs."
+    };
+    print_line(format!(
+        "promoted the standby of cluster {source} at the cut {} (commit timestamp {})\n{consequence}",
+        format_time(cut),
+        cut.0
+    ))
+}
+
+async fn change_fence(arguments: &SingleClusterArguments, is_fenced: bool) -> anyhow::Result<()> {
+    let fence = set_fenced(&arguments.cluster.connect().await?, is_fenced).await?;
+    ensure!(
+        fence.is_some() == is_fenced,
+        "the cluster is a standby; --cluster must name its source"
+    );
+    if arguments.json {
+        return print_json(&json!({ "is_fenced": is_fenced }));
+    }
+    print_line(if is_fenced { "the cluster is fenced" } else { "the cluster is not fenced" })
+}
+
+fn to_system_time(timestamp: CommitTimestamp) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(timestamp.0)
+}
+
+fn format_time(timestamp: CommitTimestamp) -> String {
+    humantime::format_rfc3339_nanos(to_system_time(timestamp)).to_string()
+}

@@ -1,0 +1,83 @@
+//! The commands of a standby cluster. The simulator covers faults during them.
+
+use std::process::Stdio;
+
+use serde_json::Value;
+use stampede_client::Transaction;
+use tokio::process::{Child, Command};
+
+use crate::harness::{
+    EXECUTABLE, TestCluster, assert_command_fails, read_counter, run_on_cluster, wait_until,
+};
+
+const KEYS: [&str; 4] = ["a", "b", "c", "d"];
+
+fn spawn_follower(source: &str, standby: &str) -> Child {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(["standby", "--source", source, "--cluster", standby]);
+    command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn run_standby_command(cluster: &TestCluster, arguments: &[&str]) -> Value {
+    let output = run_on_cluster(cluster, &[&["standby"], arguments, &["--json"]].concat()).await;
+    serde_json::from_str(&output).unwrap()
+}
+
+/// Increments all counters in `source`, and waits until `standby` has that commit.
+async fn replicate_increments(source: &TestCluster, standby: &TestCluster) {
+    let mut transaction = Transaction::new();
+    for key in KEYS {
+        transaction.update(("counters", key)).add("count", 1);
+    }
+    let timestamp = source.connect().await.execute(&transaction).await.unwrap().timestamp;
+    wait_until("the standby has the commit", async || {
+        let status = run_standby_command(standby, &["status"]).await;
+        status["cut"].as_str().is_some_and(|cut| cut.parse::<u64>().unwrap() >= timestamp.0)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn standby_is_promoted_without_its_source_and_then_switches_over_to_another() {
+    let (mut first, mut second) = (TestCluster::start().await, TestCluster::start().await);
+    let [first_addresses, second_addresses] =
+        [&first, &second].map(|cluster| cluster.get_addresses().join(","));
+    assert_command_fails(&["standby", "promote", "--cluster", &second_addresses], "not a standby")
+        .await;
+    let mut follower = spawn_follower(&first_addresses, &second_addresses);
+    replicate_increments(&first, &second).await;
+    let swapped = ["standby", "--source", &second_addresses, "--cluster", &first_addresses];
+    assert_command_fails(&swapped, "cannot become a standby").await;
+    wait_until("the servers report the role and the lag", async || {
+        run_on_cluster(&second, &["status"]).await.contains("role: standby")
+            && second.read_metric(0, "standby_partitions").await > 0.0
+            && (0.001..30.0).contains(&second.read_metric(0, "standby_lag_seconds").await)
+    })
+    .await;
+
+    follower.kill().await.unwrap();
+    first.kill_server(0);
+    second.kill_server(1);
+    let follower = spawn_follower(&first_addresses, &second_addresses);
+    replicate_increments(&first, &second).await;
+    drop(first);
+    assert_eq!(run_standby_command(&second, &["promote"]).await["is_lossless"], false);
+    assert_eq!(run_standby_command(&second, &["status"]).await["state"], "promoted");
+    drop(follower);
+
+    let third = TestCluster::start().await;
+    let mut follower = spawn_follower(&second_addresses, &third.get_addresses().join(","));
+    replicate_increments(&second, &third).await;
+    let promotion =
+        run_standby_command(&third, &["switchover", "--source", &second_addresses]).await;
+    assert_eq!(promotion["is_lossless"], true);
+    assert_eq!(run_standby_command(&third, &["promote"]).await, promotion);
+    assert!(follower.wait().await.unwrap().success());
+    let client = third.connect().await;
+    for key in KEYS {
+        assert_eq!(read_counter(&client, key).await, Ok(3));
+    }
+    assert_eq!(run_standby_command(&second, &["status"]).await["state"], "fenced");
+    run_standby_command(&second, &["unfence"]).await;
+    assert_eq!(read_counter(&second.connect().await, KEYS[0]).await, Ok(3));
+}
