@@ -47,6 +47,8 @@ The longest gap of any partition of three servers, one seed each:
 | Of one link, in one direction | 55 | 303 | 304 | 520 | 671 | 672 |
 | Of one server's syncs | 4 | 4 | 4 | 4 | 4 | 4 |
 
+On real idle processes, with and without TLS, stopping one worker thread for 450 ms caused no suspicion in six trials, against three of three before. A stop of 1.2 s caused one at both peers.
+
 **Costs.** A worker that hangs in a running process is replaced after about 600 ms instead of 200, and so is a primary whose data connection alone fails. A killed or paused process takes as long as before.
 The detector lost four numeric constants and the settings gained one. **It did not become smaller:** 495 lines became about 590, and the heartbeats add 240.
 
@@ -90,3 +92,6 @@ During the repair of the flash mix, the p99 of each 100 ms was 9 to 14 ms for tw
 
 The late recoveries of the production mix had a second peak, of up to 53 ms, two seconds after the first. By the code, each of 320 clients fetched the routing table at the failover, and again exactly two seconds later.
 Each now draws its own delay of 0.5 to 3 s before both fetches.
+
+**That gain is not shown.** At f2dcb939, on a slower host and with an outdated profile, the p99 was already 5 to 23 ms before the fault. With three kills and three pauses of each mix,
+the flash mix at 220,000 failed nothing, but only one run returned to the bound. The production mix at 60,000 failed requests in five runs, whose p99 then rose to 2 s or more. The cause was not traced.

@@ -107,11 +107,14 @@ The effect on real servers is unmeasured.
 With 450,000 a second of the production mix offered to three servers of two workers, the median checkout took 150 ms and the p99 2.5 s. After the load had fallen to 75,000, the servers committed 140,000 a second
 for 2.5 s more. So about 160,000 requests had waited where nothing refused them.
 
-| Place | Change |
+| Suspected place | Change in b47b83d1 |
 |---|---|
 | The requests that one worker forwards to another left that queue at 64 KiB a turn, and could fill 32 MiB. The scheduler saw neither their rate nor their number | A turn takes at least half of them |
 | A client's backlogs and the worker's queue each saw less than twice their capacity | A server's refusal starts the overload of that backlog, and so does the overload of another backlog |
 | 320 clients have a budget of 32,000 retries a second. In a run on four cores, one checkout in a hundred took 18 attempts | After 200 ms, a shed request is retried only while three quarters of the budget are left |
+
+**All three were removed again**, by "Let each queue judge its overload alone again". In three runs the median fell to 105 ms, but the p99 stayed at 0.6 to 2 s, and the goodput was 159,000 to 220,000 a second, against 310,000 in one run before.
+Those runs were not alternated, and had a slower host, an outdated profile and other changes, so they prove neither a gain nor the loss. The changes were not measured separately.
 
 A backlog that had lasted for two thirds of the timeout started an overload by arrival rates from before that instant, so a surge of exactly that length was refused as it ended. It must now grow for one more interval.
 

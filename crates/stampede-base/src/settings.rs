@@ -138,7 +138,7 @@ pub struct TurnBudgets {
     pub client_bytes: usize,
     /// The number of client connections that a turn reads.
     pub client_count: usize,
-    /// A turn admits no further requests from other workers after this many bytes, or half of those queued.
+    /// A turn admits no further requests from other workers after this many bytes.
     pub forwarded_bytes: usize,
     /// The size at which the received frames are executed at once, while they are in the cache.
     pub inbox_bytes: usize,

@@ -70,12 +70,6 @@ impl AdmissionController {
         self.interval.has_refusal = true;
     }
 
-    /// Starts or extends an overload, because another queue of the same work has one.
-    pub fn start_overload(&mut self) {
-        self.is_overloaded = true;
-        self.record_refusal();
-    }
-
     /// Records the `timeout` of a request.
     #[inline]
     pub fn record_timeout(&mut self, timeout: Duration) {

@@ -19,10 +19,6 @@ const CONFLICT_DELAYS: (Duration, Duration) = (Duration::from_millis(1), Duratio
 const RETRY_COST: u64 = 20;
 /// The largest budget: a burst of 200 retries.
 const MAX_BUDGET: u64 = 200 * RETRY_COST;
-/// A shed request of this age is retried only while the budget is above [`MIN_LATE_BUDGET`], which means that
-/// refusals are rare. Its caller would otherwise learn of a lasting overload only at the timeout.
-const LATE_RETRY_AGE: Duration = Duration::from_millis(200);
-const MIN_LATE_BUDGET: u64 = MAX_BUDGET / 4 * 3;
 /// The time that earns 1, so that a client without answered requests retries 100 times a second.
 const REFILL_INTERVAL_US: u64 = 1_000_000 / (100 * RETRY_COST);
 
@@ -52,12 +48,11 @@ impl RetryPolicy {
         self.budget += 1;
     }
 
-    /// Returns the delay before the next attempt of a request of `age`, or `None` if `code` is to reach the caller.
+    /// Returns the delay before the next attempt, or `None` if `code` is to reach the caller.
     pub fn compute_delay(
         &mut self,
         code: ErrorCode,
         attempt_count: u32,
-        age: Duration,
         now: Timestamp,
     ) -> Option<Duration> {
         let retry_count = attempt_count.saturating_sub(1);
@@ -65,7 +60,7 @@ impl RetryPolicy {
             ErrorCode::Overloaded | ErrorCode::OutOfMemory => {
                 let exponent =
                     retry_count.min(FAST_DOUBLING_COUNT) + retry_count / SLOW_DOUBLING_PERIOD;
-                self.spend_budget(age, now).then(|| self.draw_delay(SHED_DELAYS, exponent))
+                self.spend_budget(now).then(|| self.draw_delay(SHED_DELAYS, exponent))
             }
             _ => code.is_retryable().then(|| self.draw_delay(CONFLICT_DELAYS, retry_count)),
         }
@@ -81,12 +76,11 @@ impl RetryPolicy {
         self.rng.random_range(limit / 4..=limit)
     }
 
-    fn spend_budget(&mut self, age: Duration, now: Timestamp) -> bool {
+    fn spend_budget(&mut self, now: Timestamp) -> bool {
         let refill_count = now.0.saturating_sub(self.refilled_at.0) / REFILL_INTERVAL_US;
         self.refilled_at.0 += refill_count * REFILL_INTERVAL_US;
         self.budget = (self.budget + refill_count).min(MAX_BUDGET);
-        let is_affordable =
-            self.budget >= if age < LATE_RETRY_AGE { RETRY_COST } else { MIN_LATE_BUDGET };
+        let is_affordable = self.budget >= RETRY_COST;
         if is_affordable {
             self.budget -= RETRY_COST;
         }

@@ -74,12 +74,10 @@ impl Worker {
         }
     }
 
-    /// Admits the oldest requests from other workers: the turn's budget, or half of a larger backlog. Only
-    /// the scheduler can measure an overload and refuse its excess, so no backlog may stay here.
+    /// Admits the oldest requests from other workers, up to the turn's budget.
     pub(super) fn admit_forwarded_requests(&mut self) {
         let budget_bytes = self.environment.turn.settings.turn.forwarded_bytes;
-        let queued_bytes = self.get_forwarded_bytes();
-        let remaining_bytes = queued_bytes.saturating_sub(budget_bytes).min(queued_bytes / 2);
+        let remaining_bytes = self.get_forwarded_bytes().saturating_sub(budget_bytes);
         let mut oldest_arrival = self.environment.turn.now;
         while let Some(batch) = self.ingress.forwarded.pop_batch_above(remaining_bytes) {
             for (action, bytes) in batch.get_frames().iterate() {

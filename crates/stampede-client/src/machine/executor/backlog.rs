@@ -56,15 +56,7 @@ impl<C> Executor<C> {
 
     /// Refuses the transactions that have waited too long, and sends as many others as fit.
     pub(super) fn dispatch_backlogs(&mut self) {
-        // A transaction joins the backlog of any of its servers, so the backlogs share the excess.
-        let pacer = &mut self.router.links.pacer;
-        let is_overloaded =
-            self.backlogs.keys().any(|&link| pacer.get_window(link).controller.is_overloaded());
         for link in Vec::from_iter(self.backlogs.keys().copied()) {
-            let controller = &mut self.router.links.pacer.get_window(link).controller;
-            if is_overloaded && !controller.is_overloaded() {
-                controller.start_overload();
-            }
             while let Some(&(id, arrival_time)) = self.backlogs[&link].front()
                 && self.try_dispatch_from_backlog(link, id, arrival_time)
             {

@@ -119,8 +119,6 @@ impl<C> Executor<C> {
                 } else if error.code == ErrorCode::Timeout {
                     self.router.links.renew_clock_reading(link, self.now);
                 } else if error.code == ErrorCode::Overloaded {
-                    // The backlog and the server's queue share the excess, so each alone may look like a surge.
-                    self.router.links.pacer.get_window(link).controller.start_overload();
                     let reason = DeclineReason::Overload;
                     self.direct_attempts.handle_decline(frame.partition, reason, self.now);
                 }
@@ -245,9 +243,7 @@ impl<C> Executor<C> {
     /// Runs a request that cannot have committed again after a backoff, or fails it with `error`.
     fn retry_request(&mut self, slot: Slot, error: Error) {
         let request = &mut self.requests[slot];
-        let age = self.now - request.session.start_time;
-        let delay =
-            self.retry_policy.compute_delay(error.code, request.attempt_count, age, self.now);
+        let delay = self.retry_policy.compute_delay(error.code, request.attempt_count, self.now);
         match delay.map(|delay| self.now + delay).filter(|time| *time < request.session.cutoff) {
             Some(time) => {
                 request.attempt_count += 1;
