@@ -195,6 +195,16 @@ impl FailureDetector {
         }
     }
 
+    /// Records the report of `server` that it has heard nothing of this worker for the failure timeout.
+    /// That time counts as unanswered, although an idle worker may have sent no ping in it.
+    pub fn record_silence_report(&mut self, server: ServerId, now: Timestamp, settings: &Settings) {
+        self.bypass_peer(server, now);
+        if let Some(peer) = self.peers.get_mut(&server) {
+            let silence_start = now - settings.failure_timeout;
+            peer.awaited_since = Some(peer.awaited_since.unwrap_or(now).min(silence_start));
+        }
+    }
+
     /// Records that a message from `server` arrived through a relay. If nothing arrives directly,
     /// the link may have failed, and then the answer needs a relay too.
     pub fn record_relayed_message(

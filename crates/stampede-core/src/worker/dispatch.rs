@@ -220,7 +220,8 @@ impl Worker {
                 environment.events.broadcast_event(|| LocalEvent::Limit(sender.server, limit));
             }
             PeerMessage::Silence => {
-                environment.peers.bypass_peer(sender.server, environment.turn.now);
+                let Environment { peers, turn, .. } = environment;
+                peers.record_silence_report(sender.server, turn.now, &turn.settings);
                 environment.events.broadcast_event(|| LocalEvent::Silence(sender.server));
             }
             PeerMessage::RequestCallback(id) => {
