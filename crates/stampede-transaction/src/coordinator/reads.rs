@@ -47,7 +47,7 @@ use crate::{Departure, Messenger, PartitionService};
 const SLOT_BITS: u32 = 20;
 /// Each cut takes two notices between each pair of servers, so a larger cluster runs none.
 const MAX_CUT_SERVER_COUNT: usize = 128;
-/// Among more servers than this, packets that queue in the network delay most cuts by far more than a commit.
+/// Among more servers than this, the slowest one delays most cuts by far more than a commit.
 const MAX_PROMPT_CUT_SERVER_COUNT: usize = 8;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
@@ -198,7 +198,7 @@ impl Reads {
         }
         // The locks of one partition delay its own writers for one commit, whereas a cut delays all servers.
         let prefers_locks = execute.consistency == Consistency::Strict
-            && are_cuts_slow(context)
+            && context.messenger.view.routing.servers.len() > MAX_PROMPT_CUT_SERVER_COUNT
             && runs.is_local(context.service.partition);
         if prefers_locks && !uses_cut {
             return false;
@@ -592,12 +592,6 @@ impl Read {
 #[inline]
 fn to_slot(attempt: AttemptId) -> Slot {
     Slot((attempt.number % (1 << SLOT_BITS)) as u32)
-}
-
-fn are_cuts_slow(context: &Context) -> bool {
-    let Messenger { turn, view, .. } = &context.messenger;
-    view.routing.servers.len() > MAX_PROMPT_CUT_SERVER_COUNT
-        && !turn.pressure.network_delay.is_zero()
 }
 
 /// Returns whether a cut is likely to be certified soon.
