@@ -1,6 +1,25 @@
 # Runs of version 0.2.0 on separate machines
 
 Each section states its question, which was written before the machines were started.
+[The manual](../docs/scaling.md) has the method, and the tables of the last two sets. Every figure is one run.
+
+## Rehearsals on one machine
+
+| 64 one-worker processes at 30,000 tx/s, on a shared machine | Checkout p50, p99, ms |
+|---|---|
+| `flash-sale`, 8b48a632 | p99 6 to 7 |
+| `production-sale`, 8b48a632 | 135, 1,614; through proxies 33, 350 |
+| With a period of cuts that grows with log2 of the servers, a read timeout of eight periods, and closes that are sent at once | 16, 74 |
+
+Before, each server made 6,000 writes a second, and seven of eight reads of busy rows took locks. The three changes were not measured apart.
+
+**950 processes failed.** `init` did not finish before they passed the 50 GB that they were allowed; an idle process has 42 MB. Links were then opened during `init`, and
+10,000 dials failed. They now wait until the cluster is healthy, and 300 processes were ready 5 s after `init`. 950 were not tried again.
+
+**Idle servers are not cheap yet.** Stopping the watermark's timer saved 50 wakeups a second, and shared ticks on the control thread 44, so 274 became 186. The CPU share stayed at 2%.
+With the heartbeat thread, one of 300 had 220 wakeups, 142 of them its worker's, and 2.4%.
+
+Found by reading: every server asked the first of its known peers to check its address every 3 s. Among 950, that is up to 630 handshakes a second on one seed.
 
 ## 64 servers, first run
 
@@ -8,13 +27,51 @@ Each section states its question, which was written before the machines were sta
 what independent network delays do to a cut, which needs all 4,032 notices in time. Are cuts certified on 64 machines, and what are the latency,
 the failures through a sale start, a kill and a zone's repair with 50 GB, and the cutovers? The target names 64 machines of 4 cores. 20 generators carry the 320 clients.
 
+The build had only the first change to cuts. All rows offered 400,000 tx/s.
+
+| Load | Checkout p50, p99, ms | Failed |
+|---|---|---|
+| `flash-sale`, 50 GB; the same with 300 MB, not audited | 82, 326; 80, 373 | 0.01%; 0.04% |
+| `production-sale`: 20 clients; 320 through proxies; 320 directly (all void) | 189; 510; 467, and the timeout | 16%; 20%; 33% |
+| `flash-sale` through a kill and a zone's loss, 70 s (void) | 143, 1,384 | 3.3% |
+
+- **230 false suspicions a second**, at a pong age of 600 ms while frames arrived. The new failure detector had none in the same test.
+- **One suspicion failed a cut for everybody**, because that server chose other members. Outputs still waited for each cut. A suspected server is now left out only once it has missed a cut.
+- **`flash-sale` ran cuts too**, for reads of one row.
+- 57 to 96 primaries a second changed without a fault, probably by demotions. A change spoils an open cut.
+- In `flash-sale`, the clients' request windows on a few generators refused requests while no server shed any.
+- Creating two feeds on 4,096 partitions took over 2 s.
+
 ## 64 servers, second run
 
 **Question.** The first run's false suspicions and failed cuts appear neither on one machine nor in the simulator. Have the new failure detector and the
 changes to cuts removed them? If strict reads still fail, what does the sale achieve with snapshot reads? The machines are as before.
 They also show the highest rate of `flash-sale` on 64 servers, which needs 256 cores.
 
+The build was 1399ad66 with an early form of the heartbeat thread (63e6f331), and without the moves of 296dc3cd.
+
+- **Cuts are certified now.** In `flash-sale`, 43,000 reads a second used one and 59 took locks, against 33,000 and 26,000.
+- **A wrong guess:** reads of one row were to start no cuts while their worker measured a network delay. Cuts ran anyway, probably because some worker always measures none. The rule now depends on the
+  server count alone, which has not run on machines.
+- **Another:** that `production-sale` failed because of cuts. With snapshot reads, which use none, it fails as much, and 53,000 reads a second took locks.
+- The moves hit the run's time limit after 17 of 20. The sale start was left out; in the first run it failed none of 120,000 tx/s of the flash mix.
+
+### Open: reads that take locks sustain each other
+
+A read takes locks after its timeout, or when a participant's queue is full. The likely cycle: checkouts wait behind those locks while they hold intents on other rows, so further reads time out.
+The mean lock wait of a checkout was 0.9 s, and 200,000 tx/s failed 9% too in the first run. A lock does not help a read that waits for an intent, since it waits for the same one.
+`reads_that_wait_for_a_late_commit_take_no_locks` is the expected failure for the first step. No test reproduces the whole cycle.
+
+Not tried: a participant reports that it waits, the home repeats a lost pass without locks, and a full queue refuses the read. For strict reads, an epoch from one sequencer, fetched
+beside the `Prepare`s, would replace a barrier that waits for the slowest of all servers.
+
 ## 300 one-core servers
 
 **Question.** Above 256 machines this network sets up each pair's path on first use, which broke it in the last run on 950. Loopback has no such cost. Do links that are
 opened at a bounded rate let a cold cluster take its full load at once? 300 servers is near the smallest size that shows it. They get the load and the data per server of 950.
+
+The same build. `init` took 6 s, the 30 sampled servers were ready 4 to 11 s after they had joined, and 16 GB loaded in 18 s. No link of the network was reported broken, even at three times the load, where
+178,000 tx/s committed. No run had links that open on demand, so their gain is not isolated. At 80,000 tx/s a core was 62% busy, of which the server took 17 points.
+
+`status` showed at most one unavailable partition in 43 samples, so the 1,993 that were once seen at this size did not recur. It still calls a partition unavailable if its report is 3.5 s late.
+The run with a kill followed the overload at once, and was slower than the first; the cause was not traced. 950 machines were not started.

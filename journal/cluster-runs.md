@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-[docs/scaling.md](../docs/scaling.md) has the method and summarizes these. Each entry is the checkout p50 and p99 in ms, and the failed share
+These runs precede commit timestamps; [those of 0.2.0](cluster-runs-0.2.0.md) replaced them in the manual. `docs/scaling.md` at 8b48a632 has their method. Each entry is the checkout p50 and p99 in ms, and the failed share
 if there is one. The build is 0e6f9be, on one set of machines, up to [the last client fix](#after-the-last-client-fix).
 
 ## Latency and capacity
@@ -43,7 +43,7 @@ At 2.4 million on an earlier build, the hottest row's worker was 100% busy while
 
 ## Faults and migration
 
-The manual has the figures. What qualifies them:
+That page has the figures. What qualifies them:
 
 - With 50 GB the median was 45 ms, against 26 to 35 with the small data set. That run also had three zones and followed the bulk load. The cause was not traced.
 - The zone's repair stopped after about 30 s with 69% of the partitions healthy, at 4.2 GiB per server as in [0.1.0](cluster-runs-0.1.0.md). The 32 GB disks are the likely cause.

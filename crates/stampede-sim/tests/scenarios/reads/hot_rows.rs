@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Scan, Transaction};
@@ -248,7 +249,9 @@ fn reads_of_one_row_start_no_cuts_among_many_servers_whose_packets_queue() {
 #[should_panic(expected = "reads took locks")]
 fn reads_that_wait_for_a_late_commit_take_no_locks() {
     let mut simulation = create_accounts(Options::new(9, 3));
-    let held_count = intercept(&mut simulation, Verdict::Hold, is_commit);
+    let held_count = intercept(&mut simulation, Verdict::Hold, |message| {
+        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
+    });
     let mut transfer = Transaction::new();
     for partition in [HOME, PARTICIPANT] {
         transfer.update((TABLE, &simulation.find_key(partition))).add(FIELD, 1);
