@@ -53,7 +53,7 @@ pub struct CutStatus {
     pub uncertified_since: Option<Timestamp>,
     /// The highest [`CutInput::notice_delay`] of any server at the last seal.
     pub notice_delay: Duration,
-    /// The time between two cuts at the last seal.
+    /// The time between two cuts at the last close or seal.
     pub period: Duration,
 }
 
@@ -306,6 +306,7 @@ impl CutBarrier {
         let CutInput { member, period, now, .. } = input;
         (self.last_closed, self.exposure_limit) = (timestamp, timestamp);
         self.period = self.period.max(period);
+        self.status.period = self.period;
         // A clock that is ahead of the wall clock is slow. Cuts advance it, but slower than time does.
         self.close_deadline = now + self.period + self.period / 8;
         self.status.uncertified_since.get_or_insert(now);

@@ -113,7 +113,7 @@ struct Read {
     /// Identifies the current pass.
     attempt: AttemptId,
     start_time: Timestamp,
-    /// From then on, the read takes locks.
+    /// The earliest time at which the read times out, and takes locks.
     lock_time: Timestamp,
     /// Whether the read has no other way past busy rows, and so keeps the cuts running.
     needs_cuts: bool,
@@ -370,7 +370,7 @@ impl Reads {
     ) -> Option<LockingRead> {
         let read = self.slots.get_item(job.partition, job.slot)?;
         let cut = context.messenger.turn.cut_status.certified;
-        if read.lock_time <= context.now {
+        if read.has_timed_out(context) {
             return Some(self.resort_to_locks(context, job.slot));
         }
         if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
@@ -483,7 +483,7 @@ impl Reads {
         context.record_mark(Mark::ReadRepeated);
         let read = &self.slots[slot];
         let is_strict = read.request.consistency == Consistency::Strict;
-        if read.lock_time <= context.now || is_strict && !can_await_cut(context) {
+        if read.has_timed_out(context) || is_strict && !can_await_cut(context) {
             return Some(self.resort_to_locks(context, slot));
         }
         context.statistics.counters.repeated_read_count += 1;
@@ -573,6 +573,14 @@ impl Reads {
 }
 
 impl Read {
+    /// Returns whether the read must take locks. Its timeout may have grown since its start, because the period
+    /// of cuts is known only once they run.
+    fn has_timed_out(&self, context: &Context) -> bool {
+        let max_timeout = Duration::from_millis(self.request.timeout_ms.into()) / 2;
+        self.lock_time <= context.now
+            && self.start_time + context.get_read_timeout().min(max_timeout) <= context.now
+    }
+
     /// Makes the answers to earlier passes obsolete.
     fn enter_pass(&mut self, context: &mut Context, slot: Slot, pass: Pass) {
         let AttemptId { issuer, number } = context.service.issue_attempt_id();
