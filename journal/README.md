@@ -76,7 +76,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [send-policy](send-policy.md) | One policy replaces eight mechanisms. Links that belong to servers took the median on 64 servers from 89 to 68 ms |
 | [client-pacing](client-pacing.md) | The send policy in clients took the median on 64 servers from 44 to 31 ms. Request windows keep an overloaded network from collapsing |
 | [shared-thread](shared-thread.md) | One thread for the workers of a lightly loaded server: 31 to 27 ms, and a third less CPU time |
-| [cluster-runs](cluster-runs.md) | Every run behind the manual's figures for separate machines, and a void one on 950 |
+| [cluster-runs-0.2.0](cluster-runs-0.2.0.md), [cluster-runs](cluster-runs.md) | The runs on 64 and 300 machines, where cuts failed and reads took locks; those of the previous release |
 | [io-uring](io-uring.md) | epoll for sockets: io_uring saved 2 to 5% with few connections |
 | [standby-backup](standby-backup.md) | Rounds to one backup first; later removed |
 | [scale](scale.md) | From 4 machines to 1,000, packets are the limit |
