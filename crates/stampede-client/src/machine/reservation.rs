@@ -129,7 +129,10 @@ impl<T> ClientMachine<T> {
         mut pending: PendingReservation<T>,
         on_reachable: fn(&mut Self, u64, PendingReservation<T>),
     ) {
-        let partition_count = self.get_partition_count();
+        let Some(partition_count) = self.executor.router.require_partition_count(self.executor.now)
+        else {
+            return self.resume_attempt(pending);
+        };
         let mut unreachable = BTreeSet::from_iter(
             pending.reads.iterate().map(|read| PartitionId::from_key(read.key, partition_count)),
         );
@@ -207,7 +210,10 @@ impl<T> ClientMachine<T> {
 
     /// Reserves the rows in all their partitions at once.
     fn submit_reserves(&mut self, reservation: u64, mut pending: PendingReservation<T>) {
-        let partition_count = self.get_partition_count();
+        let Some(partition_count) = self.executor.router.require_partition_count(self.executor.now)
+        else {
+            return self.resume_attempt(pending);
+        };
         let mut shares: BTreeMap<_, Transaction> = BTreeMap::new();
         for read in pending.reads.iterate() {
             shares.entry(PartitionId::from_key(read.key, partition_count)).or_default().push(&read);
@@ -255,9 +261,15 @@ impl<T> ClientMachine<T> {
             self.request_rows(reservation, pending);
         } else {
             self.contended_rows.record_reserve_latency(self.executor.now - pending.reserve_time);
-            let step = pending.transaction.0.resume_attempt();
-            self.run_step(pending.token, pending.transaction, step);
+            self.resume_attempt(pending);
         }
+    }
+
+    /// Runs the attempt with the rows that are reserved. There are none if a close or a cluster change has
+    /// cleared the routing table, because the partitions of the rows are then unknown.
+    fn resume_attempt(&mut self, mut pending: PendingReservation<T>) {
+        let step = pending.transaction.0.resume_attempt();
+        self.run_step(pending.token, pending.transaction, step);
     }
 
     /// Releases the reservation in the partitions in which `operations` will not release it, and the
@@ -291,7 +303,7 @@ impl<T> ClientMachine<T> {
         }
     }
 
-    /// Returns 1 until the count is known, as it is after any response.
+    /// Returns 1 without a routing table, so the result must not address a read or index the router.
     pub(super) fn get_partition_count(&mut self) -> u16 {
         self.executor.router.require_partition_count(self.executor.now).unwrap_or(1)
     }

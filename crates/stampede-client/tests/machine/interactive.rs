@@ -1,16 +1,20 @@
 //! Read-your-writes, validation and reservations.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use proptest::prelude::*;
 use stampede_client::machine::{InteractiveEvent, InteractiveTransaction, Reply};
-use stampede_client::{ErrorCode, OperationResult, Row, Scan, Transaction, TransactionOptions};
+use stampede_client::{
+    ClusterName, ErrorCode, OperationResult, Row, Scan, Transaction, TransactionOptions,
+};
 use stampede_protocol::VersionedRow;
+use stampede_protocol::id::{ClusterId, PartitionId};
 use stampede_protocol::operation::iterate_operations;
 use stampede_protocol::result::{write_get_result, write_scan_result};
 use stampede_protocol::transaction::TransactionRequest;
 
-use crate::harness::{Harness, create_write};
+use crate::harness::{Harness, Received, create_write};
 use crate::idempotency::answer_key_read;
 
 /// The rows of one group, by sort key.
@@ -296,7 +300,7 @@ fn read_is_abandoned_while_it_waits_for_a_reservation() {
     let commit = send_commit(&mut harness, create_transaction());
     harness.fail_condition(&commit, 0);
     let reserve = harness.take_request();
-    harness.run_for(std::time::Duration::from_millis(10));
+    harness.run_for(Duration::from_millis(10));
     harness.commit(&reserve, &execute_reads(&Rows::new(), reads.as_bytes()));
     let (transaction, _) = take_event(&mut harness);
     let commit = send_commit(&mut harness, transaction);
@@ -320,4 +324,88 @@ fn read_is_abandoned_while_it_waits_for_a_reservation() {
         panic!("expected Reserve")
     };
     assert_eq!((release.reservation, release.operations), (abandoned.reservation, &[][..]));
+}
+
+/// Makes all servers restart as members of the cluster `name`.
+fn replace_cluster(harness: &mut Harness, name: ClusterName) {
+    for server in 1..=3 {
+        harness.clusters.insert(server, ClusterId::from_name(name, 0));
+        harness.reset_connections(server);
+    }
+}
+
+/// Makes the client refuse another cluster, which clears its routing table, and restarts the original one.
+fn clear_routing_table(harness: &mut Harness) {
+    replace_cluster(harness, ClusterName(1));
+    let restore_check = harness.take_request();
+    harness.commit(&restore_check, &[]);
+    harness.machine.finish_turn();
+    assert!(harness.machine.get_routing().routes.is_empty());
+    replace_cluster(harness, ClusterName(0));
+}
+
+/// Fails the validation of one read in each of two partitions. Returns the reads and the retry's `Schedule`.
+fn start_scheduled_retry() -> (Harness, Transaction, Received) {
+    let (mut harness, mut reads) = (Harness::new(), Transaction::new());
+    harness.partition_count = 2;
+    replace_cluster(&mut harness, ClusterName(0));
+    for partition in [0, 1].map(PartitionId) {
+        let mut keys = (0..100).map(|index| index.to_string());
+        let key = keys.find(|key| PartitionId::from_key(key.as_bytes(), 2) == partition).unwrap();
+        reads.get(("t", &key));
+    }
+    harness.machine.read(InteractiveTransaction::new(Default::default()), &reads, ());
+    let fetch = harness.take_request();
+    harness.commit(&fetch, &execute_reads(&Rows::new(), reads.as_bytes()));
+    let (transaction, _) = take_event(&mut harness);
+    // A second fetch makes the commit validate the reads.
+    let (transaction, _) =
+        run_read(&mut harness, transaction, &Rows::new(), |reads| reads.get(("t", "k")));
+    harness.machine.commit(transaction, ());
+    let validation = harness.take_request();
+    harness.fail_condition(&validation, 0);
+    let schedule = harness.take_request();
+    assert!(matches!(schedule.get_body(), TransactionRequest::Schedule(_)));
+    (harness, reads, schedule)
+}
+
+#[test]
+fn retry_continues_if_the_routing_table_is_cleared_during_its_schedule() {
+    let (mut harness, reads, _) = start_scheduled_retry();
+    clear_routing_table(&mut harness);
+    let (transaction, InteractiveEvent::Restart) = take_event(&mut harness) else {
+        panic!("expected Restart")
+    };
+    harness.machine.read(transaction, &reads, ());
+    assert_eq!(harness.take_request().list_operations(), "get get");
+}
+
+#[test]
+fn contended_rows_are_not_reserved_without_a_routing_table() {
+    let (mut harness, reads, schedule) = start_scheduled_retry();
+    harness.commit(&schedule, &[]);
+    for _ in 0..2 {
+        let request = harness.take_request();
+        let TransactionRequest::ReserveUnconfirmed(reserve) = request.get_body() else {
+            panic!("expected ReserveUnconfirmed")
+        };
+        harness.run_for(Duration::from_millis(50));
+        harness.commit(&request, &execute_reads(&Rows::new(), reserve.operations));
+    }
+    let (transaction, _) = take_event(&mut harness);
+    harness.machine.read(transaction, &reads, ());
+    // A row that is reserved and written counts as contended.
+    let (mut transaction, _) = take_event(&mut harness);
+    let mut write = Transaction::new();
+    let key = str::from_utf8(reads.iterate().next().unwrap().key).unwrap();
+    write.put(("t", key), &create_row(1));
+    transaction.write(&write).unwrap();
+    harness.machine.discard_transaction(transaction);
+    // The unanswered releases make the client reconnect.
+    harness.run_for(Duration::from_millis(5));
+    harness.requests.clear();
+    clear_routing_table(&mut harness);
+
+    harness.machine.read(InteractiveTransaction::new(Default::default()), &reads, ());
+    assert_eq!(harness.take_request().list_operations(), "get get");
 }
