@@ -59,6 +59,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [disk-path-cost](disk-path-cost.md) | Each disk mechanism alone. Compression saves a quarter of the bytes, and runs while a worker has CPU time to spare. An early sync raises the rate; the device limits a restart |
 | [images-outside-the-log](images-outside-the-log.md) | One log record switches a partition to an image in free extents. Peak disk fell from 8.1 to 2.2 times the data |
 | [backup](backup.md) | A cut by markers, whose intents are settled outside the cluster |
+| [continuous-backup](continuous-backup.md) | A cut at a commit timestamp replaces the markers, so a running backup restores any time |
 | [standby](standby.md) | A standby stages the log in its own partitions, so its promotion needs nothing else |
 
 ## CPU and network
