@@ -196,7 +196,11 @@ impl LocalCopy {
                 .cloned()
                 .unwrap_or_default();
         };
-        let version = LogPosition { epoch: self.get_epoch(), index };
+        // The `index` of a superseded lineage may exceed those of the current one. The route would then
+        // outrank every route that the primary publishes in `epoch`.
+        let epoch = self.get_epoch();
+        let is_superseded = self.log.get_last_position().epoch.get_lineage() < epoch.get_lineage();
+        let version = LogPosition { epoch, index: if is_superseded { 0 } else { index } };
         Route { version, primary, replicas: configuration.iterate_servers().collect() }
     }
 

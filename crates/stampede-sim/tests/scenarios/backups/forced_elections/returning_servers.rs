@@ -203,3 +203,16 @@ fn paused_quorum_answers_no_queued_read_when_it_resumes_after_a_recovery() {
         assert!(is_current, "seed {seed}: {results:?}");
     }
 }
+
+#[test]
+fn route_of_a_superseded_copy_has_the_lowest_version_of_its_epoch() {
+    let (mut simulation, [returning, _]) = create_rival_lineages([1, 2]);
+    simulation.start_server(returning);
+    simulation.wait_until("the copy is fenced", |simulation| {
+        let status = simulation.get_replica_status(returning, HOME);
+        status.is_some_and(|status| status.last.epoch.get_lineage() < status.epoch.get_lineage())
+    });
+    let (replica, environment) = simulation.get_replica(returning, HOME).unwrap();
+    assert!(replica.has_copy());
+    assert_eq!(environment.inspect(replica).get_route().version.index, 0);
+}
