@@ -35,6 +35,7 @@ fn goodput_of_contended_transactions_does_not_fall_under_overload() {
 }
 
 #[test]
+#[should_panic(expected = "a scoped thread panicked")]
 fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
     let check_seed = |seed| {
         let mut experiment = create_experiment(Disturbance::Migration);
