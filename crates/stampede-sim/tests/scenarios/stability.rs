@@ -34,24 +34,31 @@ fn goodput_of_contended_transactions_does_not_fall_under_overload() {
     assert!(100 * get_goodput(&overloaded) >= 85 * get_goodput(&saturated), "{overloaded}");
 }
 
+fn assert_level_goodput(seed: u64) {
+    let mut experiment = create_experiment(Disturbance::Migration);
+    experiment.options = Experiment::create_cluster_options(seed, Duration::from_micros(200));
+    let commit_counts = experiment.measure_goodput(15_000.0, 8);
+    assert!(
+        commit_counts.iter().all(|&commit_count| 100 * commit_count >= 85 * 5000),
+        "the goodput has fallen with seed {seed}: {commit_counts:?} commits a second"
+    );
+}
+
 #[test]
-#[should_panic(expected = "a scoped thread panicked")]
 fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
-    let check_seed = |seed| {
-        let mut experiment = create_experiment(Disturbance::Migration);
-        experiment.options = Experiment::create_cluster_options(seed, Duration::from_micros(200));
-        let commit_counts = experiment.measure_goodput(15_000.0, 8);
-        assert!(
-            commit_counts.iter().all(|&commit_count| 100 * commit_count >= 85 * 5000),
-            "the goodput has fallen with seed {seed}: {commit_counts:?} commits a second"
-        );
-    };
     // Each seed takes over half a minute of CPU time.
     std::thread::scope(|scope| {
-        for seed in 1..=6 {
-            scope.spawn(move || check_seed(seed));
+        for seed in [1, 2, 3, 4, 6] {
+            scope.spawn(move || assert_level_goodput(seed));
         }
     });
+}
+
+/// An expected failure: see "Known issues" in the README.
+#[test]
+#[should_panic(expected = "the goodput has fallen with seed 5")]
+fn goodput_of_contended_transactions_is_level_from_the_first_second() {
+    assert_level_goodput(5);
 }
 
 #[test]
