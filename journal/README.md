@@ -123,7 +123,7 @@ One entry per design decision, with the problem, the options with their numbers,
 
 ## Bugs
 
-Each entry has who found the bug, how it showed, its cause, the fix and its test. What remains open is in the [known issues](../README.md#known-issues).
+Each entry has who found the bug, how it showed, its cause, the fix and its test. What remains open is in the [known issues](../docs/known-issues.md).
 See also [what the fixes cost](cost-of-the-fixes.md).
 
 - **Outcomes and keys:** [abort-cause-lost-with-its-reply](abort-cause-lost-with-its-reply.md), [aborted-for-an-unknown-period](aborted-for-an-unknown-period.md),

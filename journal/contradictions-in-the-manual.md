@@ -5,7 +5,7 @@
 **Cause.** A rule was stated on several pages, and its exceptions on only one.
 
 **Fix.** The pages say what the code does, and link to the page that has the whole rule. Where the code breaks the stronger statement, that
-statement stays, and the difference is a [known issue](../README.md#known-issues).
+statement stays, and the difference is a [known issue](../docs/known-issues.md).
 
 | One page said | Another said | Resolution |
 |---|---|---|

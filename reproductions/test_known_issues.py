@@ -16,7 +16,7 @@ from pathlib import Path
 import pytest
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
-PAGES = "".join((ROOT_DIRECTORY / path).read_text() for path in ["README.md", "docs/storage.md"])
+PAGES = "".join(path.read_text() for path in (ROOT_DIRECTORY / "docs").glob("*.md"))
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
 # These bugs are fixed, but their tests need a full file system or a slow link.
 FIXED_SCRIPTS = [
