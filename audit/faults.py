@@ -326,23 +326,23 @@ class Injector:
             time.sleep(self.rng.choice([2, 5]))
 
     def _exceed_limit(self, flag: str) -> None:
-        """Restart a backup with `flag`. Expect its partition to refuse growth, but not deletes."""
+        """Restart a follower with `flag`. Its partition must refuse growth, but not deletes."""
         key = f"limit-{self.rng.random()}"
         with self._pause_balancing(), stampede.Client(self.cluster.addresses) as client:
             client.execute(stampede.Transaction().put("limits", key, "old", row={}))
             partition = self._get_partition(key)
-            backup_ids = set(partition["replicas"]) - {partition["primary"]}
-            backups = [server for server in self.servers if server.server_id in backup_ids]
+            follower_ids = set(partition["replicas"]) - {partition["primary"]}
+            followers = [server for server in self.servers if server.server_id in follower_ids]
             insert = stampede.Transaction().put("limits", key, "new", row={})
             delete = stampede.Transaction().delete("limits", key, "old")
-            with self._run_with_limit(self.rng.choice(backups), flag):
+            with self._run_with_limit(self.rng.choice(followers), flag):
                 codes = [
                     call_native(functools.partial(client.execute, transaction, timeout=2)).code
                     for transaction in (insert, delete)
                 ]
         is_kept = codes == ["out_of_memory", "committed"]
         violation = None if is_kept else f"with {flag}, an insert and a delete got {codes}"
-        self.recorder.write_event(Observation("a full backup refuses only growth", violation))
+        self.recorder.write_event(Observation("a full follower refuses only growth", violation))
 
     @contextlib.contextmanager
     def _run_with_limit(self, server: Server, flag: str) -> Iterator[None]:

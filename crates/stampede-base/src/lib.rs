@@ -4,9 +4,9 @@
 //! reads a clock or draws ambient randomness.
 
 mod byte_queue;
+mod coverage_marks;
 mod cuts;
 mod disk_batch;
-mod marks;
 pub mod prefetch;
 mod pressure;
 mod settings;
@@ -14,9 +14,9 @@ mod transaction_metrics;
 mod turn;
 
 pub use byte_queue::ByteQueue;
+pub use coverage_marks::CoverageMarks;
 pub use cuts::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD, SharedCuts};
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
-pub use marks::CoverageMarks;
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
 pub use stampede_pacing::AdmissionController;

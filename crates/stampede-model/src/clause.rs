@@ -37,7 +37,7 @@ pub enum Clause {
     OverdueRowIsNotHidden,
     /// R27: a read never returns an overdue row.
     OverdueRowIsNotReturned,
-    /// R28: a backup adopts the closed timestamp of a batch.
+    /// R28: a follower adopts the closed timestamp of a batch.
     BatchCarriesClock,
     /// R28: election votes carry clocks.
     VoteCarriesClock,

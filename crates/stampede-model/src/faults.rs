@@ -46,13 +46,13 @@ impl Cluster {
         servers.choose(&mut self.rng).expect("a partition has replicas")
     }
 
-    /// Elects a backup, if possible an isolated one, without the knowledge of the current primary.
+    /// Elects a follower, if possible an isolated one, without the knowledge of the current primary.
     fn depose_primary(&mut self, partition: Partition) {
         let primary = self.get_current_primary(partition);
         let server = self.primaries[primary].server;
-        let backups = get_configuration(self.get_log(primary)).get_members() & !(1 << server);
-        let isolated_backups = iterate_servers(backups & self.parameters.isolated_servers);
-        if let Some(candidate) = isolated_backups.chain(iterate_servers(backups)).next() {
+        let followers = get_configuration(self.get_log(primary)).get_members() & !(1 << server);
+        let isolated_followers = iterate_servers(followers & self.parameters.isolated_servers);
+        if let Some(candidate) = isolated_followers.chain(iterate_servers(followers)).next() {
             self.request_votes(partition, candidate, server);
         }
     }

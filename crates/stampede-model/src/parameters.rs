@@ -13,7 +13,7 @@ pub struct Parameters {
     pub server_count: usize,
     pub max_skew: Time,
     pub max_hop_count: u64,
-    /// The share of the outputs that a backup forwards (R17).
+    /// The share of the outputs that a follower forwards (R17).
     pub forwarding_share: f64,
     /// The share of the outputs that wait for a seal. Any other one voids the cut.
     pub hold_share: f64,

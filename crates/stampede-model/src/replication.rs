@@ -74,7 +74,7 @@ struct Round {
     primary: PrimaryId,
     log: Vec<Entry>,
     clock: Clock,
-    /// The backup that continues as soon as it has accepted the round (R17).
+    /// The follower that continues as soon as it has accepted the round (R17).
     forwarder: Option<ServerId>,
     acknowledgements: Cell<ServerSet>,
     continuation: Cell<Option<Continuation>>,
@@ -143,15 +143,15 @@ impl Cluster {
     ) {
         let (server, stamp) = (self.primaries[primary].server, self.read_clock(primary));
         let configuration = get_configuration(self.get_log(primary));
-        let backups = configuration.get_members() & !(1 << server);
+        let followers = configuration.get_members() & !(1 << server);
         if !configuration.is_joint()
-            && backups != configuration.get_members()
+            && followers != configuration.get_members()
             && self.rng.random_bool(self.parameters.forwarding_share)
         {
             if self.has_clause(Clause::AttachmentIsExposure) {
                 self.servers[server].cuts.record_exposure(stamp);
             }
-            let forwarder = iterate_servers(backups).choose(&mut self.rng);
+            let forwarder = iterate_servers(followers).choose(&mut self.rng);
             return self.start_round(primary, forwarder, send_output);
         }
         self.start_round(primary, None, move |cluster| {
@@ -184,42 +184,42 @@ impl Cluster {
             quorum |=
                 1 << self.rng.random_range(0..self.servers.len()) & configuration.get_members();
         }
-        for backup in iterate_servers(quorum & !(1 << server)) {
+        for follower in iterate_servers(quorum & !(1 << server)) {
             let round = round.clone();
-            self.send_message(move |cluster| cluster.handle_append(backup, round));
+            self.send_message(move |cluster| cluster.handle_append(follower, round));
         }
     }
 
     /// Also stands for the image that a new member installs.
-    fn handle_append(&mut self, backup: ServerId, round: Rc<Round>) {
+    fn handle_append(&mut self, follower: ServerId, round: Rc<Round>) {
         let Primary { partition, epoch, .. } = self.primaries[round.primary];
-        let replica = &self.replicas[partition][backup];
+        let replica = &self.replicas[partition][follower];
         if replica.epoch > epoch {
             return;
         }
         let crosses_epochs = get_last_position(&replica.log).0 < epoch;
-        self.resign_primary(partition, backup);
-        let replica = &mut self.replicas[partition][backup];
+        self.resign_primary(partition, follower);
+        let replica = &mut self.replicas[partition][follower];
         replica.epoch = epoch;
         if get_last_position(&round.log) > get_last_position(&replica.log) {
             replica.log.clone_from(&round.log);
         }
         if self.has_clause(Clause::BatchCarriesClock) {
-            self.servers[backup].ceiling = self.servers[backup].ceiling.max(round.clock.closed);
-            self.access_replica_worker(partition, backup).clock.close_through(round.clock.closed);
+            self.servers[follower].ceiling = self.servers[follower].ceiling.max(round.clock.closed);
+            self.access_replica_worker(partition, follower).clock.close_through(round.clock.closed);
             if self.has_clause(Clause::AppendCarriesLatest) {
-                self.access_replica_worker(partition, backup).clock.raise_to(round.clock.latest);
+                self.access_replica_worker(partition, follower).clock.raise_to(round.clock.latest);
             }
         }
         if crosses_epochs && self.has_clause(Clause::EpochCrossingIsExposure) {
-            let stamp = self.access_replica_worker(partition, backup).clock.latest;
-            self.servers[backup].cuts.record_exposure(stamp);
+            let stamp = self.access_replica_worker(partition, follower).clock.latest;
+            self.servers[follower].cuts.record_exposure(stamp);
         }
-        if round.forwarder == Some(backup) {
+        if round.forwarder == Some(follower) {
             return round.run_continuation(self);
         }
         self.send_to_primary(round.primary, move |cluster| {
-            round.acknowledgements.update(|servers| servers | 1 << backup);
+            round.acknowledgements.update(|servers| servers | 1 << follower);
             if get_configuration(&round.log).has_quorum(round.acknowledgements.get()) {
                 round.run_continuation(cluster);
             }

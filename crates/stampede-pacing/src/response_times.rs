@@ -8,7 +8,7 @@ use stampede_protocol::time::Timestamp;
 const MINIMUM_PERIOD: Duration = Duration::from_secs(30);
 /// The relative change of the quartile for a sample above it.
 const QUARTILE_STEP: f32 = 1.0 / 512.0;
-/// The fastest transactions take a round trip to the primary, and one from there to a backup.
+/// The fastest transactions take a round trip to the primary, and one from there to a follower.
 const ROUND_TRIP_COUNT: u64 = 2;
 
 /// The lower quartile and the minimum of the response times. The quartile ignores the transactions

@@ -38,7 +38,7 @@ impl<'a> Members<'a> {
         self.iterate_servers().filter(move |member| Some(member.info.id) != fixed)
     }
 
-    /// Iterates over the caught-up backups to which an automatic move may give the primary role.
+    /// Iterates over the caught-up followers to which an automatic move may give the primary role.
     pub fn iterate_role_candidates(self) -> impl Iterator<Item = &'a Server> {
         let (now, partition) = (self.cluster.now, self.partition);
         self.iterate_servers().filter(move |member| {
@@ -89,10 +89,10 @@ impl<'a> Members<'a> {
         let report = self.partition.get_report(self.cluster.now);
         self.partition.route.replicas.iter().copied().min_by_key(|&member| {
             let is_current = report.is_none_or(|report| report.current.contains(&member));
-            let is_backup = self.partition.route.primary != Some(member);
+            let is_follower = self.partition.route.primary != Some(member);
             let server = self.cluster.servers.get(&member);
             let is_within_limit = server.is_none_or(|server| self.is_zone_allowed(member, server));
-            (!self.is_zone_allowed(member, target), is_current, is_within_limit, is_backup)
+            (!self.is_zone_allowed(member, target), is_current, is_within_limit, is_follower)
         })
     }
 
@@ -121,7 +121,7 @@ impl<'a> Members<'a> {
         target.accepts_connections() || peers.all(Server::accepts_connections)
     }
 
-    /// Returns a backup to take the role of a draining primary that accepts no connection. The only
+    /// Returns a follower to take the role of a draining primary that accepts no connection. The only
     /// target for its copy may accept none either.
     pub fn choose_primary_for_drain(self) -> Option<ServerId> {
         let primary = self.cluster.servers.get(&self.partition.route.primary?)?;

@@ -208,7 +208,7 @@ impl Planner {
                     state.partition,
                     *load,
                     *worker_index,
-                    report.backup_share,
+                    report.follower_share,
                 );
             }
         }

@@ -103,19 +103,19 @@ fn record_process(server: &mut Server, report: &ServerReport, now: Timestamp) {
     server.in_doubt_rows = workers().flat_map(|worker| worker.in_doubt_rows.clone()).collect();
 }
 
-/// Records the `load` of `id`, whose primary is the worker `worker_index` of a server with `backup_share`.
+/// Records the `load` of `id`, whose primary is the worker `worker_index` of a server with `follower_share`.
 pub(crate) fn record_partition_load(
     cluster: &mut Cluster,
     id: PartitionId,
     mut load: PartitionLoad,
     worker_index: u16,
-    backup_share: f32,
+    follower_share: f32,
 ) {
     let Some(partition) = cluster.partitions.get_mut(id.to_index()) else { return };
     if partition.has_new_primary(RATE_SETTLING_DURATION, cluster.now) {
         load.request_rate = load.request_rate.max(partition.load.request_rate);
     } else {
-        partition.backup_share = backup_share;
+        partition.follower_share = follower_share;
     }
     if !partition.placement.active_move.as_ref().is_some_and(Move::is_moving_primary) {
         partition.worker_index = worker_index;

@@ -272,10 +272,11 @@ fn plan_memory_relief(members: Members) -> Option<PlannedMove> {
     is_improvement.then(|| create_replacement(MoveReason::Memory, source.info.id, target))
 }
 
-/// Moves a backup off a very slow server.
+/// Moves a follower off a very slow server.
 fn plan_evacuation(members: Members) -> Option<PlannedMove> {
-    let mut backups = members.iterate_others(members.partition.route.primary?);
-    let removed = backups.find(|backup| backup.slowness.is_evacuated(members.cluster.now))?.info.id;
+    let mut followers = members.iterate_others(members.partition.route.primary?);
+    let removed =
+        followers.find(|follower| follower.slowness.is_evacuated(members.cluster.now))?.info.id;
     Some(create_replacement(MoveReason::Rebalance, removed, members.choose_target(removed)?))
 }
 

@@ -1,7 +1,7 @@
 //! Takes the primary roles from a server that works, but far more slowly than the others.
 //!
 //! Every transaction that involves a primary waits for it, whereas a quorum does not wait for the
-//! slower backup.
+//! slower follower.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -26,8 +26,8 @@ use crate::routing::{ClusterInfo, ServerInfo};
 /// The share of its capacity up to which a server is given data. The rest is for growth, and for the
 /// logs and buffers that a failure enlarges.
 pub const MAX_DATA_SHARE: f64 = 0.85;
-/// The work of a backup in a sale, relative to its primary's.
-const TYPICAL_BACKUP_SHARE: f32 = 0.2;
+/// The work of a follower in a sale, relative to its primary's.
+const TYPICAL_FOLLOWER_SHARE: f32 = 0.2;
 
 /// A request that any server answers itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]

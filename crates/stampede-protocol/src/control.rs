@@ -174,9 +174,9 @@ pub struct ServerReport {
     /// The version of its program.
     #[serde(deserialize_with = "read_trailing_field")]
     pub release: String,
-    /// The work that a request to one of its primaries causes on each backup, relative to the primary's.
+    /// The work that a request to one of its primaries causes on each follower, relative to the primary's.
     #[serde(deserialize_with = "read_trailing_field")]
-    pub backup_share: f32,
+    pub follower_share: f32,
 }
 
 /// A server's observations of its own process.
@@ -234,7 +234,7 @@ pub struct WorkerLoad {
     pub request_rate: f32,
     /// The transactions that commit per second with their home on this worker.
     pub commit_rate: f32,
-    /// `request_rate` plus the work of its backups, in the same unit.
+    /// `request_rate` plus the work of its followers, in the same unit.
     pub work_rate: f32,
     /// The memory that its replicas occupy.
     pub byte_count: u64,

@@ -18,8 +18,8 @@ use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
 
 use crate::Context;
+use crate::coverage_marks::Mark;
 use crate::log::ReplicatedLog;
-use crate::marks::Mark;
 
 /// How often a request for a digest, or a digest, is repeated.
 const RESEND_INTERVAL: Duration = Duration::from_millis(250);

@@ -7,10 +7,10 @@ use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
 use stampede_protocol::time::Timestamp;
 
+use crate::coverage_marks::Mark;
 use crate::election::{Candidate, CandidateOrder, ElectionTimer, Purpose};
 use crate::follower::Follower;
 use crate::hard_state::HardState;
-use crate::marks::Mark;
 use crate::primary::Primary;
 use crate::restore::append_promotion_barrier;
 use crate::{Context, LocalCopy, View};

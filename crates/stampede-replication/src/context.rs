@@ -8,7 +8,7 @@ use stampede_protocol::replication::{Append, ReplicationMessage};
 use stampede_state::PartitionState;
 use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 use crate::shared::{Receivers, SentPart, SharedResources};
 
 /// The logs of a server may take its free memory, between these parts of the memory limit.

@@ -16,12 +16,12 @@ use stampede_transport::{ClientHandle, Destination};
 
 use crate::clock::PartitionClock;
 use crate::comparison::Comparator;
+use crate::coverage_marks::Mark;
 use crate::hard_state::HardState;
 use crate::image::{
     Checkpointer, ImageReceiver, ImageSender, ImageSource, ImageWriter, OutgoingImage,
 };
 use crate::log::ReplicatedLog;
-use crate::marks::Mark;
 use crate::record_writer::RecordWriter;
 use crate::shared::disk::DiskRecord;
 use crate::{Context, SentPart, View};

@@ -11,9 +11,9 @@ use stampede_protocol::replication::ReplicationMessage;
 use stampede_protocol::routing::Route;
 use stampede_store::Key;
 
+use crate::coverage_marks::Mark;
 use crate::follower::send_rejection;
 use crate::local_copy::RECOVERY_GROUP;
-use crate::marks::Mark;
 use crate::{Context, LocalCopy, Replica};
 
 /// The first byte of the record's value. The planner decodes every metadata value of the system

@@ -17,10 +17,10 @@ use stampede_store::Store;
 use stampede_transport::Destination;
 
 use crate::consensus::Consensus;
+use crate::coverage_marks::Mark;
 use crate::election::create_forced_candidate;
 use crate::follower::{APPLY_BYTES_PER_TURN, send_rejection};
 use crate::hard_state::HardState;
-use crate::marks::Mark;
 use crate::primary::Primary;
 use crate::shared::disk::DiskRecord;
 use crate::{

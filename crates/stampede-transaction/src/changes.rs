@@ -51,7 +51,7 @@ fn write_execution(
     let mut packed_key = None;
     let write_accesses = |output: &mut _| {
         for access in iterate_writes() {
-            // The packed record spares each backup the key's fingerprint and a lookup among the rows.
+            // The packed record spares each follower the key's fingerprint and a lookup among the rows.
             match pack_new_key(access) {
                 Some(key) if packed_key.is_none() => packed_key = Some(key),
                 _ => access.write_record(output, intent_index),

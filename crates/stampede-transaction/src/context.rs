@@ -12,10 +12,10 @@ use stampede_replication::PrimaryHandle;
 use crate::caller::Caller;
 use crate::changes::CommitStamp;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
+use crate::coverage_marks::Mark;
 use crate::execution::{Access, Execution};
 use crate::feed::RecordBuilder;
 use crate::history::RowHistory;
-use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
 use crate::service::reservations::{LeaseExpiries, LeaseExtension};
@@ -84,7 +84,7 @@ impl Context<'_> {
     #[inline]
     pub fn close_through(&mut self, timestamp: CommitTimestamp) {
         self.messenger.turn.commit_clock.close_through(timestamp);
-        // Two disks must hold the promise. A backup waits for its own before it acknowledges the round.
+        // Two disks must hold the promise. A follower waits for its own before it acknowledges the round.
         if timestamp > self.messenger.turn.durable_ceiling {
             self.primary.open_entry().write_timestamp(timestamp);
             self.finish_entry();

@@ -12,10 +12,10 @@ use crate::admission::{Deferral, check_growth, find_log_deferral};
 use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
+use crate::coverage_marks::Mark;
 use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source, decode_row};
 use crate::expiry::{BlockedExpiries, delete_overdue_row, is_skipped_row};
 use crate::keys::check_new_keys;
-use crate::marks::Mark;
 use stampede_protocol::RowRef;
 
 /// How often one evaluation deletes overdue rows and starts over before it yields to other work.

@@ -17,7 +17,7 @@ use stampede_transport::{ClusterView, Destination, FailureDetector, Outbox};
 
 use crate::PartitionService;
 use crate::caller::Caller;
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 
 /// A commit message that depends on the partition's state, and so leaves only under R2.
 pub(crate) enum GatedMessage<'a> {

@@ -1,8 +1,8 @@
 //! Where a worker sends a message for the primary of a partition, also when links have failed.
 //!
-//! A primary reaches at least one of its backups. So if all failed links belong to one server, there
+//! A primary reaches at least one of its followers. So if all failed links belong to one server, there
 //! is a path between any two primaries: through a responsive peer of the sender, and through the
-//! backups of the receiver. See `journal/partial-partitions.md`.
+//! followers of the receiver. See `journal/partial-partitions.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -465,7 +465,7 @@ impl FailureDetector {
                 self.next_check
             };
             self.deadline = self.deadline.min(due_time);
-            // The backups of a silent primary then suspect it together, and the first pre-vote wins.
+            // The followers of a silent primary then suspect it together, and the first pre-vote wins.
             let suspicion_time = peer.last_heard + settings.failure_timeout;
             if !is_quiet && suspicion_time > now {
                 self.deadline = self.deadline.min(suspicion_time);

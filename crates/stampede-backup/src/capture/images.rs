@@ -295,7 +295,8 @@ impl Stream {
     }
 }
 
-/// Prefers the replicas that have not failed, or longest ago, and among those the backups, which do less work.
+/// Prefers the replicas that have not failed, or longest ago, and among those the followers, which do
+/// less work.
 fn choose_source(
     partition: PartitionId,
     route: &Route,

@@ -1,6 +1,6 @@
 //! Refuses a restore that would take a server beyond its memory or disk limit.
 //!
-//! The servers alone would notice too late: a primary stages its own partitions, and their backups
+//! The servers alone would notice too late: a primary stages its own partitions, and their followers
 //! must then copy them whatever room they have.
 
 use std::collections::BTreeMap;

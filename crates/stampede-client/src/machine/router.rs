@@ -38,7 +38,7 @@ const MAX_GENERATION_LAG: u32 = 8;
 const GENERATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a busy client asks a primary whether its route has changed. So it learns of replaced
-/// backups before the last server that it knows is replaced too. The check shares a request's packet.
+/// followers before the last server that it knows is replaced too. The check shares a request's packet.
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A changed route, or the need for a proxy, may mean that a server has restarted at another address. A

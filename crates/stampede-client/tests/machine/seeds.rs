@@ -125,7 +125,7 @@ fn client_follows_servers_whose_names_still_resolve_to_their_former_addresses() 
     }
 }
 
-/// An expected failure: see "Known issues" in the README.
+/// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "expected a request, got Some(((), Transaction(Err(")]
 fn idle_client_follows_servers_whose_names_still_resolve_to_their_former_addresses() {

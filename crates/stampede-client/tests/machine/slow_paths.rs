@@ -12,7 +12,7 @@ use stampede_protocol::transaction::TransactionRequest;
 use crate::harness::{Harness, create_write};
 
 #[test]
-fn busy_client_learns_the_new_address_of_a_restarted_backup() {
+fn busy_client_learns_the_new_address_of_a_restarted_follower() {
     let mut harness = Harness::new();
     for index in 0..50 {
         let request = harness.execute(&create_write());

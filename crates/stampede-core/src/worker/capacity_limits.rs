@@ -1,6 +1,6 @@
-//! Extends a server's memory and disk limits to the partitions that it holds as a backup.
+//! Extends a server's memory and disk limits to the partitions that it holds as a follower.
 //!
-//! A backup must apply whatever its primary commits, so only the primary can refuse growth. A server
+//! A follower must apply whatever its primary commits, so only the primary can refuse growth. A server
 //! at a limit therefore repeats a notice to its primaries, and they refuse until it revokes the
 //! notice or falls silent.
 

@@ -19,8 +19,8 @@ use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
 
 use super::admission::class::{Class, MetadataKind};
+use super::coverage_marks::Mark;
 use super::forwarding::publish_response_key;
-use super::marks::Mark;
 use super::relay::relay_agent_message;
 use super::restore::handle_restore_request;
 use super::{LocalEvent, Worker};

@@ -34,7 +34,7 @@ pub(super) fn enforce_log_budget(partitions: &mut PartitionTable, environment: &
         && let Some((byte_count, id)) = sizes.pop()
         && let Some(partition) = partitions.get_without_flush(id)
     {
-        // A backup that loses entries has no use for the later ones.
+        // A follower that loses entries has no use for the later ones.
         if partition.replica.is_primary() {
             partition.replica.get_primary_handle().retain_log_after(None);
         }

@@ -9,7 +9,7 @@ use stampede_protocol::routing::{ClusterInfo, Route};
 use stampede_protocol::time::Timestamp;
 use stampede_store::prefetch::prefetch_value;
 
-use super::marks::Mark;
+use super::coverage_marks::Mark;
 use super::{LocalEvent, OwnerTable, Partition};
 use crate::Environment;
 use stampede_transaction::Engine;

@@ -24,7 +24,7 @@ pub(super) fn find_agent_relay(
     if !peers.is_unreachable(target) {
         return None;
     }
-    // A primary reaches one of its backups, and a server that reports reaches a system replica.
+    // A primary reaches one of its followers, and a server that reports reaches a system replica.
     let partition = if partition == PartitionId::NONE { PartitionId::SYSTEM } else { partition };
     view.find_next_hop(view.routing.get_route(partition)?, visited, peers, turn.now)
 }

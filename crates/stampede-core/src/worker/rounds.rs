@@ -15,7 +15,7 @@ use stampede_replication::{AppendOutcome, BatchReceipt, Replica, SentPart};
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 use stampede_transport::Outbox;
 
-use super::marks::Mark;
+use super::coverage_marks::Mark;
 use super::{Partition, PartitionTable};
 use crate::{Environment, Origin};
 

@@ -5,7 +5,7 @@ use stampede_protocol::id::{Epoch, PartitionId};
 use stampede_protocol::time::Timestamp;
 use stampede_transaction::{Departure, Engine, PartitionService, ServingPartition};
 
-use super::marks::Mark;
+use super::coverage_marks::Mark;
 use super::planner_service::{PlannerContext, PlannerService};
 use crate::{Environment, Replica};
 

@@ -65,7 +65,7 @@ impl Worker {
         io.receive_local_input(self);
         io.receive_from_peers(self);
         self.follow_cuts();
-        // The sync of what the backups have accepted overlaps the rest of the turn.
+        // The sync of what the followers have accepted overlaps the rest of the turn.
         self.persist_records(io);
         self.transmit_local_frames(io);
         self.admit_client_requests(io);

@@ -100,7 +100,7 @@ impl Node {
         }
         if now >= self.next_ping {
             self.next_ping = now + PING_INTERVAL;
-            let peer = self.protocol.list_backups()[0];
+            let peer = self.protocol.list_followers()[0];
             self.queue_message(Envelope { peer, message: Message::Ping(now) }, now);
         }
         self.next_ping

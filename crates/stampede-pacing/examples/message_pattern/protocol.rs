@@ -18,7 +18,7 @@ pub enum Hops {
     /// The home sends each Prepare, and a primary sends its own outputs
     #[value(name = "8")]
     Eight,
-    /// The client sends each Prepare, and a backup forwards the outputs
+    /// The client sends each Prepare, and a follower forwards the outputs
     #[value(name = "5")]
     Five,
     /// Like 5, but every partition votes to the client
@@ -36,7 +36,7 @@ pub struct Transaction {
     pub participants: Option<[NodeIndex; 2]>,
 }
 
-/// What a primary may send once a backup has confirmed a round.
+/// What a primary may send once a follower has confirmed a round.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Output {
     Vote(Transaction),
@@ -82,7 +82,7 @@ impl Protocol {
     }
 
     /// Returns the two neighbors, so that replication takes the fewest connections.
-    pub fn list_backups(&self) -> [NodeIndex; 2] {
+    pub fn list_followers(&self) -> [NodeIndex; 2] {
         [1, self.server_count - 1].map(|offset| (self.index + offset) % self.server_count)
     }
 
@@ -153,9 +153,9 @@ impl Protocol {
         self.last_round += 1;
         self.held_outputs.insert(self.last_round, output);
         let mut forwarded = Some(output).filter(|_| self.hops != Hops::Eight);
-        for backup in self.list_backups() {
+        for follower in self.list_followers() {
             let append = Message::Append { round: self.last_round, forwarded: forwarded.take() };
-            self.send_message(backup, append);
+            self.send_message(follower, append);
         }
     }
 

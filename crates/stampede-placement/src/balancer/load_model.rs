@@ -1,6 +1,6 @@
 //! Predicts the work rate of each worker from the rates and the intended placement of the partitions.
 //!
-//! A worker's own report lags behind every move, and does not say which of its backups cause its load.
+//! A worker's own report lags behind every move, and does not say which of its followers cause its load.
 
 use rustc_hash::FxHashMap;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -33,7 +33,7 @@ impl<'a> LoadModel<'a> {
                     model.add_rate((server, partition.worker_index), partition.load.request_rate);
                 } else {
                     let owner = model.find_owner(server, PartitionId::from_index(index));
-                    model.add_rate(owner, partition.compute_backup_rate());
+                    model.add_rate(owner, partition.compute_follower_rate());
                 }
             }
         }
@@ -52,9 +52,9 @@ impl<'a> LoadModel<'a> {
     /// Returns the rate of `worker`, which is not the primary of `id`, if it took that role.
     pub fn predict_rate(&self, worker: WorkerId, id: PartitionId) -> f32 {
         let partition = self.cluster.get_partition(id);
-        let is_backup =
+        let is_follower =
             partition.route.replicas.contains(&worker.0) && worker == self.find_owner(worker.0, id);
-        let present_rate = if is_backup { partition.compute_backup_rate() } else { 0.0 };
+        let present_rate = if is_follower { partition.compute_follower_rate() } else { 0.0 };
         self.get_rate(worker) - present_rate + partition.load.request_rate
     }
 
@@ -67,10 +67,11 @@ impl<'a> LoadModel<'a> {
         worker_index: u16,
     ) {
         let partition = self.cluster.get_partition(id);
-        let (rate, backup_rate) = (partition.load.request_rate, partition.compute_backup_rate());
+        let (rate, follower_rate) =
+            (partition.load.request_rate, partition.compute_follower_rate());
         self.add_rate(source, -rate);
-        self.add_rate(self.find_owner(source.0, id), backup_rate);
-        self.add_rate(self.find_owner(step.removed.unwrap_or(step.target), id), -backup_rate);
+        self.add_rate(self.find_owner(source.0, id), follower_rate);
+        self.add_rate(self.find_owner(step.removed.unwrap_or(step.target), id), -follower_rate);
         self.add_rate((step.target, worker_index), rate);
     }
 

@@ -84,8 +84,8 @@ impl<'a> Plan<'a> {
 
     fn hand_over_hot_partitions(&mut self, source: Source) {
         for id in self.list_hot_partitions(source, |_| false) {
-            let backups = Members::new(self.cluster, id).iterate_role_candidates();
-            self.try_transfer(id, source, iterate_workers(backups));
+            let followers = Members::new(self.cluster, id).iterate_role_candidates();
+            self.try_transfer(id, source, iterate_workers(followers));
         }
     }
 
@@ -128,8 +128,8 @@ impl<'a> Plan<'a> {
             if self.transfers.len() == source.first_transfer_index + MAX_COLD_MOVE_COUNT {
                 break;
             }
-            let backups = Members::new(cluster, id).iterate_role_candidates();
-            let owners = backups.map(|server| (server, find_owner_index(cluster, server, id)));
+            let followers = Members::new(cluster, id).iterate_role_candidates();
+            let owners = followers.map(|server| (server, find_owner_index(cluster, server, id)));
             self.try_transfer(id, source, owners);
         }
     }

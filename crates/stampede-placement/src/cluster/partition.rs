@@ -19,8 +19,8 @@ pub(crate) struct Partition {
     pub load: PartitionLoad,
     /// The worker that has the primary role, or is about to.
     pub worker_index: u16,
-    /// [`ServerReport::backup_share`](stampede_protocol::control::ServerReport::backup_share) of its primary.
-    pub backup_share: f32,
+    /// [`ServerReport::follower_share`](stampede_protocol::control::ServerReport::follower_share) of its primary.
+    pub follower_share: f32,
     /// The newest report with the version of `route`, and the time at which it becomes void.
     pub report: Option<(PartitionReport, Timestamp)>,
     /// When `report` arrived.
@@ -46,9 +46,9 @@ pub(crate) struct Split {
 }
 
 impl Partition {
-    /// Returns the work rate of each backup.
-    pub fn compute_backup_rate(&self) -> f32 {
-        self.backup_share * self.load.request_rate
+    /// Returns the work rate of each follower.
+    pub fn compute_follower_rate(&self) -> f32 {
+        self.follower_share * self.load.request_rate
     }
 
     /// Records a report of a second group.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::layout::{compute_default_owner, compute_zone_limit};
 use super::snapshot::{ClusterSnapshot, ServerSnapshot};
 use super::status::{FailureScope, Headroom, ServerState};
-use super::{MAX_DATA_SHARE, TYPICAL_BACKUP_SHARE};
+use super::{MAX_DATA_SHARE, TYPICAL_FOLLOWER_SHARE};
 use crate::id::{PartitionId, ServerId};
 use crate::limits::REPLICA_COUNT;
 
@@ -84,10 +84,10 @@ impl<'a> RunningServers<'a> {
             let survivor_count = survivors.clone().count();
             unavailable_partition_count += u32::from(survivor_count <= REPLICA_COUNT / 2);
             let Some(primary) = partition.route.primary.filter(is_lost) else { continue };
-            let added_fraction = (1.0 - TYPICAL_BACKUP_SHARE)
+            let added_fraction = (1.0 - TYPICAL_FOLLOWER_SHARE)
                 * partition.load.request_rate
                 * compute_request_cost(self.servers[&primary].0);
-            // The balancer gives the role to the idler backup if the other one is overloaded.
+            // The balancer gives the role to the idler follower if the other one is overloaded.
             let successors = survivors.filter_map(|(server, _)| {
                 let index = compute_default_owner(id, partition_count, server.info.worker_count);
                 let worker = (server.info.id, index);

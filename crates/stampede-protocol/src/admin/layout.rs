@@ -191,7 +191,7 @@ fn assign_partitions(
     partition_count: u16,
     select_copyset: impl Fn(PartitionId) -> Option<usize>,
 ) -> Vec<Copyset> {
-    // For each server, its choices of backups, in both campaign orders, with their use counts.
+    // For each server, its choices of followers, in both campaign orders, with their use counts.
     let mut choices = vec![Vec::new(); server_count];
     for &[first, second, third] in copysets {
         for [primary, left, right] in
@@ -200,11 +200,14 @@ fn assign_partitions(
             choices[primary].extend([([left, right], 0), ([right, left], 0)]);
         }
     }
-    let mut backup_counts = vec![0_u64; server_count];
+    let mut follower_counts = vec![0_u64; server_count];
     let assign_partition = |index: usize| {
         let primary = index % server_count;
-        let compute_cost = |(backups, use_count): &&mut ([usize; 2], u32)| {
-            (backups.iter().map(|&backup| backup_counts[backup].pow(2)).sum::<u64>(), *use_count)
+        let compute_cost = |(followers, use_count): &&mut ([usize; 2], u32)| {
+            (
+                followers.iter().map(|&follower| follower_counts[follower].pow(2)).sum::<u64>(),
+                *use_count,
+            )
         };
         let allowed = match select_copyset(PartitionId::from_index(index)) {
             Some(copyset_index) => &mut choices[primary][2 * copyset_index..][..2],
@@ -213,40 +216,40 @@ fn assign_partitions(
         let ([second, third], use_count) =
             allowed.iter_mut().min_by_key(compute_cost).expect("a server has a copyset");
         *use_count += 1;
-        backup_counts[*second] += 1;
-        backup_counts[*third] += 1;
+        follower_counts[*second] += 1;
+        follower_counts[*third] += 1;
         [primary, *second, *third]
     };
     let mut replicas: Vec<_> = (0..=usize::from(partition_count)).map(assign_partition).collect();
-    level_backups(&mut replicas, &choices, &mut backup_counts);
+    level_followers(&mut replicas, &choices, &mut follower_counts);
     replicas
 }
 
 /// Moves partitions to other `choices` of their primaries while that brings a server's number of
-/// backups nearer to the mean. It tolerates 3%, because each move may give a worker more peers.
-fn level_backups(
+/// followers nearer to the mean. It tolerates 3%, because each move may give a worker more peers.
+fn level_followers(
     replicas: &mut [Copyset],
     choices: &[Vec<([usize; 2], u32)>],
-    backup_counts: &mut [u64],
+    follower_counts: &mut [u64],
 ) {
-    let mean_count = backup_counts.iter().sum::<u64>() / backup_counts.len() as u64;
+    let mean_count = follower_counts.iter().sum::<u64>() / follower_counts.len() as u64;
     let compute_penalty =
         |count: u64| count.abs_diff(mean_count).saturating_sub(1 + mean_count / 30).pow(2) as i64;
     let mut has_moved = true;
     while std::mem::take(&mut has_moved) {
-        for [primary, backups @ ..] in replicas.iter_mut().rev() {
-            backups.iter().for_each(|&backup| backup_counts[backup] -= 1);
-            let compute_cost = |backups: &[usize; 2]| -> i64 {
-                let counts = backups.iter().map(|&backup| backup_counts[backup]);
+        for [primary, followers @ ..] in replicas.iter_mut().rev() {
+            followers.iter().for_each(|&follower| follower_counts[follower] -= 1);
+            let compute_cost = |followers: &[usize; 2]| -> i64 {
+                let counts = followers.iter().map(|&follower| follower_counts[follower]);
                 counts.map(|count| compute_penalty(count + 1) - compute_penalty(count)).sum()
             };
             let best =
-                choices[*primary].iter().map(|&(backups, _)| backups).min_by_key(compute_cost);
-            if let Some(best) = best.filter(|best| compute_cost(best) < compute_cost(backups)) {
-                *backups = best;
+                choices[*primary].iter().map(|&(followers, _)| followers).min_by_key(compute_cost);
+            if let Some(best) = best.filter(|best| compute_cost(best) < compute_cost(followers)) {
+                *followers = best;
                 has_moved = true;
             }
-            backups.iter().for_each(|&backup| backup_counts[backup] += 1);
+            followers.iter().for_each(|&follower| follower_counts[follower] += 1);
         }
     }
 }
@@ -335,7 +338,8 @@ mod tests {
                     4,
                 );
                 links.extend(
-                    [second, third].map(|backup| (owner, primary.min(backup), primary.max(backup))),
+                    [second, third]
+                        .map(|follower| (owner, primary.min(follower), primary.max(follower))),
                 );
             }
             let mean_peer_count = 2.0 * links.len() as f64 / f64::from(4 * server_count);

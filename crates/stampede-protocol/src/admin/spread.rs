@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use super::TYPICAL_BACKUP_SHARE;
+use super::TYPICAL_FOLLOWER_SHARE;
 use super::layout::{compute_default_owner, compute_zone_limit};
 use super::status::{ClusterStatus, PartitionState, ServerState};
 use crate::id::{PartitionId, ServerId};
@@ -69,10 +69,10 @@ impl Placement {
     fn new(status: &ClusterStatus, id: PartitionId, weight: f32) -> Option<Self> {
         let partition = status.partitions.get(usize::from(id.0))?;
         let primary = partition.primary?;
-        let backups = partition.replicas.iter().copied().filter(|&server| server != primary);
+        let followers = partition.replicas.iter().copied().filter(|&server| server != primary);
         let find_index = |id| status.servers.binary_search_by_key(&id, |server| server.id).ok();
         let members =
-            [primary].into_iter().chain(backups).map(find_index).collect::<Option<_>>()?;
+            [primary].into_iter().chain(followers).map(find_index).collect::<Option<_>>()?;
         let is_movable = !partition.is_pinned && partition.state == PartitionState::Healthy;
         Some(Self { id, weight, members, is_movable })
     }
@@ -83,10 +83,10 @@ impl WorkerLoads<'_> {
         let mut has_moved = true;
         while std::mem::take(&mut has_moved) {
             for placement in placements.iter_mut().filter(|placement| placement.is_movable) {
-                let added_load = (1.0 - TYPICAL_BACKUP_SHARE) * placement.weight;
-                let backups = placement.members[1..].iter().copied();
+                let added_load = (1.0 - TYPICAL_FOLLOWER_SHARE) * placement.weight;
+                let followers = placement.members[1..].iter().copied();
                 if let Some(target) =
-                    self.choose_target(placement, backups, added_load, MAX_HANDOVER_SHARE)
+                    self.choose_target(placement, followers, added_load, MAX_HANDOVER_SHARE)
                 {
                     self.move_primary(placement, target, target);
                     has_moved = true;
@@ -151,7 +151,7 @@ impl WorkerLoads<'_> {
 
     fn add_load(&mut self, placement: &Placement, sign: f32) {
         for (position, &server_index) in placement.members.iter().enumerate() {
-            let share = if position == 0 { 1.0 } else { TYPICAL_BACKUP_SHARE };
+            let share = if position == 0 { 1.0 } else { TYPICAL_FOLLOWER_SHARE };
             let worker_index = self.find_owner(server_index, placement.id);
             self.loads[server_index][worker_index] += sign * share * placement.weight;
         }

@@ -86,7 +86,7 @@ pub enum CommitBody<'a> {
     Inquire(LogIndex),
     /// To the home: the participant has applied and replicated the `Commit`.
     Acknowledge,
-    /// To the home: the vote is late because it waits for a slow backup. It promises nothing.
+    /// To the home: the vote is late because it waits for a slow follower. It promises nothing.
     Replicating,
     /// A step of a read that takes no locks.
     Read(ReadMessage<'a>),

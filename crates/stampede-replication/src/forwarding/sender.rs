@@ -11,7 +11,7 @@ use stampede_protocol::membership::Member;
 use stampede_protocol::time::Timestamp;
 use stampede_transport::{Destination, FailureDetector, Outbox};
 
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 
 /// How often a worker decides whether to attach outputs.
 const DECISION_INTERVAL: Duration = Duration::from_millis(25);

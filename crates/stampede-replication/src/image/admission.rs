@@ -2,7 +2,7 @@
 
 use stampede_protocol::limits::MAX_MEMORY_EXCESS_BYTES;
 
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 use crate::{Context, LocalCopy, Replica};
 
 /// Images and the copies that they replace may overlap in this part of the free memory. The rest is left

@@ -4,8 +4,8 @@ use stampede_protocol::id::LogPosition;
 use stampede_protocol::image::ImagePart;
 
 use super::{ImageSource, ImageWriter, OutgoingImage};
+use crate::coverage_marks::Mark;
 use crate::log::EntryRun;
-use crate::marks::Mark;
 use crate::record_writer::create_entries_record;
 use crate::shared::disk::{DiskRecord, DiskWriter};
 use crate::{Context, LocalCopy};

@@ -13,8 +13,8 @@ use stampede_state::PartitionState;
 
 use super::{ImageWriter, IncomingImage};
 use crate::Context;
+use crate::coverage_marks::Mark;
 use crate::local_copy::LocalCopy;
-use crate::marks::Mark;
 use crate::record_writer::RecordWriter;
 
 /// How many failure timeouts a receiver waits for the first part of an image.

@@ -16,7 +16,7 @@ pub use self::buffer::{EntryBuffer, EntryRun};
 pub use self::entry::RecoveryBarrier;
 use self::entry::{Entry, EntryKind};
 use crate::Context;
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 
 /// The log of one replica. It dereferences to its entries, for reading.
 ///

@@ -9,8 +9,8 @@ use stampede_protocol::time::Timestamp;
 use super::progress::Progress;
 use super::throttle::WriteThrottle;
 use super::tracker::ProgressTracker;
+use crate::coverage_marks::Mark;
 use crate::log::ReplicatedLog;
-use crate::marks::Mark;
 use crate::{Context, LocalCopy, View};
 
 /// The number of images, one from each member, after which a learner counts as slower than the writes.

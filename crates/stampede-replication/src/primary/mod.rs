@@ -41,9 +41,9 @@ pub use self::report::{PrimaryReport, ReplacementReport, ReplacementStage};
 use self::schedule::RoundSchedule;
 use self::stall::StallDetector;
 use self::tracker::{ProgressTracker, Quorum};
+use crate::coverage_marks::Mark;
 use crate::local_copy::RECOVERY_GROUP;
 use crate::log::{RecoveryBarrier, ReplicatedLog};
-use crate::marks::Mark;
 use crate::restore::DATA_LOSS_GROUP;
 use crate::{Context, LocalCopy, View};
 

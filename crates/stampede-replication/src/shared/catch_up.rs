@@ -13,7 +13,7 @@ use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_protocol::time::Timestamp;
 use stampede_transport::{FailureDetector, Outbox};
 
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 
 /// A batch grows by what this rate sends in the shortest round trip, so that a distant peer catches
 /// up as quickly as a close one.

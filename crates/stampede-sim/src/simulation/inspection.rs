@@ -115,7 +115,7 @@ impl Simulation {
         self.find_primary_replica(partition).map(|(_, environment)| environment.turn.member.server)
     }
 
-    /// Returns the primary and then the two backups of `partition`, which must have a primary.
+    /// Returns the primary and then the two followers of `partition`, which must have a primary.
     #[track_caller]
     pub fn get_members(&self, partition: PartitionId) -> [ServerId; REPLICA_COUNT] {
         let (replica, environment) =

@@ -245,7 +245,7 @@ impl Simulation {
     }
 
     /// A probe must not fail, except that a shrunken congestion limit sheds requests as soon as a
-    /// backup falls silent. The probe is then repeated, and that time counts toward the gap.
+    /// follower falls silent. The probe is then repeated, and that time counts toward the gap.
     #[track_caller]
     fn wait_for_probe(&mut self, client_index: usize, probe: &Transaction, mut ticket: Ticket) {
         let may_shed =

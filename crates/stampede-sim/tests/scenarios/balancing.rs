@@ -114,7 +114,7 @@ fn sale_on_spread_partitions_is_never_slow_and_needs_no_move() {
 }
 
 #[test]
-fn sale_start_is_spread_by_migrations_if_the_backups_are_busy() {
+fn sale_start_is_spread_by_migrations_if_the_followers_are_busy() {
     let mut simulation = create_cluster(6, 1);
     simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();
     let hot: Vec<_> = (0..6).map(PartitionId).collect();

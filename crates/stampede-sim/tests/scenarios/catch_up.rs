@@ -114,22 +114,22 @@ fn backlog_shrinks_at_a_write_rate_above_the_budget() {
     let mut options = Options { partition_count: 1, ..Options::new(1, 3) };
     (options.settings.catch_up_batch_bytes, options.settings.log_segment_bytes) = (1, 1000);
     let mut simulation = create_cluster(options);
-    let [primary, backup, _] = simulation.get_members(HOME);
+    let [primary, follower, _] = simulation.get_members(HOME);
     let mut write = Transaction::new();
     write.put((TABLE, &simulation.find_key(HOME)), &Row::new().with("padding", vec![0_u8; 20_000]));
     simulation.run_for(to_millis(300));
-    simulation.disconnect(primary, backup);
+    simulation.disconnect(primary, follower);
     simulation.run_for(to_millis(500));
     simulation.load_rows(HOME, 10, 20_000);
     simulation.heal_network();
-    simulation.delay_link(backup, primary, to_millis(40));
+    simulation.delay_link(follower, primary, to_millis(40));
     assert!(simulation.run_until_marked(to_millis(500), "catch-up batch full", 1));
     for _ in 0..1000 {
         simulation.start_transaction(0, &write);
         simulation.run_for(Duration::from_millis(1));
     }
-    let [commit_index, backup_index] = [primary, backup]
+    let [commit_index, follower_index] = [primary, follower]
         .map(|server| simulation.get_replica(server, HOME).unwrap().0.get_commit_index());
-    assert!(commit_index - backup_index < 10, "{backup_index} of {commit_index}");
+    assert!(commit_index - follower_index < 10, "{follower_index} of {commit_index}");
     simulation.audit();
 }

@@ -19,14 +19,14 @@ use crate::support::*;
 const MESSAGE_COUNT: usize = 6;
 
 /// Lets a commit run up to its message `last_message`. The entries that the primary of `partition`
-/// appends from then on reach `backup_count` backups.
+/// appends from then on reach `follower_count` followers.
 fn interrupt_commit(
     simulation: &mut Simulation,
     partition: PartitionId,
     last_message: usize,
-    backup_count: usize,
+    follower_count: usize,
 ) -> Rc<Cell<usize>> {
-    let excluded_backups = simulation.get_members(partition)[1 + backup_count..].to_vec();
+    let excluded_followers = simulation.get_members(partition)[1 + follower_count..].to_vec();
     let count = Rc::new(Cell::new(0));
     let shared_count = Rc::clone(&count);
     simulation.set_filter(move |message| {
@@ -35,7 +35,7 @@ fn interrupt_commit(
             || is_transaction_response(message)
             || get_commit_body(message).is_some();
         let is_excluded = get_append(message, partition).is_some()
-            && excluded_backups.iter().any(|&backup| message.destination == backup.into());
+            && excluded_followers.iter().any(|&follower| message.destination == follower.into());
         shared_count.set(shared_count.get() + usize::from(is_commit_step));
         if is_over && (is_commit_step || is_excluded) { Verdict::Drop } else { Verdict::Deliver }
     });
@@ -45,14 +45,14 @@ fn interrupt_commit(
 fn run_interrupted_commit(
     partition: PartitionId,
     last_message: usize,
-    backup_count: usize,
+    follower_count: usize,
     kills_successor: bool,
 ) -> bool {
     let mut simulation = create_cluster(Options::new(last_message as u64, 5));
     simulation.measure_commit_gap(0, to_millis(0));
     simulation.run_for(to_millis(50));
     let [primary, ..] = simulation.get_members(partition);
-    let count = interrupt_commit(&mut simulation, partition, last_message, backup_count);
+    let count = interrupt_commit(&mut simulation, partition, last_message, follower_count);
     let (ticket, id) = simulation.start_prepared_transaction(1, &create_transfer(&simulation));
     assert_eq!(id.home, HOME);
     wait_for_count(&mut simulation, &count, last_message);
@@ -62,7 +62,7 @@ fn run_interrupted_commit(
     simulation.reset_connections(Node::Client(1), 1.0);
     if kills_successor {
         let successor = wait_for_new_primary(&mut simulation, partition, primary);
-        simulation.run_for(std::time::Duration::from_micros(300 * backup_count as u64));
+        simulation.run_for(std::time::Duration::from_micros(300 * follower_count as u64));
         simulation.restart_server(successor);
         simulation.start_server(primary);
     }
@@ -79,13 +79,13 @@ fn run_interrupted_commit(
 fn commit_has_one_outcome_whichever_primary_dies_after_whichever_message() {
     for partition in [HOME, PARTICIPANT] {
         for last_message in 1..=MESSAGE_COUNT {
-            for backup_count in 0..=2 {
+            for follower_count in 0..=2 {
                 for kills_successor in [false, true] {
-                    println!("{partition}, {last_message}, {backup_count}, {kills_successor}");
+                    println!("{partition}, {last_message}, {follower_count}, {kills_successor}");
                     let is_committed = run_interrupted_commit(
                         partition,
                         last_message,
-                        backup_count,
+                        follower_count,
                         kills_successor,
                     );
                     assert!(is_committed || last_message < 4, "a committed decision was lost");
@@ -118,10 +118,12 @@ fn two_thousand_commits_in_flight_settle_within_the_failover_limit() {
         let mut simulation = create_cluster(Options::new(1, 5));
         let transfer = create_transfer(&simulation);
         simulation.execute(1, &transfer).unwrap();
-        let [primary, _, slow_backup] = simulation.get_members(partition);
+        let [primary, _, slow_follower] = simulation.get_members(partition);
         simulation.set_filter(move |message| match get_commit_body(message) {
             Some(CommitBody::Prepared { .. }) => Verdict::Hold,
-            None if message.partition == partition && message.destination == slow_backup.into() => {
+            None if message.partition == partition
+                && message.destination == slow_follower.into() =>
+            {
                 Verdict::Drop
             }
             _ => Verdict::Deliver,

@@ -88,8 +88,8 @@ fn is_take_over(message: &Message, is_receiver: impl Fn(ServerId) -> bool) -> bo
 fn cutover_takes_one_round_trip() {
     for seed in 0..4 {
         let mut simulation = create_distant_cluster(seed);
-        let [source, backup, _] = simulation.get_members(HOME);
-        let target = if seed % 2 == 0 { simulation.find_spare_server(HOME) } else { backup };
+        let [source, follower, _] = simulation.get_members(HOME);
+        let target = if seed % 2 == 0 { simulation.find_spare_server(HOME) } else { follower };
         let probe = create_deposit(&simulation, &[HOME]);
         // The client has no connection to the first target, which costs one more.
         for (server, gap_limit) in [(target, 2.4), (source, 1.4)] {
@@ -168,18 +168,18 @@ fn move_ends_through_another_member_if_every_cutover_of_the_source_fails() {
     }
 }
 
-/// The backup compares its log with the primary's. The successor lacks the last committed entry, and
+/// The follower compares its log with the primary's. The successor lacks the last committed entry, and
 /// is a candidate for the same epoch when that vote arrives.
 #[test]
 fn vote_of_a_handover_does_not_elect_a_candidate_with_a_shorter_log() {
     let mut simulation = create_distant_cluster(0);
-    let [source, target, backup] = simulation.get_members(HOME);
+    let [source, target, follower] = simulation.get_members(HOME);
     intercept(&mut simulation, Verdict::Drop, move |message| {
         message.destination == target.into() && get_append(message, HOME).is_some()
     });
     simulation.execute(0, &create_deposit(&simulation, &[HOME])).unwrap();
     let successor = simulation.get_replica_status(target, HOME).unwrap().member;
-    for server in [target, backup] {
+    for server in [target, follower] {
         let ReplicaStatus { epoch, last, .. } =
             simulation.get_replica_status(server, HOME).unwrap();
         let notice = ReplicationMessage::TakeOver { epoch, successor, last };
@@ -206,24 +206,24 @@ fn uncommitted_entries_do_not_count_as_the_lag_of_the_target() {
 }
 
 #[test]
-fn backup_does_not_vote_for_a_successor_that_it_suspects() {
+fn follower_does_not_vote_for_a_successor_that_it_suspects() {
     let mut simulation = create_distant_cluster(0);
-    let [source, target, backup] = simulation.get_members(HOME);
+    let [source, target, follower] = simulation.get_members(HOME);
     let successor = simulation.get_replica_status(target, HOME).unwrap().member;
     simulation.kill_server(target);
     simulation.run_for(FAILOVER_LIMIT);
-    let ReplicaStatus { epoch, last, .. } = simulation.get_replica_status(backup, HOME).unwrap();
+    let ReplicaStatus { epoch, last, .. } = simulation.get_replica_status(follower, HOME).unwrap();
     let notice = ReplicationMessage::TakeOver { epoch, successor, last };
-    simulation.inject_message((source, backup), HOME, &PeerMessage::Replication(notice));
+    simulation.inject_message((source, follower), HOME, &PeerMessage::Replication(notice));
     simulation.run_for(3 * ROUND_TRIP);
-    assert_eq!(simulation.get_replica_status(backup, HOME).unwrap().epoch, epoch);
+    assert_eq!(simulation.get_replica_status(follower, HOME).unwrap().epoch, epoch);
 }
 
 /// The rejection of a repeated round overtakes the acknowledgements that wait for the disks.
 #[test]
 fn primary_votes_for_its_successor_when_a_rejection_deposes_it() {
     let mut simulation = create_distant_cluster(0);
-    let [source, target, backup] = simulation.get_members(HOME);
+    let [source, target, follower] = simulation.get_members(HOME);
     let probe = create_deposit(&simulation, &[HOME]);
     let notice_count =
         intercept(&mut simulation, Verdict::Deliver, |message| is_take_over(message, |_| true));
@@ -238,7 +238,7 @@ fn primary_votes_for_its_successor_when_a_rejection_deposes_it() {
         simulation.start_transaction(PROBE_CLIENT_INDEX, &probe);
         simulation.run_for(PROBE_INTERVAL);
     }
-    for server in [target, backup] {
+    for server in [target, follower] {
         simulation.set_disk_condition(server, DiskCondition::Stalled);
     }
     let vote_count = intercept(&mut simulation, Verdict::Deliver, move |message| {
@@ -250,7 +250,7 @@ fn primary_votes_for_its_successor_when_a_rejection_deposes_it() {
     });
     simulation.run_for(simulation.get_options().settings.retransmit_interval + 5 * ROUND_TRIP);
     assert_ne!(vote_count.get(), 0);
-    for server in [target, backup] {
+    for server in [target, follower] {
         simulation.set_disk_condition(server, DiskCondition::Healthy);
     }
     simulation.run_for(3 * ROUND_TRIP);

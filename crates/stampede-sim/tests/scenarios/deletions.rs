@@ -91,14 +91,14 @@ fn rows_that_change_while_a_replica_is_away_are_exact_when_it_returns() {
     for (options, needs_image) in [(Options::new(1, 3), false), (create_options(3), true)] {
         let (mut simulation, mut model) = (create_cluster(options), Model::default());
         model.run_round(&mut simulation);
-        let [_, backup, _] = simulation.get_members(HOME);
+        let [_, follower, _] = simulation.get_members(HOME);
         simulation.run_for(to_millis(10));
-        simulation.kill_server(backup);
+        simulation.kill_server(follower);
         (0..15).for_each(|_| model.run_round(&mut simulation));
-        simulation.start_server(backup);
+        simulation.start_server(follower);
         simulation.wait_until_healthy();
         assert_eq!(simulation.count_marks("image installed") > 0, needs_image);
-        simulation.migrate(HOME, backup);
+        simulation.migrate(HOME, follower);
         model.assert_matches(&mut simulation);
         simulation.audit();
     }
@@ -155,7 +155,7 @@ fn image_from_a_primary_without_a_quorum_holds_exactly_the_committed_rows() {
     let (mut simulation, mut model) = (create_cluster(create_options(3)), Model::default());
     model.run_round(&mut simulation);
     let [_, _, learner] = simulation.get_members(HOME);
-    // No entry commits from here on, and the other backup soon is too far behind to be a source.
+    // No entry commits from here on, and the other follower soon is too far behind to be a source.
     intercept(&mut simulation, Verdict::Drop, move |message| {
         let is_empty = get_append(message, HOME).map(|append| append.entries.is_empty());
         is_empty.is_some_and(|is_empty| !is_empty || message.destination != learner.into())

@@ -508,15 +508,15 @@ fn former_primary_aborts_only_the_attempts_that_it_never_started() {
     drop_commits(&mut simulation);
     script.send_prepare(&mut simulation);
     script.send_execute(&mut simulation).unwrap();
-    let [_, backups @ ..] = simulation.get_members(HOME);
-    backups.into_iter().for_each(|server| simulation.pause_server(server));
+    let [_, followers @ ..] = simulation.get_members(HOME);
+    followers.into_iter().for_each(|server| simulation.pause_server(server));
     simulation.run_for(to_millis(3000));
     assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
 
     let mut simulation = create_split_cluster(Options::new(1, 6));
     script = ScriptedAttempt::new(&mut simulation);
-    let [_, backups @ ..] = simulation.get_members(HOME);
-    backups.into_iter().for_each(|server| simulation.kill_server(server));
+    let [_, followers @ ..] = simulation.get_members(HOME);
+    followers.into_iter().for_each(|server| simulation.kill_server(server));
     simulation.run_for(to_millis(3000));
     script.send_prepare(&mut simulation);
     wait_for_abort(&mut simulation);

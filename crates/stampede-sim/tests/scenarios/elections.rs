@@ -76,9 +76,9 @@ fn vote_waits_for_the_disk() {
 fn entry_of_an_earlier_epoch_commits_only_with_the_barrier() {
     let mut simulation = create_cluster(Options::new(1, 3));
     simulation.run_for(to_millis(10));
-    let [primary, successor, backup] = simulation.get_members(HOME);
+    let [primary, successor, follower] = simulation.get_members(HOME);
     intercept(&mut simulation, Verdict::Drop, move |message| {
-        message.destination == backup.into() && get_append(message, HOME).is_some()
+        message.destination == follower.into() && get_append(message, HOME).is_some()
     });
     simulation.start_transaction(1, &create_deposit(&simulation, &[HOME]));
     let get_status =
@@ -95,7 +95,7 @@ fn entry_of_an_earlier_epoch_commits_only_with_the_barrier() {
             .is_some_and(|append| append.entry_epoch == append.epoch && !append.entries.is_empty())
     });
     simulation.wait_until("two members hold the entry", |simulation| {
-        get_status(simulation, backup).last.index == index
+        get_status(simulation, follower).last.index == index
     });
     simulation.run_for(to_millis(50));
     assert!(get_status(&simulation, successor).committed.index < index);

@@ -69,7 +69,7 @@ fn overload_with_a_migration_causes_refusals_but_no_election() {
     let mut options = Options { worker_counts: vec![1; 4], ..Options::new(1, 4) };
     (options.cpu.kilobyte_cost, options.cpu.sent_kilobyte_cost) = (to_millis(2), to_millis(8));
     let mut simulation = Simulation::new(options);
-    // `CAPACITY` needs one primary on each server, but a backup may win a partition's first election.
+    // `CAPACITY` needs one primary on each server, but a follower may win a partition's first election.
     assert!(simulation.run_until(Duration::from_secs(5), |simulation| {
         let mut servers = simulation.list_servers().into_iter();
         servers.all(|server| list_primaries(simulation, server).len() == 1)
@@ -279,34 +279,34 @@ fn full_memory_refuses_growth_but_finishes_other_work_across_a_failover() {
 }
 
 #[test]
-fn full_backup_refuses_the_growth_of_its_partitions_only() {
+fn full_follower_refuses_the_growth_of_its_partitions_only() {
     let mut simulation = create_cluster(Options { partition_count: 16, ..Options::new(1, 5) });
-    let [primary, backup, _] = simulation.get_members(HOME);
+    let [primary, follower, _] = simulation.get_members(HOME);
     let mut partitions = simulation.list_partitions().into_iter();
-    let other = partitions.find(|&id| !simulation.get_members(id).contains(&backup)).unwrap();
+    let other = partitions.find(|&id| !simulation.get_members(id).contains(&follower)).unwrap();
     let insert_row = |simulation: &mut Simulation, partition, sort_key: &str| {
         let mut insert = create_deposit(simulation, &[other]);
         insert.insert(("carts", &simulation.find_key(partition), sort_key), &Row::new());
         simulation.execute(1, &insert).map(drop).map_err(|failure| failure.error)
     };
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
-    simulation.set_out_of_memory(backup, true);
+    simulation.set_out_of_memory(follower, true);
     simulation.run_for(to_millis(50));
-    let expected = format!("server {backup} is at its memory limit");
+    let expected = format!("server {follower} is at its memory limit");
     assert!(insert_row(&mut simulation, HOME, "a").unwrap_err().message.contains(&expected));
     insert_row(&mut simulation, other, "a").unwrap();
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).expect("an add is no growth");
 
     simulation.restart_server(primary);
     assert_eq!(insert_row(&mut simulation, HOME, "a").unwrap_err().code, ErrorCode::OutOfMemory);
-    simulation.set_out_of_memory(backup, false);
+    simulation.set_out_of_memory(follower, false);
     insert_row(&mut simulation, HOME, "a").unwrap();
 
     // A server that has stopped limits nobody.
     simulation.wait_until_healthy();
-    simulation.set_out_of_memory(backup, true);
+    simulation.set_out_of_memory(follower, true);
     simulation.run_for(to_millis(200));
-    simulation.kill_server(backup);
+    simulation.kill_server(follower);
     insert_row(&mut simulation, HOME, "b").unwrap();
     simulation.audit();
 }
@@ -326,9 +326,9 @@ fn one_full_or_stalled_disk_costs_only_its_copy() {
 #[test]
 fn two_stalled_disks_acknowledge_nothing() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [primary, backup, _] = simulation.get_members(HOME);
+    let [primary, follower, _] = simulation.get_members(HOME);
     simulation.set_disk_condition(primary, DiskCondition::Stalled);
-    simulation.set_disk_condition(backup, DiskCondition::Full);
+    simulation.set_disk_condition(follower, DiskCondition::Full);
     let ticket = simulation.start_transaction(1, &create_deposit(&simulation, &[HOME]));
     simulation.run_for(to_millis(2000));
     assert!(!simulation.has_reply(ticket));

@@ -12,10 +12,10 @@ use stampede_sim::{Node, Options, Simulation, Verdict};
 use crate::support::*;
 
 #[test]
-fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused() {
+fn write_is_neither_acknowledged_nor_visible_while_both_followers_are_paused() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [_, backups @ ..] = simulation.get_members(HOME);
-    backups.into_iter().for_each(|backup| simulation.pause_server(backup));
+    let [_, followers @ ..] = simulation.get_members(HOME);
+    followers.into_iter().for_each(|follower| simulation.pause_server(follower));
     let write = simulation.start_transaction(1, &create_deposit(&simulation, &[HOME]));
     simulation.run_for(to_millis(10));
     let mut read = Transaction::new();
@@ -38,8 +38,8 @@ fn deposed_primary_gives_no_stale_answer_after_a_pause() {
         };
         simulation.execute(1, &create_restock(0)).unwrap();
         // Client 1 can reach only the old primary, so its routing table stays old.
-        let [primary, backups @ ..] = simulation.get_members(HOME);
-        backups.into_iter().for_each(|backup| simulation.disconnect(Node::Client(1), backup));
+        let [primary, followers @ ..] = simulation.get_members(HOME);
+        followers.into_iter().for_each(|follower| simulation.disconnect(Node::Client(1), follower));
         simulation.pause_server(primary);
         if is_isolated {
             simulation.isolate_from_servers(primary);
@@ -69,16 +69,16 @@ fn deposed_primary_gives_no_stale_answer_after_a_pause() {
 }
 
 #[test]
-fn commits_resume_in_time_when_the_primary_fails_while_a_backup_lags() {
+fn commits_resume_in_time_when_the_primary_fails_while_a_follower_lags() {
     let faults = [Simulation::kill_server, Simulation::isolate_server, Simulation::stop_server];
     for (inject_fault, seed) in faults.into_iter().zip(1..) {
-        for (durability, backup_index) in
+        for (durability, follower_index) in
             [(Durability::Disk, 1), (Durability::Disk, 2), (Durability::Memory, 1)]
         {
             let mut simulation =
                 create_loaded_cluster(Options::new(seed, 3).with_durability(durability));
             let members = simulation.get_members(HOME);
-            simulation.delay_link(members[0], members[backup_index], to_millis(150));
+            simulation.delay_link(members[0], members[follower_index], to_millis(150));
             assert!(simulation.measure_commit_gap(0, to_millis(500)) < to_millis(400));
             inject_fault(&mut simulation, members[0]);
             assert_commits_continue(&mut simulation, 0);
@@ -106,10 +106,10 @@ fn commits_resume_in_time_after_one_way_loss_on_any_link() {
 fn commits_resume_in_time_after_one_way_loss_on_all_links_of_the_primary() {
     for is_outbound in [false, true] {
         let mut simulation = create_loaded_cluster(Options::new(1, 3));
-        let [primary, backups @ ..] = simulation.get_members(HOME);
-        for backup in backups {
+        let [primary, followers @ ..] = simulation.get_members(HOME);
+        for follower in followers {
             let (source, destination) =
-                if is_outbound { (primary, backup) } else { (backup, primary) };
+                if is_outbound { (primary, follower) } else { (follower, primary) };
             simulation.set_link_blocked(source, destination, true);
         }
         assert_commits_continue(&mut simulation, 0);
@@ -253,9 +253,9 @@ fn prepare_that_a_candidate_returned_reaches_it_once_it_is_elected() {
         let options = Options { worker_counts: vec![1; 3], ..Options::new(seed, 3) };
         let mut simulation = create_cluster(options);
         simulation.run_for(to_millis(300 + seed));
-        // One backup loses the primary early, so its first campaigns fail.
-        let [primary, backups @ ..] = simulation.get_members(HOME);
-        simulation.disconnect(primary, backups[seed as usize % 2]);
+        // One follower loses the primary early, so its first campaigns fail.
+        let [primary, followers @ ..] = simulation.get_members(HOME);
+        simulation.disconnect(primary, followers[seed as usize % 2]);
         simulation.run_for(to_millis(100));
         simulation.pause_server(primary);
         let gap = simulation.measure_commit_gap(0, to_millis(0));
@@ -264,18 +264,18 @@ fn prepare_that_a_candidate_returned_reaches_it_once_it_is_elected() {
 }
 
 #[test]
-fn client_without_a_failed_connection_learns_of_replaced_backups_within_a_second() {
+fn client_without_a_failed_connection_learns_of_replaced_followers_within_a_second() {
     let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 3) });
     let deposit = create_deposit(&simulation, &[HOME]);
-    let [primary, backups @ ..] = simulation.get_members(HOME);
+    let [primary, followers @ ..] = simulation.get_members(HOME);
     let client_index = simulation.add_client(&[primary]);
     let run_deposit = |simulation: &mut Simulation| {
         simulation.execute(client_index, &deposit).unwrap();
         simulation.run_for(to_millis(100));
     };
-    for backup in backups {
+    for follower in followers {
         run_deposit(&mut simulation);
-        let replacement = simulation.replace_server(backup);
+        let replacement = simulation.replace_server(follower);
         while !simulation.get_members(HOME).contains(&replacement) || !simulation.is_healthy() {
             run_deposit(&mut simulation);
         }
@@ -294,9 +294,9 @@ fn client_without_a_failed_connection_learns_of_replaced_backups_within_a_second
 fn busy_client_survives_the_replacement_of_every_server() {
     let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 3) });
     let deposit = create_deposit(&simulation, &[HOME]);
-    let [primary, first_backup, second_backup] = simulation.get_members(HOME);
+    let [primary, first_follower, second_follower] = simulation.get_members(HOME);
     let client_index = simulation.add_client(&[primary]);
-    for server in [first_backup, second_backup, primary] {
+    for server in [first_follower, second_follower, primary] {
         simulation.execute(client_index, &deposit).unwrap();
         simulation.replace_server(server);
         simulation.wait_until_healthy();

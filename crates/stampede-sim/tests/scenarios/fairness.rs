@@ -85,14 +85,14 @@ fn create_congested_cluster(congestion_bytes: u64) -> Simulation {
     simulation
 }
 
-/// With the same window as the other backup, it would stay the same distance behind.
+/// With the same window as the other follower, it would stay the same distance behind.
 #[test]
-fn restarted_backup_rejoins_a_congested_partition() {
+fn restarted_follower_rejoins_a_congested_partition() {
     let mut simulation = create_congested_cluster(4 << 10);
-    let [_, backup, _] = simulation.get_members(PartitionId(0));
-    simulation.kill_server(backup);
+    let [_, follower, _] = simulation.get_members(PartitionId(0));
+    simulation.kill_server(follower);
     simulation.run_for(Duration::from_secs(1));
-    simulation.start_server(backup);
+    simulation.start_server(follower);
     let duration = simulation.wait_until_healthy();
     assert!(duration < Duration::from_secs(3), "the rejoin took {duration:?}");
     simulation.audit();

@@ -47,7 +47,7 @@ fn late_votes_cause_no_lasting_pings_between_servers_without_a_shared_partition(
 
 /// A route without a primary would be newer than the planner's, and keep the server unready.
 #[test]
-fn backup_that_suspects_its_primary_during_a_rejoin_keeps_a_route_to_it() {
+fn follower_that_suspects_its_primary_during_a_rejoin_keeps_a_route_to_it() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let [primary, first, second] = simulation.get_members(HOME);
     intercept(&mut simulation, Verdict::Drop, move |message| {

@@ -45,13 +45,13 @@ enum Step {
 enum FailingRole {
     Source,
     Target,
-    Backup,
-    /// A backup in the zone of the target, which therefore replaces it.
-    CopyingBackup,
+    Follower,
+    /// A follower in the zone of the target, which therefore replaces it.
+    CopyingFollower,
     Planner,
 }
 
-/// A cluster in which the source, the backups, the target and the planner are distinct servers.
+/// A cluster in which the source, the followers, the target and the planner are distinct servers.
 struct Migration {
     simulation: Simulation,
     source: ServerId,
@@ -170,11 +170,11 @@ fn get_primary_report(simulation: &Simulation, primary: ServerId) -> PrimaryRepo
 
 fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     println!("{failing_role:?} fails at {step:?} with seed {seed}");
-    let is_backup_replaced = matches!(failing_role, FailingRole::CopyingBackup);
-    let zone_count = if is_backup_replaced { 3 } else { 1 };
+    let is_follower_replaced = matches!(failing_role, FailingRole::CopyingFollower);
+    let zone_count = if is_follower_replaced { 3 } else { 1 };
     let mut migration = Migration::new(Options { zone_count, ..Options::new(seed, 5) });
     let mut replaced = migration.source;
-    if is_backup_replaced {
+    if is_follower_replaced {
         let mut members = migration.simulation.get_members(PARTITION);
         members.sort_by_key(|member| member.0 % 3 != migration.target.0 % 3);
         [replaced, migration.source, _] = members;
@@ -184,7 +184,7 @@ fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     migration.throttle_target(4 << 20);
     let image_source = migration.leave_intent();
     migration.simulation.start_workload(WorkloadOptions::default());
-    let [_, first_backup, _] = migration.simulation.get_members(PARTITION);
+    let [_, first_follower, _] = migration.simulation.get_members(PARTITION);
     let ticket = migration.start();
     migration.run_to_step(step);
 
@@ -196,8 +196,8 @@ fn crash_during_migration(step: Step, failing_role: FailingRole, seed: u64) {
     let server = match failing_role {
         FailingRole::Source => source,
         FailingRole::Target => target,
-        FailingRole::Backup => first_backup,
-        FailingRole::CopyingBackup => replaced,
+        FailingRole::Follower => first_follower,
+        FailingRole::CopyingFollower => replaced,
         FailingRole::Planner => planner,
     };
     if seed.is_multiple_of(2) {
@@ -253,13 +253,13 @@ fn target_crashes_at_each_step() {
 }
 
 #[test]
-fn backup_crashes_at_each_step() {
-    crash_at_every_step(FailingRole::Backup);
+fn follower_crashes_at_each_step() {
+    crash_at_every_step(FailingRole::Follower);
 }
 
 #[test]
-fn copying_backup_crashes_at_each_step() {
-    crash_at_every_step(FailingRole::CopyingBackup);
+fn copying_follower_crashes_at_each_step() {
+    crash_at_every_step(FailingRole::CopyingFollower);
 }
 
 #[test]
@@ -392,8 +392,8 @@ fn check_long_move_with_lost_prepare(uses_direct_attempts: bool) {
     let ticket = migration.start();
     let Migration { mut simulation, source, target, .. } = migration;
     // A round is always unacknowledged, as under a high load.
-    for backup in simulation.get_members(PARTITION).into_iter().filter(|&id| id != source) {
-        simulation.delay_link(backup, source, to_millis(60));
+    for follower in simulation.get_members(PARTITION).into_iter().filter(|&id| id != source) {
+        simulation.delay_link(follower, source, to_millis(60));
     }
     let deposit = create_deposit(&simulation, &[PARTITION]);
     let run_deposits = |simulation: &mut Simulation, count| {

@@ -131,7 +131,7 @@ fn five_resends_across_a_failover_have_one_effect() {
 #[test]
 fn refused_resend_of_a_committed_transaction_is_not_safe_to_retry() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [primary, backup, _] = simulation.get_members(HOME);
+    let [primary, follower, _] = simulation.get_members(HOME);
     let count = intercept(&mut simulation, Verdict::Drop, is_transaction_response);
     let ticket = simulation.start_transaction(1, &create_transfer(&simulation));
     wait_for_count(&mut simulation, &count, 1);
@@ -139,7 +139,7 @@ fn refused_resend_of_a_committed_transaction_is_not_safe_to_retry() {
         matches!(message.body, Body::Response(Response { body: ResponseBody::Refused(_), .. }))
     });
     simulation.kill_server(primary);
-    simulation.kill_server(backup);
+    simulation.kill_server(follower);
     let failure = simulation.wait_for_transaction(ticket).unwrap_err();
     assert!(refusal_count.get() > 0);
     assert!(failure.is_outcome_unknown() && !failure.is_retryable(), "{failure}");

@@ -31,14 +31,14 @@ fn commits_resume_in_time_when_a_server_is_cut_off_from_any_subset_of_its_peers(
 
 /// Clients still reach the old primary, and after an inbound loss its pre-votes still arrive.
 #[test]
-fn primary_without_links_to_its_backups_delays_neither_the_election_nor_its_clients() {
+fn primary_without_links_to_its_followers_delays_neither_the_election_nor_its_clients() {
     for direction in Direction::ALL {
         for seed in 1..=5 {
             let mut simulation = create_loaded_cluster(Options::new(seed, 3));
-            let [primary, backups @ ..] = simulation.get_members(HOME);
-            backups
+            let [primary, followers @ ..] = simulation.get_members(HOME);
+            followers
                 .into_iter()
-                .for_each(|backup| simulation.block_links(primary, backup, direction));
+                .for_each(|follower| simulation.block_links(primary, follower, direction));
             let gap = simulation.measure_commit_gap(0, to_millis(700));
             assert!(gap < to_millis(450), "{direction:?}, seed {seed}: {gap:?}");
             simulation.audit();
@@ -53,7 +53,7 @@ fn former_learner_relays_to_the_new_primary() {
     let mut simulation = create_cluster(options);
     let primary = simulation.get_members(HOME)[0];
     let learner = simulation.find_spare_server(HOME);
-    // With the learner as a backup of this partition, the old primary keeps a role.
+    // With the learner as a follower of this partition, the old primary keeps a role.
     simulation.migrate(PARTICIPANT, learner);
     simulation.migrate(PARTICIPANT, primary);
     assert!(simulation.get_members(PARTICIPANT).contains(&learner));
@@ -94,8 +94,8 @@ fn home_leaves_a_deposed_primary_for_replicas_that_it_does_not_watch() {
             let options =
                 Options { worker_counts, partition_count: 6, ..Options::new(1, server_count) };
             let mut simulation = create_cluster(options);
-            let [primary, backups @ ..] = simulation.get_members(PartitionId(index));
-            backups.into_iter().for_each(|backup| simulation.disconnect(primary, backup));
+            let [primary, followers @ ..] = simulation.get_members(PartitionId(index));
+            followers.into_iter().for_each(|follower| simulation.disconnect(primary, follower));
             let gap = simulation.measure_commit_gap(0, to_millis(0));
             assert!(gap < to_millis(500), "{server_count} servers, partition {index}: {gap:?}");
             simulation.audit();
@@ -110,8 +110,8 @@ fn worker_bypasses_a_failed_link_that_only_another_worker_has_detected() {
         let options =
             Options { worker_counts: vec![6; 6], partition_count: 6, ..Options::new(seed, 6) };
         let mut simulation = create_cluster(options);
-        let [primary, backups @ ..] = simulation.get_members(PartitionId(4));
-        backups.into_iter().for_each(|backup| simulation.disconnect(primary, backup));
+        let [primary, followers @ ..] = simulation.get_members(PartitionId(4));
+        followers.into_iter().for_each(|follower| simulation.disconnect(primary, follower));
         let gap = simulation.measure_commit_gap(0, to_millis(0));
         assert!(gap < to_millis(500), "seed {seed}: {gap:?}");
     }
@@ -178,9 +178,9 @@ fn commits_resume_in_time_when_a_partition_moves_across_a_link_with_one_way_loss
     for delay_ms in (0..600).step_by(50) {
         let options = Options { worker_counts: vec![3; 4], ..Options::new(1, 4) };
         let mut simulation = create_cluster(options);
-        let [primary, backups @ ..] = simulation.get_members(HOME);
+        let [primary, followers @ ..] = simulation.get_members(HOME);
         let source = simulation.get_members(PARTICIPANT)[0];
-        let target = backups.into_iter().find(|&backup| backup != source).unwrap();
+        let target = followers.into_iter().find(|&follower| follower != source).unwrap();
         assert_ne!(source, primary);
         simulation.set_link_blocked(source, target, true);
         simulation.run_for(to_millis(delay_ms));
@@ -196,8 +196,8 @@ fn client_that_is_cut_off_from_a_healthy_server_uses_a_proxy_until_the_link_heal
     for direction in Direction::ALL {
         for is_connected in [false, true] {
             let mut simulation = create_loaded_cluster(Options::new(1, 5));
-            let [primary, backup, _] = simulation.get_members(HOME);
-            let client_index = if is_connected { 0 } else { simulation.add_client(&[backup]) };
+            let [primary, follower, _] = simulation.get_members(HOME);
+            let client_index = if is_connected { 0 } else { simulation.add_client(&[follower]) };
             simulation.block_links(Node::Client(client_index), primary, direction);
             assert_commits_continue(&mut simulation, client_index);
             // The direct connection times out meanwhile.
@@ -230,7 +230,7 @@ fn commits_resume_in_time_when_the_proxy_or_its_target_fails() {
 
 /// The relay holds no copy of the partition, so it does not watch the primary.
 #[test]
-fn relay_that_is_cut_off_from_the_primary_turns_to_a_backup() {
+fn relay_that_is_cut_off_from_the_primary_turns_to_a_follower() {
     let options = Options { worker_counts: vec![1; 8], partition_count: 1, ..Options::new(1, 8) };
     let mut simulation = create_cluster(options);
     let members = simulation.get_members(HOME);
@@ -256,11 +256,11 @@ fn relay_that_is_cut_off_from_the_primary_turns_to_a_backup() {
     assert!(delivered_count.get() > 0);
 }
 
-/// The backup still names the primary, so the client may choose it as its first proxy.
+/// The follower still names the primary, so the client may choose it as its first proxy.
 #[test]
 fn proxy_that_is_cut_off_from_the_primary_does_not_delay_another() {
     for delay_ms in (0..400).step_by(40) {
-        for backup_index in [1, 2] {
+        for follower_index in [1, 2] {
             let mut simulation = create_cluster(Options::new(1, 3));
             let members = simulation.get_members(HOME);
             let deposit = create_deposit(&simulation, &[HOME]);
@@ -268,9 +268,9 @@ fn proxy_that_is_cut_off_from_the_primary_does_not_delay_another() {
             simulation.block_links(Node::Client(0), members[0], Direction::Outbound);
             let ticket = simulation.start_transaction(0, &deposit);
             simulation.run_for(to_millis(delay_ms));
-            simulation.block_links(members[backup_index], members[0], Direction::Outbound);
+            simulation.block_links(members[follower_index], members[0], Direction::Outbound);
             simulation.run_for(to_millis(600));
-            assert!(simulation.has_reply(ticket), "backup {backup_index} after {delay_ms} ms");
+            assert!(simulation.has_reply(ticket), "follower {follower_index} after {delay_ms} ms");
             simulation.audit();
         }
     }

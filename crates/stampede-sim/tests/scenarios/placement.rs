@@ -396,8 +396,8 @@ fn repair_waits_for_disk_space_and_for_memory_that_is_not_data() {
 #[test]
 fn repair_is_cancelled_when_its_target_reaches_a_limit() {
     let (mut simulation, target) = create_cluster_to_repair();
-    let [primary, backup, lost] = simulation.get_members(HOME);
-    for source in [primary, backup] {
+    let [primary, follower, lost] = simulation.get_members(HOME);
+    for source in [primary, follower] {
         simulation.throttle_link(source, target, 500_000);
     }
     simulation.cut_power(lost);

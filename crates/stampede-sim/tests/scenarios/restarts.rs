@@ -42,7 +42,7 @@ fn server_with_a_damaged_disk_catches_up() {
 }
 
 #[test]
-fn damaged_disk_and_a_lagging_backup_never_outvote_the_only_complete_copy() {
+fn damaged_disk_and_a_lagging_follower_never_outvote_the_only_complete_copy() {
     test_each_damage(|simulation, server, damage| {
         let mut others = simulation.list_servers();
         others.retain(|&other| other != server);

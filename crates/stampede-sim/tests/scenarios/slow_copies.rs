@@ -23,7 +23,7 @@ fn assert_commits_are_fast(mut simulation: Simulation) {
 }
 
 #[test]
-fn paused_backup_delays_no_commit() {
+fn paused_follower_delays_no_commit() {
     for member_index in [1, 2] {
         let mut simulation = create_cluster(Options::new(1, 3));
         read_balances(&mut simulation);

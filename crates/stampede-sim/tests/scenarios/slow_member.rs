@@ -31,7 +31,7 @@ fn run_deposits(simulation: &mut Simulation) -> Duration {
 }
 
 #[test]
-fn either_paused_backup_delays_no_commit() {
+fn either_paused_follower_delays_no_commit() {
     for member_index in [1, 2] {
         let mut simulation = create_slow_cluster();
         run_deposits(&mut simulation);
@@ -42,7 +42,7 @@ fn either_paused_backup_delays_no_commit() {
 }
 
 #[test]
-fn both_backups_commit_while_the_disk_of_the_primary_is_stalled() {
+fn both_followers_commit_while_the_disk_of_the_primary_is_stalled() {
     let mut simulation = create_slow_cluster();
     run_deposits(&mut simulation);
     simulation.set_disk_condition(simulation.get_members(HOME)[0], DiskCondition::Stalled);
@@ -51,7 +51,7 @@ fn both_backups_commit_while_the_disk_of_the_primary_is_stalled() {
 }
 
 #[test]
-fn failover_keeps_the_commits_that_one_backup_lacks() {
+fn failover_keeps_the_commits_that_one_follower_lacks() {
     let mut simulation = create_slow_cluster();
     let [primary, lagging, _] = simulation.get_members(HOME);
     intercept(&mut simulation, Verdict::Drop, move |message| {
@@ -160,7 +160,7 @@ fn assert_gaps_within_limit(seed_count: u64, measure_gap: impl Fn(Options) -> Du
     }
 }
 
-/// An expected failure: see "Known issues" in the README.
+/// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_beside_jitter_just_below_the_failure_timeout() {
@@ -188,7 +188,7 @@ fn commits_resume_in_time_beside_packet_loss() {
     assert_gaps_within_limit(10, |options| measure_gap_beside_packet_loss(options, to_millis(20)));
 }
 
-/// An expected failure: see "Known issues" in the README. Linux before 6.15 waits for 200 ms.
+/// An expected failure: see docs/known-issues.md. Linux before 6.15 waits for 200 ms.
 #[test]
 #[should_panic(expected = "commits have paused for too long")]
 fn commits_resume_in_time_beside_packet_loss_with_slow_retransmissions() {

@@ -163,7 +163,7 @@ fn server_with_late_pongs_is_demoted_in_a_cluster_of_three_or_four() {
     }
 }
 
-/// An expected failure: see "Known issues" in the README. Jitter of 1 ms gives a network delay of 3 ms.
+/// An expected failure: see docs/known-issues.md. Jitter of 1 ms gives a network delay of 3 ms.
 #[test]
 #[should_panic(expected = "the slow server keeps its primaries")]
 fn small_network_delay_at_every_server_prevents_no_demotion() {
@@ -300,7 +300,7 @@ fn slow_server_campaigns_last_and_its_late_vote_counts() {
 }
 
 #[test]
-fn vote_that_waits_for_a_slow_backup_restarts_no_attempt() {
+fn vote_that_waits_for_a_slow_follower_restarts_no_attempt() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let [primary, slow, crashed] = simulation.get_members(PARTICIPANT);
     simulation.migrate(HOME, primary);

@@ -54,7 +54,7 @@ fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
     });
 }
 
-/// An expected failure: see "Known issues" in the README.
+/// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the goodput has fallen with seed 5")]
 fn goodput_of_contended_transactions_is_level_from_the_first_second() {
@@ -87,7 +87,7 @@ fn create_lock_bound_experiment(seed: u64) -> Experiment {
     experiment
 }
 
-/// An expected failure: see "Known issues" in the README.
+/// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "the excess was refused late")]
 fn triple_load_of_contended_transactions_is_refused_within_half_a_second() {

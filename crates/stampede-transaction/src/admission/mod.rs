@@ -14,7 +14,7 @@ pub(crate) use self::log_credit::{
     Deferral, check_intent_work, find_log_deferral, find_write_deferral, is_log_credit_exhausted,
 };
 use crate::context::Context;
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 use crate::service::load::PartitionLoad;
 
 /// The tasks, queued `Prepare`s and reservations of one partition.
@@ -55,7 +55,7 @@ pub(crate) fn check_congestion(context: &mut Context) -> Result<(), Error> {
     }
     if context.primary.is_congested() || context.messenger.turn.is_fault_injected(Mark::RequestShed)
     {
-        return Err(create_overload_error(context, "the partition's backups are too far behind"));
+        return Err(create_overload_error(context, "the partition's followers are too far behind"));
     }
     Ok(())
 }

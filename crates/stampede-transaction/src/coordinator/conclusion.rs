@@ -14,8 +14,8 @@ use stampede_store::Key;
 use crate::caller::Caller;
 use crate::changes::{CommitStamp, write_changes};
 use crate::context::Context;
+use crate::coverage_marks::Mark;
 use crate::execution::{Execution, to_row_name};
-use crate::marks::Mark;
 use crate::outcomes::{delete_confirmed_replies, record_outcome, respond_if_decided};
 
 /// What the home must know to end a transaction.

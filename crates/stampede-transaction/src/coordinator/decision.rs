@@ -7,7 +7,7 @@ use stampede_state::Decision;
 
 use super::report::PendingReport;
 use crate::context::Context;
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 use crate::messenger::GatedMessage;
 use crate::retry::RetryTimer;
 

@@ -58,11 +58,11 @@ use crate::admission::{check_congestion, check_queue, check_reserves, create_ove
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, PendingAdditions, Requester};
 use crate::context::{Context, Policies};
+use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
 use crate::execution::Execution;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
-use crate::marks::Mark;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::outcomes::{
     admit_reply, check_generation, check_id, check_outcome_growth, create_cancelled_error,

@@ -12,7 +12,7 @@ use stampede_base::Turn;
 use stampede_protocol::commit::{AttemptId, HomeToken};
 use stampede_protocol::id::PartitionId;
 
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 
 /// The issuers beyond which a worker forgets its closed attempts.
 const MAX_ISSUER_COUNT: usize = 100_000;

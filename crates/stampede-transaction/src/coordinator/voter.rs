@@ -13,8 +13,8 @@ use crate::retry::MIN_VOTE_TIMEOUT;
 
 /// The extra time that a participant gets for each byte of its `Prepare`.
 const VOTE_TIMEOUT_PER_BYTE: Duration = Duration::from_nanos(100);
-/// The extra time that a participant gets if its vote waits for a slow backup. Another attempt would
-/// wait for that backup too.
+/// The extra time that a participant gets if its vote waits for a slow follower. Another attempt would
+/// wait for that follower too.
 const REPLICATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ use stampede_state::{Decision, IntentList};
 use super::plan::{Plan, Share};
 use super::voter::{Vote, Voter};
 use crate::context::Context;
-use crate::marks::Mark;
+use crate::coverage_marks::Mark;
 use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::{Messenger, PartitionService};
 

@@ -12,8 +12,8 @@ use stampede_store::Key;
 
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::coverage_marks::Mark;
 use crate::execution::to_row_name;
-use crate::marks::Mark;
 use crate::messenger::ImmediateResponse;
 use crate::service::scheduler::{Request, RowHashes, Scheduler};
 

@@ -27,8 +27,8 @@ use self::reply_expiry::delete_expired_replies;
 use crate::admission::{OUTCOME_BASELINE_GROUP, check_query_reserve};
 use crate::caller::Caller;
 use crate::context::Context;
+use crate::coverage_marks::Mark;
 use crate::keys::{is_valid_key_metadata, record_generation_skip, record_new_lineage};
-use crate::marks::Mark;
 use crate::records::{decode_record, delete_record, write_metadata, write_record};
 use crate::service::Timer;
 use crate::service::outcomes::{

@@ -13,10 +13,10 @@ use crate::admission::find_reached_limit;
 use crate::changes::{CommitStamp, watch_expiring_rows, write_changes, write_intent_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
+use crate::coverage_marks::Mark;
 use crate::execution::{Access, Execution, Source};
 use crate::expiry::watch_expiry;
 use crate::keys::is_dated_key;
-use crate::marks::Mark;
 use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::retry::RetryTimer;
 use crate::slots::Slot;
@@ -194,7 +194,7 @@ impl InstalledIntent {
                 self.repeat_inquiry(context, header);
             } else if context.primary.is_awaiting_slow_follower(self.index, context.messenger.peers)
             {
-                context.record_mark(Mark::VoteWaitsForSlowBackup);
+                context.record_mark(Mark::VoteWaitsForSlowFollower);
                 let home = context.messenger.locate_primary(header.home, header.attempt);
                 context.send_message(home, ImmediateMessage::Replicating);
             }

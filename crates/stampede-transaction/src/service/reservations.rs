@@ -13,8 +13,8 @@ use stampede_transport::ClientHandle;
 
 use super::load::PartitionLoad;
 use crate::concurrency::{HeldLocks, Holder, LockManager, Requester};
+use crate::coverage_marks::Mark;
 use crate::execution::Execution;
-use crate::marks::Mark;
 
 /// How long a reservation lasts while replication is fast, and so how long a dead client can delay
 /// other writers.

@@ -201,7 +201,7 @@ async fn crash_server(
     bench.deployment.get_local_cluster()?.kill_server(index);
     tokio::time::sleep(OBSERVATION_TIME).await;
     let gap = run.probes.find_max_gap(start..clock.get_time());
-    display.show_finding(&format!("its backups took over; commits paused for {gap:.1?}"));
+    display.show_finding(&format!("its followers took over; commits paused for {gap:.1?}"));
     let start = clock.get_time();
     bench.deployment.get_local_cluster()?.restart_server(index)?;
     bench.deployment.wait_until_healthy(HEALING_TIMEOUT).await?;

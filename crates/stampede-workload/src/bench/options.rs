@@ -316,11 +316,11 @@ pub enum Disturbance {
 /// The placement of the hot partitions when a sale starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum SaleStartVariant {
-    /// Backups of the hot partitions, so a handover suffices
+    /// Followers of the hot partitions, so a handover suffices
     Backups,
     /// No copy of them, so they must migrate
     NoCopy,
-    /// Backups, but balancing is paused, so a high --rate measures the capacity of one server
+    /// Followers, but balancing is paused, so a high --rate measures the capacity of one server
     Unbalanced,
 }
 

@@ -101,7 +101,7 @@ async fn round_trip_delays_clients_and_replication_through_a_failover() {
     let report =
         run_audited_scenario("failover --round-trip-us 10000 --rate 500 --duration 1").await;
     assert!(report["round_trip_ms"]["p50"].as_f64() >= Some(10.0), "{report}");
-    // A write takes at least three hops: to the primary, to a backup and to the client (R17).
+    // A write takes at least three hops: to the primary, to a follower and to the client (R17).
     assert!(report["latency_ms"]["write_cart"]["p50"].as_f64() >= Some(15.0), "{report}");
 }
 

@@ -74,7 +74,7 @@ async fn receive_results(socket: &mut TcpStream, request: &[u8]) {
                     assert!(results.len() > PAYLOAD_BYTES);
                     response_count += 1;
                 }
-                // A backup has stalled, so that results have accumulated in the partition.
+                // A follower has stalled, so that results have accumulated in the partition.
                 ResponseBody::Refused(error) if error.code == ErrorCode::Overloaded => {
                     socket.write_all(request).await.unwrap();
                 }

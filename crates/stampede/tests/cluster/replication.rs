@@ -15,7 +15,7 @@ use crate::harness::{
 use crate::load::CounterLoad;
 
 #[tokio::test]
-async fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused() {
+async fn write_is_neither_acknowledged_nor_visible_while_both_followers_are_paused() {
     let mut cluster = TestCluster::start().await;
     let client = cluster.connect().await;
     let reader = cluster.connect().await;
@@ -25,8 +25,8 @@ async fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused
     let id = write.get_id();
 
     let primary = cluster.find_primary(&client, "key").await;
-    let backups = [(primary + 1) % 3, (primary + 2) % 3];
-    backups.iter().for_each(|&index| cluster.pause_server(index));
+    let followers = [(primary + 1) % 3, (primary + 2) % 3];
+    followers.iter().for_each(|&index| cluster.pause_server(index));
     let read_after_write = async {
         tokio::time::sleep(Duration::from_millis(20)).await;
         let mut read = Transaction::new();
@@ -39,7 +39,7 @@ async fn write_is_neither_acknowledged_nor_visible_while_both_backups_are_paused
     assert!(written.is_err(), "{written:?}");
     assert!(read.is_err(), "{read:?}");
 
-    backups.iter().for_each(|&index| cluster.resume_server(index));
+    followers.iter().for_each(|&index| cluster.resume_server(index));
     let is_committed = client.get_status(StatusQuery::Id(id)).await.unwrap() == Status::Committed;
     assert!(!is_committed || written.unwrap_err().is_outcome_unknown());
     assert_eq!(read_counter(&client, "key").await, Ok(1 + i64::from(is_committed)));

@@ -13,12 +13,12 @@ use stampede_transaction::is_awaiting_restore;
 use super::meter::restart_meter_of_new_primary;
 use super::{AgentContext, ReporterEvent, send_to_reporter};
 use crate::replication::{self, ReplacementStage};
-use crate::worker::marks::Mark;
+use crate::worker::coverage_marks::Mark;
 use crate::{Environment, Replica};
 
 /// How often the progress of a replacement is reported.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
-/// A new primary learns within a round trip that its slower backup is caught up. Its report waits
+/// A new primary learns within a round trip that its slower follower is caught up. Its report waits
 /// for that, up to this long, so that the status does not show the partition as degraded.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(50);
 const RECHECK_INTERVAL: Duration = Duration::from_millis(2);

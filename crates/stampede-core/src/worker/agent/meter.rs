@@ -16,8 +16,8 @@ use super::saturation::{MIN_WINDOW, Reading, SATURATION_DELAY, SaturationDetecto
 use crate::worker::lifecycle::isolation::probe_sampled_peers;
 use crate::worker::{Partition, PartitionTable};
 
-/// The cost of applying one entry on a backup, relative to one request on a primary.
-const BACKUP_ENTRY_COST: f32 = 0.3;
+/// The cost of applying one entry on a follower, relative to one request on a primary.
+const FOLLOWER_ENTRY_COST: f32 = 0.3;
 /// The largest number of in-doubt rows in one worker's report.
 const MAX_IN_DOUBT_ROW_COUNT: usize = 20;
 /// A partition returns to its default worker once it has not been hot for this long.
@@ -40,7 +40,7 @@ pub(crate) struct PartitionMeter {
     last_hot_at: Timestamp,
 }
 
-/// Starts a new window if `partition` has become the primary, so that its time as a backup does not
+/// Starts a new window if `partition` has become the primary, so that its time as a follower does not
 /// dilute its rate.
 pub(super) fn restart_meter_of_new_primary(partition: &mut Partition, now: Timestamp) {
     let Partition { meter, replica, request_count, .. } = partition;
@@ -78,8 +78,8 @@ pub(crate) struct WorkerSample {
     pub activity: Activity,
     pub failover_count: u64,
     pub schedule_rates: Vec<(PartitionId, f32)>,
-    /// The work rate that the worker's primaries cause on one backup each.
-    pub backup_rate: f32,
+    /// The work rate that the worker's primaries cause on one follower each.
+    pub follower_rate: f32,
 }
 
 /// The saturation of one worker.
@@ -182,7 +182,7 @@ impl WorkerMeter {
             ..WorkerReport::default()
         };
         self.sample_partitions(partitions, now);
-        let mut backup_rate = 0.0;
+        let mut follower_rate = 0.0;
         let (mut returning, mut schedule_rates) = (Vec::new(), Vec::new());
         for partition in partitions.iterate_without_flush() {
             let Partition { meter, replica, .. } = &*partition;
@@ -192,9 +192,9 @@ impl WorkerMeter {
             report.load.request_rate += request_rate;
             if replica.is_primary() {
                 report.load.work_rate += request_rate;
-                backup_rate += BACKUP_ENTRY_COST * meter.entry_rate.min(request_rate);
+                follower_rate += FOLLOWER_ENTRY_COST * meter.entry_rate.min(request_rate);
             } else {
-                report.load.work_rate += BACKUP_ENTRY_COST * meter.entry_rate;
+                report.load.work_rate += FOLLOWER_ENTRY_COST * meter.entry_rate;
             }
             if let Some(state) = commands.describe_primary(replica, environment) {
                 if meter.schedule_rate > 0.0 {
@@ -237,7 +237,7 @@ impl WorkerMeter {
             activity,
             failover_count: failover_count.unwrap_or(0),
             schedule_rates,
-            backup_rate,
+            follower_rate,
         }
     }
 }

@@ -25,7 +25,7 @@ use super::addresses::{self, AddressExchange};
 use super::meter::WorkerSample;
 use super::{AgentEvent, REPORTING_WORKER, broadcast_event, table};
 use crate::worker::LocalEvent;
-use crate::worker::marks::Mark;
+use crate::worker::coverage_marks::Mark;
 use crate::{ClientHandle, Destination, Environment};
 
 /// The usual time between two reports.
@@ -65,7 +65,7 @@ pub(crate) enum Urgency {
 struct Collection {
     workers: Vec<WorkerReport>,
     schedule_rates: Vec<(PartitionId, f32)>,
-    backup_rate: f32,
+    follower_rate: f32,
     deadline: Timestamp,
 }
 
@@ -183,7 +183,7 @@ impl Reporter {
     pub fn add_load(
         &mut self,
         collection_number: u64,
-        WorkerSample { report, activity, failover_count, schedule_rates, backup_rate }: WorkerSample,
+        WorkerSample { report, activity, failover_count, schedule_rates, follower_rate }: WorkerSample,
         environment: &mut Environment,
     ) {
         self.activity.merge_activity(&activity);
@@ -193,7 +193,7 @@ impl Reporter {
         {
             collection.workers.push(report);
             collection.schedule_rates.extend(schedule_rates);
-            collection.backup_rate += backup_rate;
+            collection.follower_rate += follower_rate;
             if collection.workers.len() == usize::from(environment.view.info.worker_count) {
                 self.send_report(environment);
             }
@@ -308,7 +308,7 @@ impl Reporter {
         self.collection = Some(Collection {
             workers: Vec::new(),
             schedule_rates: Vec::new(),
-            backup_rate: 0.0,
+            follower_rate: 0.0,
             deadline: now + COLLECTION_TIMEOUT,
         });
         self.last_report_at = now;
@@ -323,7 +323,7 @@ impl Reporter {
 
     #[cold]
     fn send_report(&mut self, environment: &mut Environment) {
-        let Some(Collection { mut workers, schedule_rates, backup_rate, .. }) =
+        let Some(Collection { mut workers, schedule_rates, follower_rate, .. }) =
             self.collection.take()
         else {
             return;
@@ -361,7 +361,7 @@ impl Reporter {
             has_joined_before: self.has_loaded_cluster_record || self.last_reply_at.is_some(),
             versions: environment.get_versions(),
             release: env!("CARGO_PKG_VERSION").to_owned(),
-            backup_share: backup_rate / request_rate.max(1.0),
+            follower_share: follower_rate / request_rate.max(1.0),
         });
         for (client, request_id) in self.readers.drain(..) {
             let mut report = report.clone();

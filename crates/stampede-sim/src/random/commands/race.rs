@@ -118,7 +118,7 @@ impl<'a> Race<'a> {
         self.simulation.get_replica(primary, partition).expect("the primary runs").0
     }
 
-    /// Returns the primary and the backups of `partition`, once it has a primary.
+    /// Returns the primary and the followers of `partition`, once it has a primary.
     pub fn wait_for_members(&mut self, partition: PartitionId) -> [ServerId; REPLICA_COUNT] {
         let has_primary = |simulation: &Simulation| simulation.find_primary(partition).is_some();
         self.simulation.wait_until("a primary is elected", has_primary);

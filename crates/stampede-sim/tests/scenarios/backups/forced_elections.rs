@@ -135,7 +135,7 @@ fn concurrent_recoveries_elect_one_primary() {
 }
 
 /// Commits a deposit that only two of three copies hold. Returns the two, and then the third.
-fn commit_without_one_backup(simulation: &mut Simulation) -> [ServerId; 3] {
+fn commit_without_one_follower(simulation: &mut Simulation) -> [ServerId; 3] {
     let members @ [.., lagging] = simulation.get_members(HOME);
     simulation.isolate_from_servers(lagging);
     commit_deposit(simulation);
@@ -145,7 +145,7 @@ fn commit_without_one_backup(simulation: &mut Simulation) -> [ServerId; 3] {
 #[test]
 fn candidate_with_the_shorter_log_loses() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [_, complete, lagging] = commit_without_one_backup(&mut simulation);
+    let [_, complete, lagging] = commit_without_one_follower(&mut simulation);
     restart_only(&mut simulation, &[complete, lagging]);
     assert_election_is_lost(&mut simulation, lagging, &[complete, lagging]);
     simulation.audit();
@@ -155,7 +155,7 @@ fn candidate_with_the_shorter_log_loses() {
 #[test]
 fn voter_without_state_does_not_count() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [_, erased, lagging] = commit_without_one_backup(&mut simulation);
+    let [_, erased, lagging] = commit_without_one_follower(&mut simulation);
     simulation.damage_disk(erased, DiskDamage::Erase);
     restart_only(&mut simulation, &[erased, lagging]);
     assert_election_is_lost(&mut simulation, lagging, &[erased, lagging]);

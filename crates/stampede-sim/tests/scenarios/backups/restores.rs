@@ -66,8 +66,8 @@ fn primary_commits_with_only_the_holder_of_an_abandoned_image() {
     let holder = abandon_restore(&mut simulation);
     intercept(&mut simulation, Verdict::Drop, |message| get_append(message, HOME).is_some());
     wait_for_new_primary(&mut simulation, HOME, holder);
-    let [_, backups @ ..] = simulation.get_members(HOME);
-    simulation.kill_server(backups.into_iter().find(|&server| server != holder).unwrap());
+    let [_, followers @ ..] = simulation.get_members(HOME);
+    simulation.kill_server(followers.into_iter().find(|&server| server != holder).unwrap());
     simulation.clear_filter();
     simulation.heal_network();
     simulation.execute(1, &create_deposit(&simulation, &[HOME])).unwrap();
@@ -106,8 +106,8 @@ fn late_abandoned_image_does_not_replace_acknowledged_entries() {
         simulation.find_primary(HOME).is_some_and(|primary| primary != holder)
     });
     simulation.run_for(to_millis(20));
-    let [primary, backups @ ..] = simulation.get_members(HOME);
-    let follower = backups.into_iter().find(|&server| server != holder).unwrap();
+    let [primary, followers @ ..] = simulation.get_members(HOME);
+    let follower = followers.into_iter().find(|&server| server != holder).unwrap();
     simulation.release_held_messages();
     simulation.run_for(to_millis(20));
     let [primary_epoch, follower_epoch] = [primary, follower]

@@ -15,13 +15,13 @@ fn create_connected_cluster() -> (Simulation, String, [ServerId; 3]) {
 }
 
 #[test]
-fn backup_that_paused_inside_a_turn_does_not_advance_the_clock() {
-    let (mut simulation, key, [primary, backup, _]) = create_connected_cluster();
+fn follower_that_paused_inside_a_turn_does_not_advance_the_clock() {
+    let (mut simulation, key, [primary, follower, _]) = create_connected_cluster();
     let expiry_time = simulation.get_time() + 20 * SECOND;
     simulation.execute(0, &create_hold(&key, 20 * SECOND)).unwrap();
-    simulation.pause_server_inside_turn(backup);
+    simulation.pause_server_inside_turn(follower);
     simulation.run_for(6 * SECOND);
-    simulation.resume_server(backup);
+    simulation.resume_server(follower);
     simulation.wait_until_healthy();
     simulation.kill_server(primary);
     wait_for_new_primary(&mut simulation, HOME, primary);

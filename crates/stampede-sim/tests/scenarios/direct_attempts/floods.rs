@@ -48,7 +48,7 @@ fn count_refusals(simulation: &mut Simulation, cause: &'static str) -> Rc<Cell<u
 }
 
 #[test]
-fn prepares_through_a_backup_obey_the_limit_of_intents() {
+fn prepares_through_a_follower_obey_the_limit_of_intents() {
     let mut simulation = create_split_cluster(Options::new(1, 6));
     // The home's answers are late, as behind a long queue.
     intercept(&mut simulation, Verdict::Drop, |message| {

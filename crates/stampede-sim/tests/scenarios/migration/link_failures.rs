@@ -10,7 +10,7 @@ const SERVER_COUNT: usize = 4;
 #[derive(Clone, Copy)]
 enum MovedCopy {
     Primary,
-    Backup,
+    Follower,
 }
 
 /// Starts to move a copy of [`HOME`], and runs for `step_count` steps. A step is a change in the epoch,
@@ -26,7 +26,7 @@ fn run_move_steps(moved_copy: MovedCopy, step_count: usize) -> Option<Simulation
         MovedCopy::Primary => {
             PlannerRequest::Migrate { partition: HOME, target: simulation.find_spare_server(HOME) }
         }
-        MovedCopy::Backup => PlannerRequest::SetDraining(simulation.get_members(HOME)[1], true),
+        MovedCopy::Follower => PlannerRequest::SetDraining(simulation.get_members(HOME)[1], true),
     };
     simulation.start_planner_request(0, request);
     let list_states = |simulation: &Simulation| -> Vec<_> {
@@ -93,31 +93,31 @@ fn commits_resume_in_time_when_outbound_links_fail_while_a_primary_moves() {
 }
 
 #[test]
-fn commits_resume_in_time_when_links_fail_while_a_backup_moves() {
-    cut_links_at_each_step(MovedCopy::Backup, Direction::Both);
+fn commits_resume_in_time_when_links_fail_while_a_follower_moves() {
+    cut_links_at_each_step(MovedCopy::Follower, Direction::Both);
 }
 
 #[test]
-fn commits_resume_in_time_when_inbound_links_fail_while_a_backup_moves() {
-    cut_links_at_each_step(MovedCopy::Backup, Direction::Inbound);
+fn commits_resume_in_time_when_inbound_links_fail_while_a_follower_moves() {
+    cut_links_at_each_step(MovedCopy::Follower, Direction::Inbound);
 }
 
 #[test]
-fn commits_resume_in_time_when_outbound_links_fail_while_a_backup_moves() {
-    cut_links_at_each_step(MovedCopy::Backup, Direction::Outbound);
+fn commits_resume_in_time_when_outbound_links_fail_while_a_follower_moves() {
+    cut_links_at_each_step(MovedCopy::Follower, Direction::Outbound);
 }
 
 /// The target still reaches the leaving member, which is no quorum of the new configuration.
 #[test]
 fn target_without_a_reachable_quorum_parks_no_request() {
     let mut simulation = run_move_steps(MovedCopy::Primary, 0).unwrap();
-    let [_, backups @ ..] = simulation.get_members(HOME);
+    let [_, followers @ ..] = simulation.get_members(HOME);
     let target = simulation.find_spare_server(HOME);
     let is_primary = |simulation: &Simulation| {
         simulation.get_replica(target, HOME).is_some_and(|(replica, _)| replica.is_primary())
     };
     assert!(simulation.run_until(to_millis(3000), is_primary));
-    backups.into_iter().for_each(|backup| simulation.disconnect(target, backup));
+    followers.into_iter().for_each(|follower| simulation.disconnect(target, follower));
     assert!(simulation.run_until(FAILOVER_LIMIT, |simulation| !is_primary(simulation)));
     let (replica, environment) = simulation.get_replica(target, HOME).unwrap();
     assert_eq!(replica.iterate_servers().count(), SERVER_COUNT);

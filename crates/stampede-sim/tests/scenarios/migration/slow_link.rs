@@ -95,20 +95,20 @@ fn cutover_is_short_when_writes_take_nine_tenths_of_the_link_bandwidth() {
 }
 
 #[test]
-fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_backups() {
-    for backup_indexes in [&[1][..], &[2], &[1, 2]] {
+fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_followers() {
+    for follower_indexes in [&[1][..], &[2], &[1, 2]] {
         let mut migration = create_migration();
         let Migration { simulation, target, .. } = &mut migration;
         let members = simulation.get_members(PARTITION);
-        for &index in backup_indexes {
+        for &index in follower_indexes {
             simulation.throttle_link(members[index], *target, LINK_BYTES_PER_S.into());
         }
         let result = move_under_writes(&mut migration, 4 * LINK_BYTES_PER_S, to_millis(20));
-        assert_eq!(result, Ok(()), "backup_indexes = {backup_indexes:?}");
+        assert_eq!(result, Ok(()), "follower_indexes = {follower_indexes:?}");
     }
 }
 
-/// An expected failure: see "Known issues" in the README. A backup's image succeeds, so nothing is throttled.
+/// An expected failure: see docs/known-issues.md. A follower's image succeeds, so nothing is throttled.
 #[test]
 #[should_panic(expected = "did not take over in time")]
 fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
@@ -221,7 +221,7 @@ fn assert_move_ends_under_high_write_rate(mut migration: Migration) {
 }
 
 #[test]
-fn move_finishes_at_a_high_write_rate_beside_a_distant_backup() {
+fn move_finishes_at_a_high_write_rate_beside_a_distant_follower() {
     let mut migration = create_migration_within_zone();
     add_round_trip(&mut migration.simulation, THIRD_MEMBER, to_millis(40));
     assert_move_ends_under_high_write_rate(migration);
@@ -235,7 +235,7 @@ fn move_finishes_at_a_high_write_rate_to_a_distant_target() {
 }
 
 #[test]
-fn distant_backup_rejoins_and_stays_current_at_a_high_write_rate() {
+fn distant_follower_rejoins_and_stays_current_at_a_high_write_rate() {
     let Migration { mut simulation, .. } = create_migration_within_zone();
     add_round_trip(&mut simulation, THIRD_MEMBER, to_millis(40));
     simulation.restart_server(THIRD_MEMBER);
@@ -249,9 +249,9 @@ fn distant_backup_rejoins_and_stays_current_at_a_high_write_rate() {
 }
 
 #[test]
-fn move_finishes_beside_a_backup_that_is_never_caught_up() {
+fn move_finishes_beside_a_follower_that_is_never_caught_up() {
     let mut migration = create_migration_within_zone();
-    // The round trip grows in steps, so that no silence makes the primary suspect the backup.
+    // The round trip grows in steps, so that no silence makes the primary suspect the follower.
     for step in 1..=6 {
         add_round_trip(&mut migration.simulation, THIRD_MEMBER, to_millis(50 * step));
         migration.simulation.run_for(to_millis(300));

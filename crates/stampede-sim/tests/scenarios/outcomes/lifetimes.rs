@@ -198,8 +198,8 @@ fn skip_of_generations_expires_no_outcome() {
 fn partition_that_was_unavailable_during_a_lossy_recovery_expires_earlier_keys() {
     let mut simulation = create_cluster(Options::new(1, 3));
     let generation = commit_deposit(&mut simulation).generation.skip_lost_generations(1);
-    let [primary, backups @ ..] = simulation.get_members(PARTICIPANT);
-    backups.into_iter().for_each(|server| simulation.pause_server(server));
+    let [primary, followers @ ..] = simulation.get_members(PARTICIPANT);
+    followers.into_iter().for_each(|server| simulation.pause_server(server));
     simulation.run_for(5 * SECOND);
     // This is all that `recover --accept-data-loss` can tell the partition.
     let request = RequestBody::Server(ServerRequest::AdvanceClientGeneration(generation));

@@ -34,13 +34,13 @@ fn planner_commands_a_primary_behind_a_failed_link() {
 }
 
 #[test]
-fn target_that_cannot_reach_a_backup_copies_from_the_primary() {
-    for backup in [ServerId(2), ServerId(3)] {
+fn target_that_cannot_reach_a_follower_copies_from_the_primary() {
+    for follower in [ServerId(2), ServerId(3)] {
         let mut simulation = create_cluster(Options::new(1, 4));
         simulation.migrate(PartitionId::SYSTEM, ServerId(1));
         simulation.move_copies(HOME, &[3, 2, 1].map(ServerId));
         simulation.load_rows(HOME, 10, 1000);
-        simulation.disconnect(ServerId(4), backup);
+        simulation.disconnect(ServerId(4), follower);
         simulation.migrate(HOME, ServerId(4));
     }
 }
@@ -131,7 +131,7 @@ fn drain_finishes_between_two_servers_that_accept_no_connection() {
 #[test]
 fn migration_does_not_join_two_servers_that_accept_no_connection() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [backup, target] = [(); 2].map(|()| {
+    let [follower, target] = [(); 2].map(|()| {
         let server = simulation.add_server(1);
         withhold_address_confirmation(&mut simulation, server);
         server
@@ -140,14 +140,14 @@ fn migration_does_not_join_two_servers_that_accept_no_connection() {
         Resources { is_address_confirmed: false, is_unreachable: true, ..Resources::default() };
     simulation.set_resources(target, resources);
     simulation.run_for(Duration::from_secs(3));
-    simulation.migrate(HOME, backup);
+    simulation.migrate(HOME, follower);
     simulation.migrate(HOME, simulation.get_members(HOME)[1]);
     let request = PlannerRequest::Migrate { partition: HOME, target };
     let error = simulation.call_planner(request).unwrap_err();
     assert!(error.message.contains("accept no connection"), "{error}");
     assert!(!simulation.get_members(HOME).contains(&target));
 
-    simulation.set_resources(backup, Resources::default());
+    simulation.set_resources(follower, Resources::default());
     simulation.run_for(Duration::from_secs(2));
     simulation.migrate(HOME, target);
 }
@@ -157,18 +157,18 @@ fn migration_does_not_join_two_servers_that_accept_no_connection() {
 #[should_panic(expected = "both unconfirmed servers are members")]
 fn migration_does_not_join_two_servers_before_their_first_address_check() {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let [backup, target] = [(); 2].map(|()| {
+    let [follower, target] = [(); 2].map(|()| {
         let server = simulation.add_server(1);
         withhold_address_confirmation(&mut simulation, server);
         server
     });
     simulation.run_for(Duration::from_secs(3));
-    simulation.migrate(HOME, backup);
+    simulation.migrate(HOME, follower);
     simulation.migrate(HOME, simulation.get_members(HOME)[1]);
     let result = simulation.call_planner(PlannerRequest::Migrate { partition: HOME, target });
     let members = simulation.get_members(HOME);
     assert!(
-        !(members.contains(&backup) && members.contains(&target)),
+        !(members.contains(&follower) && members.contains(&target)),
         "both unconfirmed servers are members after {result:?}"
     );
 }

@@ -10,7 +10,7 @@ use super::count_zones;
 use crate::support::{HOME, create_cluster};
 
 #[test]
-fn migration_beside_a_restarting_backup_keeps_three_zones() {
+fn migration_beside_a_restarting_follower_keeps_three_zones() {
     let mut simulation = create_cluster(Options { zone_count: 3, ..Options::new(1, 6) });
     for server in [3, 2, 1] {
         simulation.migrate(HOME, ServerId(server));
@@ -125,8 +125,9 @@ fn move_pins_without_its_client_and_its_planner_unless_it_is_cancelled() {
         simulation.start_planner_request(1, request);
         simulation.run_for(Duration::from_millis(20));
         simulation.restart_client(1, 0);
-        let [_, backups @ ..] = simulation.get_members(PartitionId::SYSTEM);
-        simulation.migrate(PartitionId::SYSTEM, *backups.iter().find(|&&id| id != target).unwrap());
+        let [_, followers @ ..] = simulation.get_members(PartitionId::SYSTEM);
+        simulation
+            .migrate(PartitionId::SYSTEM, *followers.iter().find(|&&id| id != target).unwrap());
         assert_eq!(simulation.find_primary(HOME), Some(source));
         if is_cancelled {
             simulation.call_planner(PlannerRequest::CancelMigration(HOME)).unwrap();

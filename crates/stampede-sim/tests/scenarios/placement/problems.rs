@@ -25,13 +25,13 @@ fn run_deposits(simulation: &mut Simulation) -> ClusterStatus {
 }
 
 #[test]
-fn slow_backups_are_reported_with_the_stage_and_the_row() {
+fn slow_followers_are_reported_with_the_stage_and_the_row() {
     let mut simulation = create_cluster(Options::new(1, 3));
     assert_eq!(run_deposits(&mut simulation).problems, []);
-    let [primary, backups @ ..] = simulation.get_members(HOME);
-    for backup in backups {
-        simulation.delay_link(primary, backup, Duration::from_millis(70));
-        simulation.delay_link(backup, primary, Duration::from_millis(70));
+    let [primary, followers @ ..] = simulation.get_members(HOME);
+    for follower in followers {
+        simulation.delay_link(primary, follower, Duration::from_millis(70));
+        simulation.delay_link(follower, primary, Duration::from_millis(70));
     }
     let ClusterStatus { problems, transactions, .. } = run_deposits(&mut simulation);
     assert_eq!(problems[0].severity, Severity::Critical);

@@ -147,7 +147,7 @@ fn closed_timestamp_survives_although_its_primary_has_not_synced() {
 }
 
 #[test]
-fn backups_acknowledge_no_read_above_their_durable_ceiling() {
+fn followers_acknowledge_no_read_above_their_durable_ceiling() {
     let mut simulation = create_lopsided_cluster(create_options(4));
     read_ahead(&mut simulation);
     simulation.run_for(to_millis(100));

@@ -113,7 +113,7 @@ fn read_that_includes_a_write_includes_those_acknowledged_before_it_began() {
 }
 
 #[test]
-fn backup_forwards_no_response_above_an_open_cut() {
+fn follower_forwards_no_response_above_an_open_cut() {
     let balances = read_across_inverted_writes(true);
     assert!(!balances.contains(&vec![0, 1]), "{balances:?}");
 }

@@ -9,8 +9,8 @@ use crate::support::{HOME, create_cluster, to_millis};
 
 const ROW_BYTES: usize = 20_000;
 
-/// Erases a backup under `row_rate` overwrites a second, and asserts that it catches up within 5 s.
-fn assert_backup_is_rebuilt(round_trip_ms: u64, row_rate: u32) {
+/// Erases a follower under `row_rate` overwrites a second, and asserts that it catches up within 5 s.
+fn assert_follower_is_rebuilt(round_trip_ms: u64, row_rate: u32) {
     let mut options = Options::new(1, 3);
     options.settings.failure_timeout = to_millis(5 * round_trip_ms);
     options.log.segment_bytes = 16 << 20;
@@ -35,15 +35,15 @@ fn assert_backup_is_rebuilt(round_trip_ms: u64, row_rate: u32) {
         replica.is_some_and(|(replica, _)| replica.has_copy())
             && simulation.is_partition_healthy(HOME)
     });
-    assert!(is_rebuilt, "the backup has not caught up");
+    assert!(is_rebuilt, "the follower has not caught up");
 }
 
 #[test]
-fn backup_is_rebuilt_at_a_long_round_trip() {
-    assert_backup_is_rebuilt(70, 100);
+fn follower_is_rebuilt_at_a_long_round_trip() {
+    assert_follower_is_rebuilt(70, 100);
 }
 
 #[test]
-fn backup_is_rebuilt_although_writes_fill_most_of_the_replication_window() {
-    assert_backup_is_rebuilt(70, 1000);
+fn follower_is_rebuilt_although_writes_fill_most_of_the_replication_window() {
+    assert_follower_is_rebuilt(70, 1000);
 }

@@ -75,7 +75,7 @@ pub(super) async fn run_sale_start(
 }
 
 /// Returns `count` partitions with one primary, evenly spaced among its partitions as those of hashed keys
-/// are. Without a copy on idle servers they also have the same backups, so handovers can spread them over
+/// are. Without a copy on idle servers they also have the same followers, so handovers can spread them over
 /// three servers at most.
 pub(in crate::bench) fn choose_hot_partitions(
     status: &ClusterStatus,

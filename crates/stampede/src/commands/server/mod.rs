@@ -120,7 +120,7 @@ pub struct Arguments {
         default_value_t = 1000
     )]
     min_shared_thread_delay_us: u64,
-    /// The round trip between servers from which backups send the responses and votes of a primary.
+    /// The round trip between servers from which followers send the responses and votes of a primary.
     // That saves a hop per round. On a faster network it only costs CPU time: `journal/forwarded-outputs.md`.
     #[arg(long, env = "STAMPEDE_MIN_FORWARDING_ROUND_TRIP_US", value_name = "US", default_value_t = Settings::default().min_forwarding_round_trip.as_micros() as u64)]
     min_forwarding_round_trip_us: u64,

@@ -87,7 +87,7 @@ fn recover_from_deposed_primary() -> Simulation {
     simulation
 }
 
-/// The survivor's disk would be the same if a backup had acknowledged the entry. See
+/// The survivor's disk would be the same if a follower had acknowledged the entry. See
 /// `journal/recovery-commits-aborted-transaction.md`.
 #[test]
 #[should_panic = "the aborted deposit is committed"]

@@ -1,8 +1,8 @@
 //! `failover`: a primary fails while thousands of commits that involve it are in flight.
 //!
 //! Commits finish within a millisecond, so an ordinary load has few in flight. To accumulate them,
-//! the scenario pauses one backup and sends a burst of checkouts that each need a vote from the
-//! paused server. Their intents at the failing server are then logged on its other backup only.
+//! the scenario pauses one follower and sends a burst of checkouts that each need a vote from the
+//! paused server. Their intents at the failing server are then logged on its other follower only.
 //! Before any failure detector fires, that server fails and the paused server continues.
 
 mod burst;
@@ -29,7 +29,7 @@ use crate::sale::{BulkReader, DataSet, ItemId};
 const MIN_IN_FLIGHT_COUNT: u64 = 2000;
 /// The burst uses this many partitions of each of the three servers.
 const BURST_PARTITION_COUNT: usize = 64;
-/// The longest pause of the backup. After it, homes abort the attempts that wait for its vote.
+/// The longest pause of the follower. After it, homes abort the attempts that wait for its vote.
 const MAX_STALL_TIME: Duration = Duration::from_millis(120);
 /// A busy machine may need several bursts until one accumulates enough commits in that time.
 const MAX_STALL_COUNT: u32 = 5;
@@ -47,7 +47,7 @@ struct Primary {
     partitions: Vec<PartitionId>,
 }
 
-/// The servers of the scenario. `stalled` holds a backup of each partition of `failing`.
+/// The servers of the scenario. `stalled` holds a follower of each partition of `failing`.
 struct Roles {
     failing: Primary,
     stalled: Primary,
@@ -181,8 +181,8 @@ fn assign_roles(status: &ClusterStatus) -> Option<[Primary; 3]> {
         Primary { server, partitions }
     };
     let failing = status.planner?;
-    let mut backups = status.system_partition.replicas.iter().filter(|&&id| id != failing);
-    let (stalled, surviving) = (*backups.next()?, *backups.next()?);
+    let mut followers = status.system_partition.replicas.iter().filter(|&&id| id != failing);
+    let (stalled, surviving) = (*followers.next()?, *followers.next()?);
     Some([
         select_partitions(failing, &|status| status.replicas.contains(&stalled)),
         select_partitions(stalled, &|_| true),

@@ -44,5 +44,6 @@ stampede_base::define_marks! {
     TaskRedirected = "task redirected",
     TaskTimedOut = "task timed out",
     VoteLost = "vote lost",
-    VoteWaitsForSlowBackup = "vote waits for a slow backup",
+    // The label of a released metric keeps the former word for a follower.
+    VoteWaitsForSlowFollower = "vote waits for a slow backup",
 }
