@@ -108,6 +108,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [untrusted-input](untrusted-input.md), [csv-types](csv-types.md) | Input is kept exactly, or refused by name |
 | [import-erased-fields](import-erased-fields.md) | A CSV import checks the stored rows, and then writes updates |
 | [width](width.md) | Every operation, timed through every interface |
+| [manual](manual.md) | User pages keep what changes a user's decision. Their details are here, for [transactions](details-transactions.md), [clients](details-clients.md), [the cluster](details-cluster.md) and [storage](details-storage.md), with the [changes within 0.1.0](changes-within-0.1.0.md) |
 
 ## Testing and measuring
 

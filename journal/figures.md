@@ -67,7 +67,7 @@ These ran on a second virtual machine of the same kind, whose CPUs waited 5, 1 a
 
 The one run with 1,200 clients had a p99 of **31** ms, while the virtual CPUs waited 24 s in its 12 s. At `1679cba`, three runs of 3 s had 7.7 to 9.7 ms.
 
-The [read timings](../docs/data-out.md#cost) ran once. Reading one row was far slower than in this earlier run, on 12 cores of a busy machine, and the cause is unknown:
+The [read timings](../docs/feature-costs.md#feeds-scans-and-exports) ran once. Reading one row was far slower than in this earlier run, on 12 cores of a busy machine, and the cause is unknown:
 
 | Seconds for 1 and 500,000 rows | Rust | Python | HTTP | Command line |
 |---|--:|--:|--:|--:|

@@ -238,7 +238,7 @@ So the conditions of R20 for unequal additions, and that part of R16, rest on th
 
 ### Promises that the audit does not check
 
-[Guarantees](../docs/guarantees.md#tests) names those that it does. These runs left out:
+[Testing](../docs/testing.md#tests-of-each-promise) names those that it does. These runs left out:
 
 | Page | Promises |
 |---|---|
