@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use stampede_fuzz::{PartitionBytes, RECORDING, apply_edits, create_cluster, send_requests};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_sim::operator::{PartitionImage, RestoreStream};
-use stampede_transaction::{Snapshot, SnapshotError};
+use stampede_snapshot::{Snapshot, SnapshotError};
 
 fn settle_images(
     encoded_images: Vec<PartitionBytes>,

@@ -5,11 +5,11 @@ use std::fs::File;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, stream};
-use stampede_core::transaction::{CommittedIntent, Snapshot};
 use stampede_protocol::frame::encode;
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::time::CommitTimestamp;
+use stampede_snapshot::{CommittedIntent, Snapshot};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 

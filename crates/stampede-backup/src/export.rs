@@ -4,11 +4,11 @@ use std::io::Write;
 use std::sync::Arc;
 
 use futures_util::StreamExt;
-use stampede_core::transaction::{Snapshot, SnapshotError, SnapshotRow};
 use stampede_json::{OnExpireView, RowLine, RowView};
 use stampede_protocol::RowRef;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{is_reserved_table, split_group};
+use stampede_snapshot::{Snapshot, SnapshotError, SnapshotRow};
 
 use crate::{Backup, BackupError, ReportProgress};
 

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use stampede_client::{Client, Target};
-use stampede_core::transaction::Snapshot;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{LogPosition, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{ReplicaStatus, RestoreMetadata, RestorePart, RestoreRequest};
 use stampede_protocol::transaction::TransactionRequest;
+use stampede_snapshot::Snapshot;
 
 use self::capacity::check_capacity;
 use self::contents::BackupContents;

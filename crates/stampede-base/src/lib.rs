@@ -7,6 +7,7 @@ mod byte_queue;
 mod coverage_marks;
 mod cuts;
 mod disk_batch;
+mod hash_index;
 pub mod prefetch;
 mod pressure;
 mod settings;
@@ -17,8 +18,17 @@ pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
 pub use cuts::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD, SharedCuts};
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
+pub use hash_index::{HashIndex, KeyHash};
 pub use pressure::{LogPressure, Pressure, Resources};
 pub use settings::{SendSettings, Settings, SettingsError, TurnBudgets};
 pub use stampede_pacing::AdmissionController;
 pub use transaction_metrics::{KindLatencies, Trace, TransactionMetrics, TransactionTotals};
 pub use turn::Turn;
+
+/// Frees the capacity that a large result has left in `buffer`.
+#[inline]
+pub fn shrink_buffer(buffer: &mut Vec<u8>) {
+    const MAX_IDLE_BYTES: usize = 256 << 10;
+    buffer.clear();
+    buffer.shrink_to(MAX_IDLE_BYTES);
+}

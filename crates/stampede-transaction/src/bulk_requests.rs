@@ -1,6 +1,10 @@
 //! One partition's share of an operation on a whole table or cluster: scans, feeds and restores.
 
 use serde::de::DeserializeOwned;
+use stampede_execution::{Access, Mode};
+use stampede_metadata::{
+    AWAITED_RESTORE_GROUP, AWAITING_RESTORE_GROUP, read_metadata, write_metadata,
+};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::FeedRequest;
 use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
@@ -8,21 +12,19 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::table_scan::TableScanRequest;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::get_restore_stream_id;
+use stampede_scan::{PageReader, ScanContext};
 use stampede_state::PartitionState;
+use stampede_store::Key;
 
 use crate::admission::{check_congestion, create_overload_error};
 use crate::caller::Caller;
+use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::feed::FeedSlot;
-use crate::records::{read_metadata, write_metadata};
-use crate::service::AWAITING_RESTORE_GROUP;
+use crate::feeds;
 use crate::standby::create_role_error;
-use crate::table_scan::PageReader;
 
 /// Exceeds the size of every valid request.
 const MAX_REQUEST_BYTES: usize = 32 << 10;
-/// The metadata record of the restore that the partition awaits, an `Option<u64>`.
-pub(crate) const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
 
 pub(crate) fn handle_table_scan(
     context: &mut Context,
@@ -31,7 +33,15 @@ pub(crate) fn handle_table_scan(
 ) -> Result<(), Error> {
     check_capacity(context)?;
     let mut reader = PageReader::new(request, context.get_clock_ms())?;
-    let result = reader.read_page(context);
+    let Context { primary, service, locks, history, .. } = context;
+    let is_row_locked = |key: Key, hash| {
+        let requester = &Requester { partition: service.partition, ..Requester::default() };
+        // Only a writer can renew a row. The range lock of a scan may cover rows that it has skipped.
+        !locks.is_row_free(&Access::new(key, hash, Mode::Guard), requester)
+    };
+    let history = service.select_history(history);
+    let result =
+        reader.read_page(&mut ScanContext { primary, history, is_row_locked: &is_row_locked });
     context.policies.budget.charge_work(reader.examined_bytes);
     hold_result(context, caller, result);
     Ok(())
@@ -60,7 +70,7 @@ pub(crate) fn handle_feed_request(
         check_restored(context)?;
     }
     check_capacity(context)?;
-    let result = FeedSlot::handle_request(context, request);
+    let result = feeds::handle_request(context, request);
     hold_result(context, caller, result);
     Ok(())
 }

@@ -1,27 +1,17 @@
 //! Logs writes to rows, with their timestamps and expiry times, and records them for reads and feeds.
 
-use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
+use stampede_execution::{Access, Execution};
+use stampede_feed::{RecordBuilder, locate_commit};
+use stampede_history::{CommitStamp, Effect, RowChange, RowHistory};
+use stampede_protocol::id::{LogIndex, TransactionId};
 use stampede_protocol::idempotency::is_key_group;
-use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::StoredRow;
 use stampede_state::{AccessKind, AccessRecord, EntryWriter, Fingerprint, Intent, PackedKey};
 use stampede_store::Key;
 
 use crate::admission::charge_key_reserve;
 use crate::context::Context;
-use crate::execution::{Access, Execution};
-use crate::feed::{FeedSlot, RecordBuilder, locate_commit};
-use crate::history::{Effect, RowChange, RowHistory};
-use crate::{PartitionService, expiry};
-
-/// The position of a change in the serial order, which is that of `timestamp` and then of `home` (R24).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CommitStamp {
-    pub timestamp: CommitTimestamp,
-    pub home: PartitionId,
-    /// The vote of the change's intent. On the home it is `timestamp`.
-    pub vote: CommitTimestamp,
-}
+use crate::{PartitionService, expiry, feeds};
 
 /// Adds the timestamp of `stamp` and the writes of `execution` to the open entry. An intent passes its
 /// index as `intent_index`.
@@ -35,7 +25,7 @@ pub(crate) fn write_changes(
 ) {
     let (mut entry, mut recorder) = open_changes(context, stamp, id);
     write_execution(&mut entry, &mut recorder, execution, intent_index);
-    FeedSlot::write_records(context);
+    feeds::write_records(context);
     watch_expiring_rows(context, execution);
     charge_key_reserve(context, execution);
 }
@@ -101,7 +91,7 @@ pub(crate) fn write_intent_changes(
     let expiry_ms = entry.commit_intent(intent_index, |record, hash, previous| {
         recorder.record_change(&RowChange::new(record, hash, previous));
     });
-    FeedSlot::write_records(context);
+    feeds::write_records(context);
     expiry_ms
 }
 
@@ -120,7 +110,7 @@ pub(crate) fn write_expiry(context: &mut Context, key: Key, updates: Option<&Exe
     if let Some(updates) = updates {
         write_execution(&mut entry, &mut recorder, updates, None);
     }
-    FeedSlot::write_records(context);
+    feeds::write_records(context);
 }
 
 /// Passes the writes of one transaction or expiry to the row history and the feeds (R26).
@@ -142,7 +132,7 @@ impl ChangeRecorder<'_> {
     }
 }
 
-/// Adds the timestamp of `stamp` to the open entry. [`FeedSlot::write_records`] must follow the writes.
+/// Adds the timestamp of `stamp` to the open entry. [`feeds::write_records`] must follow the writes.
 #[inline(always)]
 fn open_changes<'a>(
     context: &'a mut Context,

@@ -3,6 +3,9 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use stampede_execution::{Access, Execution};
+use stampede_feed::RecordBuilder;
+use stampede_history::{CommitStamp, HistoryView, RowHistory, TooOld};
 use stampede_protocol::client::NOTIFICATION_ID;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
@@ -10,12 +13,8 @@ use stampede_protocol::transaction::DeclineReason;
 use stampede_replication::PrimaryHandle;
 
 use crate::caller::Caller;
-use crate::changes::CommitStamp;
 use crate::concurrency::{ClientClock, LockManager, PeriodEstimator};
 use crate::coverage_marks::Mark;
-use crate::execution::{Access, Execution};
-use crate::feed::RecordBuilder;
-use crate::history::RowHistory;
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
 use crate::retry::TimeoutEstimator;
 use crate::service::reservations::{LeaseExpiries, LeaseExtension};
@@ -98,6 +97,12 @@ impl Context<'_> {
         let resolved = self.primary.get_state().find_lowest_vote().unwrap_or(latest);
         self.close_through(resolved);
         resolved
+    }
+
+    /// Returns the rows of the partition at `timestamp`.
+    #[inline]
+    pub fn open_history(&self, timestamp: CommitTimestamp) -> Result<HistoryView<'_>, TooOld> {
+        self.service.select_history(self.history).open_view(self.primary.get_state(), timestamp)
     }
 
     pub fn record_mark(&mut self, mark: Mark) {

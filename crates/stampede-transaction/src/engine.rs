@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 
 use stampede_base::{Pressure, Turn};
+use stampede_feed::RecordBuilder;
+use stampede_history::RowHistory;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{CommitBody, CommitMessage, HomeToken, ReadMessage};
 use stampede_protocol::error::Error;
@@ -19,15 +21,13 @@ use crate::caller::Caller;
 use crate::concurrency::LockManager;
 use crate::context::{Context, Policies};
 use crate::coordinator::Coordinator;
-use crate::feed::RecordBuilder;
-use crate::history::RowHistory;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateResponse};
 use crate::participant::{Participant, validate_prepare};
 use crate::service::{Departure, Timer};
 use crate::{
-    Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feed,
+    Messenger, PartitionService, Statistics, bulk_requests, compute_next_tick, expiry, feeds,
     interactive, keys, log_readers, outcomes, standby,
 };
 
@@ -160,7 +160,7 @@ impl Engine {
             .raise_to(context.primary.get_state().get_max_timestamp());
         context.service.attach_timestamp = context.issue_timestamp();
         participant.recover_intents(&mut context);
-        feed::FeedSlot::end_sharing(&mut context);
+        feeds::end_sharing(&mut context);
         coordinator.attach_home(&mut context);
         run_timers(&mut context);
     }
@@ -460,7 +460,7 @@ fn run_timers(context: &mut Context) {
                 Timer::Expiry => expiry::sweep_overdue_rows(context),
                 Timer::KeyExpiry => expiry::sweep_overdue_keys(context),
                 Timer::Outcomes => outcomes::advance_floor(context),
-                Timer::FeedRetention => feed::enforce_retention(context),
+                Timer::FeedRetention => feeds::enforce_retention(context),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod overdue_ranges;
 
+use stampede_execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Mode, Source, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
@@ -9,11 +10,9 @@ use stampede_store::Key;
 
 use self::overdue_ranges::record_overdue_ranges;
 use crate::admission::{Deferral, check_growth, find_log_deferral};
-use crate::claims::Mode;
 use crate::concurrency::{Rank, Requester, Verdict};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::execution::{Access, Execution, MAX_OVERDUE_ROW_COUNT, Source, decode_row};
 use crate::expiry::{BlockedExpiries, delete_overdue_row, is_skipped_row};
 use crate::keys::check_new_keys;
 use stampede_protocol::RowRef;

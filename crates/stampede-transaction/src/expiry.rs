@@ -6,6 +6,8 @@ mod prefetch;
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_execution::{Access, Mode, decode_row};
+use stampede_metadata::{CLOCK_GROUP, delete_record, write_metadata};
 use stampede_protocol::RowRef;
 use stampede_protocol::idempotency::{KEY_GRACE_PERIOD, is_key_group};
 use stampede_protocol::mutation::Space;
@@ -18,14 +20,10 @@ use self::on_expire::{create_updates, expire_with_updates};
 use crate::TICK_PERIOD;
 use crate::admission::is_log_credit_exhausted;
 use crate::changes::write_expiry;
-use crate::claims::Mode;
 use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::execution::{Access, decode_row};
 use crate::keys::{apply_due_steps, delete_overdue_key, record_key, watch_undated_floor};
-use crate::records::{delete_record, write_metadata};
 use crate::service::Timer;
-use crate::service::clock::CLOCK_GROUP;
 
 /// The clock is logged whenever this share of the time to the next expiry has passed, within the
 /// bounds below. That is what a new primary without an estimate adds to the life of a row.

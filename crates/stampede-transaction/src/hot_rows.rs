@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use rand::Rng;
 use smallvec::SmallVec;
+use stampede_execution::{Access, to_row_name};
 use stampede_protocol::admin::status::HotRow;
 use stampede_protocol::id::PartitionId;
 use stampede_store::Key;
-
-use crate::execution::{Access, to_row_name};
 
 /// The mean number of executions per sample at high load. At lower load it is what gives
 /// [`TARGET_SAMPLE_COUNT`] samples per report.

@@ -2,7 +2,7 @@
 //!
 //! Each worker has one [`Engine`] for all of its primaries. A primary is the *home*, or coordinator, of
 //! the transactions that clients send to it, and a *participant* in those of other homes. Both roles
-//! run operations in the same way (`execution`) and test them against the same locks (`evaluation`,
+//! run operations in the same way ([`stampede_execution`]) and test them against the same locks (`evaluation`,
 //! `concurrency`).
 //!
 //! Everything that must survive a primary is in the partition's replicated state. The engine holds only
@@ -12,18 +12,14 @@ mod admission;
 mod bulk_requests;
 mod caller;
 mod changes;
-mod claims;
 mod concurrency;
 mod context;
 mod coordinator;
 mod coverage_marks;
 mod engine;
 mod evaluation;
-mod execution;
 mod expiry;
-mod feed;
-mod hash_index;
-mod history;
+mod feeds;
 mod hot_rows;
 mod interactive;
 mod job;
@@ -34,14 +30,11 @@ mod outcomes;
 mod participant;
 mod pool;
 mod prefetch;
-mod records;
 mod retry;
 mod service;
 mod slots;
-mod snapshot;
 mod standby;
 mod statistics;
-mod table_scan;
 mod work_budget;
 
 use std::time::Duration;
@@ -49,15 +42,11 @@ use std::time::Duration;
 pub use bulk_requests::{is_awaiting_restore, is_open_to_restore};
 pub use caller::Caller;
 pub use engine::{Engine, ServingPartition};
-pub use feed::{FeedMetrics, check_restored_feeds};
 pub use job::Job;
 pub use messenger::Messenger;
 pub use participant::FollowerCopy;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 pub use service::{Departure, PartitionService};
-pub use snapshot::{
-    CommittedIntent, Snapshot, SnapshotError, SnapshotRow, find_cut_offset, is_settled_record,
-};
 use stampede_protocol::time::Timestamp;
 pub use standby::{RoleChange, read_role};
 pub use statistics::{Counters, Statistics};
@@ -71,11 +60,4 @@ const MIN_CHECKED_AGE: Duration = Duration::from_millis(10);
 #[inline]
 fn compute_next_tick(now: Timestamp, period: Duration) -> Timestamp {
     (now + period / 2).round_up(period)
-}
-
-/// Frees the capacity that a large result has left in `buffer`.
-fn shrink_buffer(buffer: &mut Vec<u8>) {
-    const MAX_IDLE_BYTES: usize = 256 << 10;
-    buffer.clear();
-    buffer.shrink_to(MAX_IDLE_BYTES);
 }

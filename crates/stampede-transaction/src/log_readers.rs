@@ -5,9 +5,11 @@
 
 use std::time::Duration;
 
+use stampede_metadata::{
+    LOG_READERS_GROUP, ReaderName, delete_record, read_metadata, to_key, write_metadata,
+};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
-use stampede_protocol::handshake::AccessLevel;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::image::check_table_selection;
 use stampede_protocol::log_read::{LOG_LEASE_DURATION, LogPage, LogRead, MAX_LOG_PAGE_BYTES};
@@ -21,18 +23,12 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::coordinator::adopt_min_timestamp;
 use crate::expiry::log_clock_if_used;
-use crate::records::{delete_record, read_metadata, to_key, write_metadata};
 use crate::service::Timer;
 
-/// The metadata record of the readers that have a lease, a `Vec<ReaderName>`.
-pub(crate) const LOG_READERS_GROUP: &[u8] = b"log_readers";
 /// The most leases of one access level.
 const MAX_LEASE_COUNT: usize = 8;
 /// A further reader takes the lease of one that has been silent for this long.
 const MIN_LEASE_DURATION: Duration = Duration::from_secs(2);
-
-/// The precedence of a reader's principal, and its id. So no token affects the lease of a higher one.
-pub(crate) type ReaderName = (AccessLevel, u64);
 
 /// Keeps the entries after `retained_index` for one reader.
 pub(crate) struct LogLease {

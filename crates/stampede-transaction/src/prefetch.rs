@@ -8,6 +8,7 @@
 //! | Last | | The task's rows and locks | |
 
 use arrayvec::ArrayVec;
+use stampede_base::KeyHash;
 use stampede_base::prefetch::Lookups;
 use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage};
 use stampede_protocol::id::{PartitionId, TransactionId};
@@ -20,7 +21,6 @@ use stampede_store::prefetch::prefetch_value;
 use stampede_store::{GroupHash, Key};
 
 use crate::coordinator::hash_attempt;
-use crate::hash_index::KeyHash;
 use crate::participant::hash_entry;
 use crate::slots::Slot;
 use crate::{Engine, PartitionService};

@@ -54,7 +54,7 @@ pub struct WorkerMetrics {
     /// How often each rare event, such as an election, has occurred.
     pub events: BTreeMap<&'static str, u64>,
     /// The feeds of the primaries, by name.
-    pub feeds: BTreeMap<String, transaction::FeedMetrics>,
+    pub feeds: BTreeMap<String, crate::FeedMetrics>,
     /// The counters of the transaction layer.
     pub transactions: transaction::Counters,
     /// The latencies and the failures of transactions.

@@ -1,15 +1,15 @@
 //! Admits and answers the requests that restore a partition from a backup.
 
+use stampede_feed::check_restored_feeds;
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::peer::GrowthLimit;
 use stampede_protocol::recovery::{RestorePart, RestoreRequest};
 use stampede_replication::{Replica, apply_restore_request};
+use stampede_snapshot::{SnapshotError, is_settled_record};
 
-use crate::transaction::{
-    SnapshotError, check_restored_feeds, is_open_to_restore, is_settled_record,
-};
+use crate::transaction::is_open_to_restore;
 use crate::{ClientHandle, Destination, Environment};
 
 /// The size of the unsynced images at which a restore is refused, so that the disk paces the client.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use stampede_core::transaction::FeedMetrics;
+use stampede_core::FeedMetrics;
 
 use super::writer::MetricWriter;
 use crate::state::WorkerStatus;

@@ -8,7 +8,6 @@ use stampede_backup::capture::{
 };
 use stampede_client::Target;
 use stampede_client::machine::Reply;
-use stampede_core::transaction::Snapshot;
 use stampede_protocol::client::{RequestBody, ResponseBody};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
@@ -16,6 +15,7 @@ use stampede_protocol::id::{ClusterId, LogIndex, PartitionId, ServerId};
 use stampede_protocol::mutation::{Space, VersionedMutation};
 use stampede_protocol::time::{CommitTimestamp, Timestamp};
 use stampede_protocol::transaction::TransactionRequest;
+use stampede_snapshot::Snapshot;
 
 use super::CLIENT_INDEX;
 use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};

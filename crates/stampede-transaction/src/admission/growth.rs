@@ -1,5 +1,7 @@
 //! Refuses growth while a member of the partition is at its memory or disk limit.
 
+use stampede_execution::{Access, Execution};
+use stampede_metadata::{OUTCOME_BASELINE_GROUP, write_metadata};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::idempotency::{PERIOD_START_FIELD, is_key_group};
@@ -10,11 +12,7 @@ use stampede_protocol::operation::{
 use stampede_protocol::peer::GrowthLimit;
 
 use crate::context::Context;
-use crate::execution::{Access, Execution};
-use crate::records::write_metadata;
 
-/// The group of the metadata record with the size of the outcomes when a current limit was reached.
-pub(crate) const OUTCOME_BASELINE_GROUP: &[u8] = b"outcome_baseline";
 /// The idempotency keys that all partitions together admit while they are at a limit.
 const KEY_RESERVE_BYTES: u32 = 4 << 20;
 /// The same for recorded outcomes and their replies. Deletions may use as much again, and status

@@ -2,12 +2,12 @@
 //!
 //! A request of a few bytes can log a whole row, so the count of admitted requests bounds nothing.
 
+use stampede_execution::{Access, Execution};
 use stampede_protocol::error::Error;
 use stampede_protocol::operation::iterate_operations;
 
 use super::create_overload_error;
 use crate::context::Context;
-use crate::execution::{Access, Execution};
 
 /// The commits of a partition's intents may take this multiple of `max_unstable_bytes` in work.
 const INTENT_WORK_FACTOR: u64 = 4;

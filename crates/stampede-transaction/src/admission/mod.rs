@@ -7,8 +7,8 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 
 pub(crate) use self::growth::{
-    OUTCOME_BASELINE_GROUP, charge_key_reserve, check_growth, check_query_reserve,
-    check_reply_growth, check_reserves, check_standby_growth, find_reached_limit,
+    charge_key_reserve, check_growth, check_query_reserve, check_reply_growth, check_reserves,
+    check_standby_growth, find_reached_limit,
 };
 pub(crate) use self::log_credit::{
     Deferral, check_intent_work, find_log_deferral, find_write_deferral, is_log_credit_exhausted,

@@ -10,9 +10,8 @@
 //! applied ones, but if all are equal, they leave the same row. The read serializes at that instant.
 
 use smallvec::SmallVec;
+use stampede_execution::FieldClaim;
 use stampede_protocol::encoding::is_same_name;
-
-use crate::claims::FieldClaim;
 
 /// Numbers the claims of one worker in the order of their creation.
 pub(super) type ClaimNumber = u64;

@@ -10,9 +10,8 @@ use std::hash::BuildHasher;
 use arrayvec::ArrayVec;
 use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
+use stampede_execution::{FieldClaim, INLINE_FIELD_COUNT};
 use stampede_state::Term;
-
-use crate::claims::{FieldClaim, INLINE_FIELD_COUNT};
 
 /// One intent's entry for one field in a [`Ledger`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! The claims of intents and reservations on their locks.
 
 use smallvec::SmallVec;
+use stampede_execution::{Access, INLINE_FIELD_COUNT, Mode};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_store::prefetch::{prefetch_prefix, prefetch_value};
 
@@ -9,8 +10,6 @@ use super::escrow::LedgerEntry;
 use super::lock::Lock;
 use super::lock_table::{LockId, LockTable};
 use super::{Rank, Requester};
-use crate::claims::{INLINE_FIELD_COUNT, Mode};
-use crate::execution::Access;
 use crate::pool::Pool;
 use crate::slots::Slot;
 

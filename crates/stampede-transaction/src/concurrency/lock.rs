@@ -1,6 +1,7 @@
 //! The state of one locked or awaited row or range.
 
 use smallvec::SmallVec;
+use stampede_execution::{Access, FieldClaim, KeyRange, Mode};
 use stampede_protocol::time::CommitTimestamp;
 
 use super::addition::{ClaimNumber, LatestAddition};
@@ -8,8 +9,6 @@ use super::escrow::Ledger;
 use super::target::{Extent, GroupId};
 use super::wait_queue::{WaitQueue, WaiterClass};
 use super::{Rank, Requester, Verdict};
-use crate::claims::{FieldClaim, KeyRange, Mode};
-use crate::execution::Access;
 
 pub(super) type SortKey = SmallVec<[u8; 16]>;
 

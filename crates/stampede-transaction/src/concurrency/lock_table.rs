@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Index, IndexMut};
 
+use stampede_base::{HashIndex, KeyHash};
+use stampede_execution::KeyRange;
 use stampede_store::GroupHash;
 
 use super::lock::{Lock, SortKey};
 use super::target::{Extent, GroupId};
-use crate::claims::KeyRange;
-use crate::hash_index::{HashIndex, KeyHash};
 use crate::pool::Pool;
 
 /// Further ranges of a group share one lock on the whole group, so a lookup compares few ranges.

@@ -19,10 +19,11 @@ mod waiters;
 use std::time::Duration;
 
 use smallvec::smallvec;
+use stampede_execution::{Access, Execution, Mode};
+use stampede_store::GroupHash;
 
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_store::GroupHash;
 
 pub(crate) use self::client_clock::ClientClock;
 use self::holders::Holders;
@@ -35,8 +36,6 @@ use self::target::{Extent, GroupId};
 use self::wait_queue::WaiterClass;
 pub(crate) use self::wait_queue::WaiterId;
 use self::waiters::{Demand, Waiters};
-use crate::claims::Mode;
-use crate::execution::{Access, Execution};
 use crate::job::{Job, JobKind};
 
 /// The age from which a holder that has reserved its rows yields to an older queued reservation. Such a

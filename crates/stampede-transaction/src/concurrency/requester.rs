@@ -1,11 +1,11 @@
 //! Who asks for locks, and the answer.
 
+use stampede_execution::Access;
 use stampede_protocol::id::PartitionId;
 
 use super::rank::Rank;
 use super::target::{Extent, GroupId};
 use super::wait_queue::WaiterId;
-use crate::execution::Access;
 
 /// Who asks for access.
 #[derive(Clone, Copy, Debug, Default)]

@@ -1,9 +1,8 @@
 //! What a lock covers.
 
+use stampede_execution::KeyRange;
 use stampede_protocol::id::PartitionId;
 use stampede_store::GroupHash;
-
-use crate::claims::KeyRange;
 
 /// Identifies the rows with one table and partition key. Groups with one hash share their locks,
 /// which can only make a transaction wait.

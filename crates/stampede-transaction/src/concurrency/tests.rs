@@ -1,5 +1,6 @@
 //! The lock manager by itself, without the tick that would hide a missed wake-up.
 
+use stampede_execution::Source;
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::mutation::Space;
@@ -7,7 +8,6 @@ use stampede_protocol::{Row, Scan, Transaction};
 use stampede_state::PartitionState;
 
 use super::*;
-use crate::execution::Source;
 use crate::slots::Slot;
 
 /// A participant whose rank and slot are both `number`.

@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
+use stampede_execution::Mode;
+
 use super::Rank;
-use crate::claims::Mode;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WaiterId(pub(super) u32);

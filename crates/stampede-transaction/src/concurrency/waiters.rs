@@ -7,13 +7,13 @@ use std::collections::VecDeque;
 
 use slab::Slab;
 use smallvec::SmallVec;
+use stampede_execution::Mode;
 use stampede_protocol::time::CommitTimestamp;
 
 use super::addition::ClaimNumber;
 use super::lock_table::{LockId, LockTable};
 use super::wait_queue::{WaitQueue, WaiterClass, WaiterId};
 use super::{Requester, Verdict};
-use crate::claims::Mode;
 use crate::job::Job;
 
 /// The number of empty queues that are kept for reuse.

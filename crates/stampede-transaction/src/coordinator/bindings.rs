@@ -1,6 +1,7 @@
 //! The values of a transaction's placeholders, which its home derives from the results (R42).
 
 use smallvec::SmallVec;
+use stampede_execution::Execution;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::{MAX_RETAINED_RESULT_BYTES, MAX_TRANSACTION_BYTES};
@@ -11,7 +12,6 @@ use stampede_protocol::{Placeholder, ValueRef};
 use stampede_state::BindingTable;
 
 use crate::context::Context;
-use crate::execution::Execution;
 
 /// Issues the commit timestamp of the transaction `operations`, and binds the placeholders in the rows and the
 /// merged results of its home's `execution`. Returns the bindings of the participants.

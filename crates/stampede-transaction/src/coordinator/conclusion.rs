@@ -1,6 +1,8 @@
 //! The end of a transaction at its home: its writes, its outcome and its response (R11).
 
 use stampede_base::Trace;
+use stampede_execution::{Execution, to_row_name};
+use stampede_history::CommitStamp;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::admin::status::RowName;
 use stampede_protocol::consistency::check_min_timestamp;
@@ -12,10 +14,9 @@ use stampede_protocol::transaction::TransactionResponse;
 use stampede_store::Key;
 
 use crate::caller::Caller;
-use crate::changes::{CommitStamp, write_changes};
+use crate::changes::write_changes;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::execution::{Execution, to_row_name};
 use crate::outcomes::{delete_confirmed_replies, record_outcome, respond_if_decided};
 
 /// What the home must know to end a transaction.

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::{Pressure, Turn};
+use stampede_execution::Execution;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::commit::{AttemptId, CommitBody, HomeToken, ReadMessage};
@@ -60,7 +61,6 @@ use crate::concurrency::{LockManager, PendingAdditions, Requester};
 use crate::context::{Context, Policies};
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
-use crate::execution::Execution;
 use crate::interactive::Freshness;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage, ImmediateResponse};
@@ -513,7 +513,7 @@ impl Coordinator {
         });
         self.reads.schedule_checks(now, schedule);
         self.attempts.release_memory();
-        crate::shrink_buffer(&mut self.results);
+        stampede_base::shrink_buffer(&mut self.results);
     }
 
     /// Adapts the [window] to the load of the worker, once in each tick.

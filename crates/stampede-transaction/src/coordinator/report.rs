@@ -5,6 +5,7 @@
 //! that while it replicates the decision.
 
 use smallvec::SmallVec;
+use stampede_execution::{Access, Mode};
 use stampede_protocol::client::NOTIFICATION_ID;
 use stampede_protocol::direct::CommitResponse;
 use stampede_protocol::id::{LogIndex, PartitionId, ServerId, TransactionId};
@@ -21,10 +22,8 @@ use super::MAX_CALLER_COUNT;
 use super::task::Task;
 use crate::Messenger;
 use crate::caller::Caller;
-use crate::claims::Mode;
 use crate::concurrency::HeldLocks;
 use crate::context::Context;
-use crate::execution::Access;
 use crate::messenger::ImmediateResponse;
 use crate::outcomes::respond_if_decided;
 

@@ -1,5 +1,6 @@
 //! The attempts of all homes of one worker, from their start until their decision is acknowledged.
 
+use stampede_base::{HashIndex, KeyHash};
 use stampede_protocol::commit::{AttemptId, CommitBody};
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::time::CommitTimestamp;
@@ -16,7 +17,6 @@ use super::window::PrepareWindow;
 use crate::PartitionService;
 use crate::concurrency::LockManager;
 use crate::context::Context;
-use crate::hash_index::{HashIndex, KeyHash};
 use crate::job::{Job, JobKind};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::{AdmissionController, Trace};
+use stampede_execution::Execution;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::CommitBody;
 use stampede_protocol::error::{Error, ErrorCode};
@@ -28,7 +29,6 @@ use crate::concurrency::{Rank, Requester, WaiterId, compute_holder_order};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
-use crate::execution::Execution;
 use crate::interactive::{Freshness, grant_reservation, send_reserved_rows};
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateMessage};

@@ -4,14 +4,13 @@
 
 use std::ops::Bound;
 
+use stampede_execution::{Access, KeyRange, Mode};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::StoredRow;
 use stampede_store::{Key, Record};
 
-use crate::claims::{KeyRange, Mode};
 use crate::concurrency::Requester;
 use crate::context::Context;
-use crate::execution::Access;
 use crate::expiry::log_clock;
 
 /// The rows that one step visits in each direction.

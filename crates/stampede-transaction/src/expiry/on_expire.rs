@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stampede_execution::{Access, Execution, Source};
 use stampede_protocol::Transaction;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{ExpiryUpdate, iterate_keys, split_group};
@@ -10,7 +11,6 @@ use stampede_store::{GroupHash, Key};
 use crate::changes::write_expiry;
 use crate::concurrency::{Requester, Verdict};
 use crate::context::Context;
-use crate::execution::{Access, Execution, Source};
 use crate::job::{Job, JobKind};
 use crate::slots::Slot;
 

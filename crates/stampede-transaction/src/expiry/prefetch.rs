@@ -1,6 +1,7 @@
 //! What the sweeps of several partitions will access, level by level (see [`stampede_base::prefetch`]).
 
 use stampede_base::prefetch::Lookups;
+use stampede_metadata::CLOCK_GROUP;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::time::Timestamp;
 use stampede_state::PartitionState;
@@ -8,7 +9,6 @@ use stampede_store::prefetch::prefetch_value;
 
 use crate::prefetch::{EXPIRY_KEY_BYTES, UNDO_BYTES, prefetch_row};
 use crate::service::Timer;
-use crate::service::clock::CLOCK_GROUP;
 use crate::{Engine, PartitionService};
 
 /// The number of rows that are prefetched for one sweep.

@@ -3,6 +3,7 @@
 mod scheduling;
 
 use stampede_base::Trace;
+use stampede_execution::Execution;
 use stampede_protocol::admin::latency::TransactionKind;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
@@ -14,7 +15,6 @@ use stampede_protocol::transaction::{Reserve, TransactionResponse};
 use crate::caller::Caller;
 use crate::concurrency::{LockManager, Requester};
 use crate::context::Context;
-use crate::execution::Execution;
 use crate::messenger::ImmediateResponse;
 use crate::service::reservations::{GRACE_PERIOD, Reservation};
 use crate::service::{InteractiveState, Timer};

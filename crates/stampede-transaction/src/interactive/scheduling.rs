@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
+use stampede_execution::to_row_name;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::operation::{iterate_keys, validate_operations_with};
@@ -13,7 +14,6 @@ use stampede_store::Key;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::execution::to_row_name;
 use crate::messenger::ImmediateResponse;
 use crate::service::scheduler::{Request, RowHashes, Scheduler};
 

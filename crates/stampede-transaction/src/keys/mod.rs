@@ -1,107 +1,39 @@
 //! Which idempotency keys may execute, and for how long they are kept (R33).
 //!
-//! Keys expire on the partition's clock, like other rows, and the [floor](floor) follows their deletion.
+//! Keys expire on the partition's clock, like other rows, and the [floor](KeyFloor) follows their deletion.
 //! A wall clock can only add refusals, except that it dates a loss for the keys that name no lineage.
 
-mod floor;
-mod old_history;
 mod status;
 
-use std::time::Duration;
-
-use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::decode;
-use stampede_protocol::id::ClientGeneration;
-use stampede_protocol::idempotency::{
-    DEFAULT_KEY_RETENTION, GeneratedKey, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
-    is_key_group,
+use stampede_execution::Execution;
+use stampede_execution::key_lifetime::{
+    DEFAULT_RETENTION_MS, MAX_CLOCK_SKEW_MS, ScaledDate, get_name, parse_date,
 };
+use stampede_metadata::{
+    ClockPair, DateFloor, FloorStep, KEY_FLOOR_GROUP, KeyFloor, OLD_CREATION_GROUP,
+    OLD_HISTORY_GROUP, OLD_IMPORT_GROUP, OLD_MAX_CLOCK_SKEW_MS, OldHistory, SEEN_GENERATION_GROUP,
+    delete_record, read_metadata, write_metadata,
+};
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::id::ClientGeneration;
+use stampede_protocol::idempotency::{GeneratedKey, KeyDate, is_failure, is_key_group};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::{iterate_keys, split_group};
+use stampede_protocol::operation::iterate_keys;
 use stampede_protocol::recovery::RESTORE_TIME_GROUP;
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_state::PackedKey;
 use stampede_store::Key;
 
-use self::floor::{ClockPair, DateFloor, FloorStep, OLD_MAX_CLOCK_SKEW_MS};
-pub(crate) use self::floor::{KEY_FLOOR_GROUP, KeyFloor};
-use self::old_history::{OLD_HISTORY_GROUP, OldHistory};
 use self::status::is_cancelled;
 pub(crate) use self::status::{get_partition_horizon, inspect_key, read_key, settle_key};
 use crate::context::Context;
-use crate::execution::Execution;
 use crate::expiry::{log_clock, watch_expiry};
-use crate::outcomes::MAX_RESTORED_GENERATION;
-use crate::records::{delete_record, read_metadata, write_metadata};
 
-/// The group of the metadata record with a client generation, up to which every skip is recorded.
-const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
 /// That record is renewed after this many generations, so that their regular advance is no skip.
 const SEEN_GENERATION_INTERVAL: u32 = 1 << 14;
-/// The records of release 0.1: the Unix time of the first primary, and the [`ClockPair`] of the last import.
-const OLD_CREATION_GROUP: &[u8] = b"created";
-const OLD_IMPORT_GROUP: &[u8] = b"last_import";
 
-const DEFAULT_RETENTION_MS: u64 = DEFAULT_KEY_RETENTION.as_millis() as u64;
-const MAX_CLOCK_SKEW_MS: u64 = MAX_KEY_CLOCK_SKEW.as_millis() as u64;
 /// A UUID that is at most this far in the future gets a retryable refusal, so it commits once its time comes.
 const MAX_RETRYABLE_SKEW_MS: u64 = 60_000;
-/// The shortest duration of a client generation.
-const GENERATION_MS: u64 = 60_000;
-/// Generations pause without a planner, so generated keys last at least as long as transaction ids.
-const MIN_GENERATED_RETENTION_MS: u64 = 64 * GENERATION_MS;
-/// The floor rises this often within the retention. A key is kept for up to one step longer.
-const STEPS_PER_RETENTION: u64 = 32;
-
-/// The date of a key in the unit of its [`DateFloor`].
-struct ScaledDate {
-    date: u64,
-    unit_ms: u64,
-    retention_ms: u64,
-}
-
-impl ScaledDate {
-    #[inline]
-    fn new(date: KeyDate, retention: Duration) -> Self {
-        let retention_ms = retention.as_millis() as u64;
-        match date {
-            KeyDate::Generated(key) => Self {
-                date: key.generation.0.into(),
-                unit_ms: GENERATION_MS,
-                retention_ms: retention_ms.max(MIN_GENERATED_RETENTION_MS),
-            },
-            KeyDate::Uuid(date) => Self { date, unit_ms: 1, retention_ms },
-        }
-    }
-
-    /// Returns the date of a step that covers this key and those of the near future.
-    fn get_step_date(&self) -> u64 {
-        self.date + 1 + self.retention_ms / STEPS_PER_RETENTION / self.unit_ms
-    }
-
-    /// Returns the time after which every date that such a step covers is older than the retention.
-    #[inline]
-    fn get_lifetime_ms(&self) -> u64 {
-        self.retention_ms
-            + self.retention_ms / STEPS_PER_RETENTION
-            + self.unit_ms
-            + MAX_CLOCK_SKEW_MS
-    }
-}
-
-/// Returns the name of the key whose row is `key`.
-#[inline]
-fn get_name(key: Key<'_>) -> &[u8] {
-    match key.sort_key {
-        [] => split_group(key.group).map_or(&[], |(_, name)| name),
-        name => name,
-    }
-}
-
-#[inline]
-fn parse_date(key: Key<'_>) -> Option<KeyDate<'_>> {
-    KeyDate::parse_name(get_name(key))
-}
 
 /// Returns whether `key` is the row of an idempotency key whose name holds its date.
 #[inline]
@@ -119,17 +51,6 @@ fn select_floor<'a>(floor: &'a mut KeyFloor, date: KeyDate) -> &'a mut DateFloor
 
 fn get_unix_ms(context: &Context) -> u64 {
     context.messenger.turn.unix_time.as_millis() as u64
-}
-
-/// Returns the lifetime of the key row `row`, for which a request asks for `ttl_ms`. The servers'
-/// `retention` applies to a dated key, unless the request asks for more than the default.
-pub(crate) fn compute_key_ttl_ms(key: Key, row: RowRef, ttl_ms: u64, retention: Duration) -> u64 {
-    match parse_date(key).map(|date| ScaledDate::new(date, retention).get_lifetime_ms()) {
-        Some(lifetime_ms) if ttl_ms > DEFAULT_RETENTION_MS => lifetime_ms.max(ttl_ms),
-        Some(lifetime_ms) => lifetime_ms,
-        None if ttl_ms < retention.as_millis() as u64 && !is_failure(row) => ttl_ms,
-        None => ttl_ms + KEY_GRACE_PERIOD.as_millis() as u64,
-    }
 }
 
 /// Rejects the successful `execution` of `operations` if it inserts a dated key that may not execute.
@@ -416,19 +337,5 @@ pub(crate) fn watch_undated_floor(context: &mut Context) {
         .map(|start_ms| start_ms.saturating_add(DEFAULT_RETENTION_MS));
     if let Some(end_ms) = end_ms.filter(|&end_ms| end_ms > context.get_clock_ms()) {
         watch_expiry(context, end_ms);
-    }
-}
-
-/// Returns whether a metadata record of a restored image has the form that this module reads, if it does.
-pub(crate) fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
-    match group {
-        KEY_FLOOR_GROUP => decode(value).is_ok_and(|floor: KeyFloor| {
-            floor.generation.get_final_date() <= MAX_RESTORED_GENERATION.into()
-        }),
-        SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
-        OLD_CREATION_GROUP | RESTORE_TIME_GROUP => decode::<u64>(value).is_ok(),
-        OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
-        OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),
-        _ => true,
     }
 }

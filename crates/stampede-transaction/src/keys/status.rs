@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_execution::{Execution, decode_row};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::PartitionId;
@@ -30,7 +31,6 @@ use crate::changes::write_changes;
 use crate::concurrency::Requester;
 use crate::context::Context;
 use crate::evaluation::{Evaluation, evaluate_operations};
-use crate::execution::{Execution, decode_row};
 
 /// Exceeds the size of every valid `get`.
 const MAX_INSPECTION_BYTES: usize = 4 << 10;

@@ -4,6 +4,7 @@
 //! [`Space::Replies`] instead lists the distinct causes of a block of sequence numbers, each with a bitmap.
 
 use serde::{Deserialize, Serialize};
+use stampede_metadata::{decode_record, write_record};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::TransactionId;
@@ -12,8 +13,6 @@ use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::PrimaryHandle;
 use stampede_state::encode_client_group;
 use stampede_store::{Key, Store};
-
-use crate::records::{decode_record, write_record};
 
 /// Precedes the block number in the sort key of a record.
 const CAUSES_PREFIX: u8 = u8::MAX - 1;

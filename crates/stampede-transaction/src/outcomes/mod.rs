@@ -12,28 +12,28 @@ use std::ops::{Bound, ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use smallvec::SmallVec;
+use stampede_metadata::{
+    HORIZON_GROUP, OUTCOME_AGES_GROUP, decode_record, delete_record, write_metadata, write_record,
+};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode, encode};
 use stampede_protocol::id::{ClientGeneration, LogIndex, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_replication::PrimaryHandle;
-use stampede_state::{Outcome, encode_client_group, is_valid_block};
+use stampede_state::{Outcome, encode_client_group};
 use stampede_store::{Cursor, Key};
 
 use self::abort_causes::{find_abort_cause, record_abort_causes};
 pub(crate) use self::reply_expiry::admit_reply;
 use self::reply_expiry::delete_expired_replies;
-use crate::admission::{OUTCOME_BASELINE_GROUP, check_query_reserve};
+use crate::admission::check_query_reserve;
 use crate::caller::Caller;
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::keys::{is_valid_key_metadata, record_generation_skip, record_new_lineage};
-use crate::records::{decode_record, delete_record, write_metadata, write_record};
+use crate::keys::{record_generation_skip, record_new_lineage};
 use crate::service::Timer;
-use crate::service::outcomes::{
-    HORIZON_GROUP, Horizon, OUTCOME_AGES_GROUP, OutcomeAges, Outcomes, Sweep,
-};
+use crate::service::outcomes::{Outcomes, Sweep};
 
 /// How far the cached client generations of two servers may differ.
 const MAX_GENERATION_SKEW: u32 = 1;
@@ -47,8 +47,6 @@ const SWEEP_STEP_RECORD_COUNT: usize = 256;
 const SWEEP_STEP_INTERVAL: Duration = Duration::from_millis(5);
 /// How often a partition compares its floor with the client generation.
 const FLOOR_INTERVAL: Duration = Duration::from_secs(10);
-/// Leaves generations for 30 years.
-pub(crate) const MAX_RESTORED_GENERATION: u32 = u32::MAX - (1 << 24);
 
 /// At a limit, refuses a request without writes that would record an outcome for `id` beyond the reserve.
 pub(crate) fn check_outcome_growth(context: &mut Context, id: TransactionId) -> Result<(), Error> {
@@ -216,23 +214,6 @@ impl Sweep {
             return false;
         }
         is_complete
-    }
-}
-
-/// Returns whether a record of a restored image has the form that this module reads, if it does.
-pub(crate) fn is_valid_outcome_record(space: Space, group: &[u8], value: &[u8]) -> bool {
-    let has_generation = decode::<u32>(group).is_ok();
-    match space {
-        Space::Outcomes => has_generation && is_valid_block(value),
-        Space::Replies => has_generation && decode::<TransactionResponse>(value).is_ok(),
-        Space::Metadata if group == HORIZON_GROUP => {
-            decode(value).is_ok_and(|horizon: Horizon| horizon.floor <= MAX_RESTORED_GENERATION)
-        }
-        Space::Metadata if group == OUTCOME_AGES_GROUP => decode(value)
-            .is_ok_and(|ages: OutcomeAges| ages.get_newest_generation() <= MAX_RESTORED_GENERATION),
-        Space::Metadata if group == OUTCOME_BASELINE_GROUP => decode::<Option<u32>>(value).is_ok(),
-        Space::Metadata => is_valid_key_metadata(group, value),
-        _ => true,
     }
 }
 

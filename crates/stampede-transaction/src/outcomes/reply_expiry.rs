@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use stampede_execution::{Access, Execution};
+use stampede_metadata::delete_record;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::TransactionId;
 use stampede_protocol::mutation::Space;
@@ -15,8 +17,6 @@ use stampede_store::Key;
 
 use crate::admission::check_reply_growth;
 use crate::context::Context;
-use crate::execution::{Access, Execution};
-use crate::records::delete_record;
 use crate::service::Timer;
 
 /// Shorter results take about as much memory as the outcome record of their client.

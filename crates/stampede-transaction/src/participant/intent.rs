@@ -1,6 +1,8 @@
 //! A logged intent on its primary: its locks, and the inquiries about it (R9, R10).
 
 use arrayvec::ArrayVec;
+use stampede_execution::{Access, Execution, Source};
+use stampede_history::CommitStamp;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::id::{LogIndex, ServerId};
 use stampede_protocol::mutation::Space;
@@ -10,11 +12,10 @@ use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
 use crate::admission::find_reached_limit;
-use crate::changes::{CommitStamp, watch_expiring_rows, write_changes, write_intent_changes};
+use crate::changes::{watch_expiring_rows, write_changes, write_intent_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
-use crate::execution::{Access, Execution, Source};
 use crate::expiry::watch_expiry;
 use crate::keys::is_dated_key;
 use crate::messenger::{GatedMessage, ImmediateMessage};

@@ -7,6 +7,8 @@ mod table;
 
 use std::time::Duration;
 
+use stampede_execution::{Execution, to_row_name};
+use stampede_history::CommitStamp;
 use stampede_protocol::admin::status::InDoubtRow;
 use stampede_protocol::commit::{DecidedIntent, Prepare, ReadMessage};
 use stampede_protocol::error::Error;
@@ -29,12 +31,10 @@ use crate::admission::{
 };
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
-use crate::changes::CommitStamp;
 use crate::concurrency::{LockManager, Rank, Requester, WaiterId};
 use crate::context::Context;
 use crate::coverage_marks::Mark;
 use crate::evaluation::{Evaluation, evaluate_operations};
-use crate::execution::{Execution, to_row_name};
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::{MIN_RETRY_INTERVAL, TimeoutEstimator};
@@ -206,7 +206,7 @@ impl Participant {
         });
         self.reads.schedule_checks(now, schedule);
         self.entries.index.release_memory();
-        crate::shrink_buffer(&mut self.results);
+        stampede_base::shrink_buffer(&mut self.results);
     }
 
     /// Rebuilds the locks of the logged intents, and asks their homes about them.

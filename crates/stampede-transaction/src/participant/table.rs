@@ -1,5 +1,6 @@
 //! Finds the intent or the queued `Prepare` of an attempt in a partition.
 
+use stampede_base::{HashIndex, KeyHash};
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{PartitionId, ServerId, TransactionId};
 use stampede_protocol::time::Timestamp;
@@ -8,7 +9,6 @@ use stampede_state::IntentHeader;
 use super::intent::InstalledIntent;
 use crate::PartitionService;
 use crate::concurrency::WaiterId;
-use crate::hash_index::{HashIndex, KeyHash};
 use crate::messenger::Address;
 use crate::slots::{Slot, Slots};
 

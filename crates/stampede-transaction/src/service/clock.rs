@@ -4,13 +4,11 @@
 //! carries it over to the next primary. It is also logged from time to time, for one that has no
 //! estimate of it. No wall clock can hasten an expiry.
 
+use stampede_metadata::{CLOCK_GROUP, read_metadata};
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
 
 use crate::concurrency::WaiterId;
-use crate::records::read_metadata;
-
-pub(crate) const CLOCK_GROUP: &[u8] = b"clock";
 
 pub(crate) struct Expiry {
     /// The clock showed `origin_ms` at `origin`.

@@ -10,6 +10,9 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::prefetch::Depth;
+use stampede_feed::FeedSlot;
+use stampede_history::{PartitionHistory, RowHistory};
+use stampede_metadata::{KEY_FLOOR_GROUP, KeyFloor, OUTCOME_BASELINE_GROUP, read_metadata};
 use stampede_protocol::commit::AttemptId;
 use stampede_protocol::id::{Epoch, LogIndex, PartitionId};
 use stampede_protocol::routing::Route;
@@ -23,17 +26,11 @@ use self::load::PartitionLoad;
 use self::outcomes::Outcomes;
 use self::reservations::Reservations;
 use self::scheduler::Scheduler;
-use crate::admission::OUTCOME_BASELINE_GROUP;
 use crate::compute_next_tick;
 use crate::concurrency::LockManager;
-use crate::feed::FeedSlot;
-use crate::keys::{KEY_FLOOR_GROUP, KeyFloor};
 use crate::log_readers::LogLease;
-use crate::records::read_metadata;
 use crate::standby::{RoleChange, read_role};
 
-/// The metadata record that says whether the partition awaits a restore. The image replaces it.
-pub(crate) const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
 /// The period of the timer that logs the completed decisions that no entry has taken along.
 const COMPLETION_PERIOD: Duration = Duration::from_millis(60);
 
@@ -181,6 +178,16 @@ impl PartitionService {
     pub(crate) fn advance_timer(&mut self, timer: Timer, deadline: Timestamp) {
         self.deadlines[timer as usize] = self.deadlines[timer as usize].min(deadline);
         self.earliest_deadline = self.earliest_deadline.min(deadline);
+    }
+
+    /// Returns this primary's part of the worker's `history`.
+    #[inline]
+    pub(crate) fn select_history<'a>(&self, history: &'a RowHistory) -> PartitionHistory<'a> {
+        PartitionHistory {
+            history,
+            partition: self.partition,
+            attach_timestamp: self.attach_timestamp,
+        }
     }
 
     #[inline]

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use stampede_base::Turn;
+use stampede_execution::Execution;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::time::Timestamp;
 use stampede_replication::PrimaryHandle;
@@ -14,7 +15,6 @@ use stampede_transport::ClientHandle;
 use super::load::PartitionLoad;
 use crate::concurrency::{HeldLocks, Holder, LockManager, Requester};
 use crate::coverage_marks::Mark;
-use crate::execution::Execution;
 
 /// How long a reservation lasts while replication is fast, and so how long a dead client can delay
 /// other writers.

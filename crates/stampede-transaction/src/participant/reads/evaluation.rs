@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use stampede_execution::{Access, decode_row, to_versioned_row};
+use stampede_history::{HistoryView, RowAt};
 use stampede_protocol::commit::ReadMessage;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::LogIndex;
@@ -14,9 +16,7 @@ use stampede_protocol::{Operation, OperationKind, VersionedRow};
 use stampede_store::Store;
 
 use crate::context::Context;
-use crate::execution::{Access, decode_row, to_versioned_row};
 use crate::expiry::delete_row_if_overdue;
-use crate::history::{HistoryView, RowAt};
 
 /// The outcome of operations that could be evaluated.
 #[derive(Default)]

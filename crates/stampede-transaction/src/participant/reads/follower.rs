@@ -1,6 +1,8 @@
 //! A stale read of one partition, which a follower answers at once from its committed state (R40).
 
 use smallvec::SmallVec;
+use stampede_execution::{Access, MAX_SMALL_WORK_BYTES};
+use stampede_history::{HistoryView, RowAt, add_to_field, decode_stored_row};
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::validate_operations_with;
@@ -12,8 +14,6 @@ use stampede_store::Key;
 use super::evaluation::Evaluator;
 use super::list_accesses;
 use crate::coordinator::can_read_without_locks;
-use crate::execution::{Access, MAX_SMALL_WORK_BYTES};
-use crate::history::{HistoryView, RowAt, add_to_field, decode_stored_row};
 use crate::messenger::ImmediateResponse;
 use crate::{Caller, Engine, Messenger, is_awaiting_restore};
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 use stampede_base::CutStatus;
+use stampede_execution::{Access, KeyRange, Mode};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_operations;
@@ -24,10 +25,8 @@ use crate::PartitionService;
 use crate::admission::{check_congestion, check_queue};
 use crate::bulk_requests::check_restored;
 use crate::caller::Caller;
-use crate::claims::{KeyRange, Mode};
 use crate::concurrency::{LockManager, WaiterId};
 use crate::context::Context;
-use crate::execution::Access;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::MAX_ADAPTIVE_INTERVAL;
@@ -134,7 +133,7 @@ impl ReadShares {
                 schedule(Job { partition, slot, kind: JobKind::ResumeShare });
             }
         });
-        crate::shrink_buffer(&mut self.results);
+        stampede_base::shrink_buffer(&mut self.results);
     }
 
     /// Drops the partition's shares, and passes the home of each to `notify`.

@@ -1,0 +1,87 @@
+//! The date of an idempotency key, and the lifetime that an execution gives to its row (R33).
+
+use std::time::Duration;
+
+use stampede_protocol::RowRef;
+use stampede_protocol::idempotency::{
+    DEFAULT_KEY_RETENTION, KEY_GRACE_PERIOD, KeyDate, MAX_KEY_CLOCK_SKEW, is_failure,
+};
+use stampede_protocol::operation::split_group;
+use stampede_store::Key;
+
+/// The default retention of idempotency keys.
+pub const DEFAULT_RETENTION_MS: u64 = DEFAULT_KEY_RETENTION.as_millis() as u64;
+/// How far the date of a key may be ahead of the servers' clocks.
+pub const MAX_CLOCK_SKEW_MS: u64 = MAX_KEY_CLOCK_SKEW.as_millis() as u64;
+/// The shortest duration of a client generation.
+const GENERATION_MS: u64 = 60_000;
+/// Generations pause without a planner, so generated keys last at least as long as transaction ids.
+const MIN_GENERATED_RETENTION_MS: u64 = 64 * GENERATION_MS;
+/// The floor rises this often within the retention. A key is kept for up to one step longer.
+const STEPS_PER_RETENTION: u64 = 32;
+
+/// The date of a key in the unit of its floor.
+pub struct ScaledDate {
+    /// A client generation, or a Unix time in ms.
+    pub date: u64,
+    /// The duration of one unit of `date`.
+    pub unit_ms: u64,
+    /// The time for which the key is known.
+    pub retention_ms: u64,
+}
+
+impl ScaledDate {
+    /// Scales `date` for a server that keeps keys for `retention`.
+    #[inline]
+    pub fn new(date: KeyDate, retention: Duration) -> Self {
+        let retention_ms = retention.as_millis() as u64;
+        match date {
+            KeyDate::Generated(key) => Self {
+                date: key.generation.0.into(),
+                unit_ms: GENERATION_MS,
+                retention_ms: retention_ms.max(MIN_GENERATED_RETENTION_MS),
+            },
+            KeyDate::Uuid(date) => Self { date, unit_ms: 1, retention_ms },
+        }
+    }
+
+    /// Returns the date of a step that covers this key and those of the near future.
+    pub fn get_step_date(&self) -> u64 {
+        self.date + 1 + self.retention_ms / STEPS_PER_RETENTION / self.unit_ms
+    }
+
+    /// Returns the time after which every date that such a step covers is older than the retention.
+    #[inline]
+    pub fn get_lifetime_ms(&self) -> u64 {
+        self.retention_ms
+            + self.retention_ms / STEPS_PER_RETENTION
+            + self.unit_ms
+            + MAX_CLOCK_SKEW_MS
+    }
+}
+
+/// Returns the name of the key whose row is `key`.
+#[inline]
+pub fn get_name(key: Key<'_>) -> &[u8] {
+    match key.sort_key {
+        [] => split_group(key.group).map_or(&[], |(_, name)| name),
+        name => name,
+    }
+}
+
+/// Returns the date in the name of the key whose row is `key`, if it has one.
+#[inline]
+pub fn parse_date(key: Key<'_>) -> Option<KeyDate<'_>> {
+    KeyDate::parse_name(get_name(key))
+}
+
+/// Returns the lifetime of the key row `row`, for which a request asks for `ttl_ms`. The servers'
+/// `retention` applies to a dated key, unless the request asks for more than the default.
+pub(crate) fn compute_key_ttl_ms(key: Key, row: RowRef, ttl_ms: u64, retention: Duration) -> u64 {
+    match parse_date(key).map(|date| ScaledDate::new(date, retention).get_lifetime_ms()) {
+        Some(lifetime_ms) if ttl_ms > DEFAULT_RETENTION_MS => lifetime_ms.max(ttl_ms),
+        Some(lifetime_ms) => lifetime_ms,
+        None if ttl_ms < retention.as_millis() as u64 && !is_failure(row) => ttl_ms,
+        None => ttl_ms + KEY_GRACE_PERIOD.as_millis() as u64,
+    }
+}

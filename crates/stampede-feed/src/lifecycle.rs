@@ -1,0 +1,125 @@
+//! Creates and deletes feeds, in the order of their [`FencingToken`]s.
+
+use stampede_metadata::{delete_record, read_metadata, write_metadata};
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::feed::{
+    CreateOptions, FeedDefinition, FeedId, FencingToken, MAX_FEED_COUNT,
+};
+use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
+use stampede_protocol::mutation::Space;
+use stampede_replication::PrimaryHandle;
+
+use crate::Feeds;
+use crate::cursor::{FeedCursor, Incarnation};
+use crate::queue::StepLimit;
+use crate::record::QueuePoint;
+
+/// The metadata record with the highest token of a deletion.
+pub(super) const DELETION_TOKEN_GROUP: &[u8] = b"feed-deletion-token";
+
+impl Feeds {
+    /// Returns the id of the feed, or `None` after a step of deleting an earlier incarnation.
+    pub(super) fn create_feed(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        definition: FeedDefinition,
+        CreateOptions { token, id, replaces_other_id }: CreateOptions,
+    ) -> Result<Option<FeedId>, Error> {
+        definition.validate()?;
+        if let Some(index) = self.find_cursor(&definition.name) {
+            let cursor = &mut self.cursors[index];
+            if cursor.incarnation.is_deleted || replaces_other_id && cursor.incarnation.id != id {
+                return self.delete_feed(primary, &definition.name, token).map(|_| None);
+            }
+            if cursor.definition != definition {
+                let FeedDefinition { name, tables, max_bytes } = &cursor.definition;
+                let message = format!(
+                    "feed {name:?} exists with tables {tables:?} and max_bytes {max_bytes}"
+                );
+                return Err(Error::new(ErrorCode::InvalidRequest, message));
+            }
+            cursor.incarnation.token = token.max(cursor.incarnation.token);
+            cursor.log_state(primary);
+            return Ok(Some(cursor.incarnation.id));
+        }
+        check_token(&definition.name, token, read_deletion_token(primary))?;
+        if self.cursors.len() >= MAX_FEED_COUNT {
+            let message = format!("the cluster already has {MAX_FEED_COUNT} feeds");
+            return Err(Error::new(ErrorCode::LimitExceeded, message));
+        }
+        let open_queue = |table: &String| {
+            let start = QueuePoint::from_queue_id(self.find_free_queue_id());
+            self.open_queue(primary.get_state(), table, start)
+        };
+        let points = definition.tables.iter().map(open_queue).collect();
+        let mut cursor =
+            FeedCursor::new(definition, points, Incarnation { id, token, is_deleted: false });
+        cursor.log_state(primary);
+        self.cursors.push(cursor);
+        Ok(Some(id))
+    }
+
+    /// Makes the feed unreadable, and returns whether it is gone.
+    pub(super) fn delete_feed(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        name: &str,
+        token: FencingToken,
+    ) -> Result<bool, Error> {
+        if token > read_deletion_token(primary) {
+            write_metadata(primary, DELETION_TOKEN_GROUP, &token);
+        }
+        let Some(index) = self.find_cursor(name) else { return Ok(true) };
+        let incarnation = &mut self.cursors[index].incarnation;
+        check_token(name, token, incarnation.token)?;
+        incarnation.is_deleted = true;
+        Ok(self.continue_deletion(primary, index, StepLimit::default()))
+    }
+
+    /// Returns whether the deleted feed `index` is gone. It stays until the changes that only it needed
+    /// are deleted.
+    pub(super) fn continue_deletion(
+        &mut self,
+        primary: &mut PrimaryHandle,
+        index: usize,
+        limit: StepLimit,
+    ) -> bool {
+        self.cursors[index].index = None;
+        self.queues.iter().for_each(|queue| self.cursors[index].advance_to(queue.end));
+        let is_trimmed = self.trim_queues(primary, index, limit);
+        if is_trimmed {
+            delete_record(primary, Space::Metadata, self.cursors.remove(index).get_key());
+            let Self { cursors, queues, .. } = self;
+            queues.retain(|queue| {
+                cursors.iter().any(|cursor| cursor.find_point(queue.end.get_queue_id()).is_some())
+            });
+        } else {
+            self.cursors[index].log_state(primary);
+        }
+        is_trimmed
+    }
+}
+
+/// Returns the index of an entry that it opens, which no other call returns.
+pub(super) fn issue_token(primary: &mut PrimaryHandle) -> FencingToken {
+    write_metadata(primary, DELETION_TOKEN_GROUP, &read_deletion_token(primary));
+    FencingToken(primary.get_next_index())
+}
+
+fn read_deletion_token(primary: &PrimaryHandle) -> FencingToken {
+    read_metadata(primary.get_state(), DELETION_TOKEN_GROUP).unwrap_or_default()
+}
+
+fn check_token(name: &str, token: FencingToken, min_token: FencingToken) -> Result<(), Error> {
+    if token >= min_token {
+        return Ok(());
+    }
+    if token == FencingToken::default() {
+        let message =
+            format!("the request for feed {name:?} has no fencing token; {RELEASE_MISMATCH_HINT}");
+        return Err(Error::new(ErrorCode::InvalidRequest, message));
+    }
+    let message =
+        format!("a later creation or deletion has superseded this request for feed {name:?}");
+    Err(Error::new(ErrorCode::Conflict, message))
+}

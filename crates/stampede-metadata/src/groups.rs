@@ -1,0 +1,25 @@
+//! The groups of the metadata records that need no module of their own.
+
+use stampede_protocol::handshake::AccessLevel;
+
+/// The metadata record of the restore that the partition awaits, an `Option<u64>`.
+pub const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
+/// The metadata record that says whether the partition awaits a restore. The image replaces it.
+pub const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
+/// The metadata record of the partition's clock in ms, a `u64`.
+pub const CLOCK_GROUP: &[u8] = b"clock";
+/// The metadata record of the readers that have a lease, a `Vec<ReaderName>`.
+pub const LOG_READERS_GROUP: &[u8] = b"log_readers";
+/// The group of the metadata record that holds the [`Role`](stampede_protocol::standby::Role).
+pub const ROLE_GROUP: &[u8] = b"role";
+/// The group of the metadata record with the size of the outcomes when a current limit was reached.
+pub const OUTCOME_BASELINE_GROUP: &[u8] = b"outcome_baseline";
+/// The group of the metadata record with a client generation, up to which every skip is recorded.
+pub const SEEN_GENERATION_GROUP: &[u8] = b"seen_generation";
+/// The record of release 0.1 with the Unix time of the first primary.
+pub const OLD_CREATION_GROUP: &[u8] = b"created";
+/// The record of release 0.1 with the [`ClockPair`](crate::ClockPair) of the last import.
+pub const OLD_IMPORT_GROUP: &[u8] = b"last_import";
+
+/// The precedence of a reader's principal, and its id. So no token affects the lease of a higher one.
+pub type ReaderName = (AccessLevel, u64);

@@ -1,0 +1,26 @@
+//! What a page is read from.
+
+use stampede_history::{HistoryView, PartitionHistory, TooOld};
+use stampede_protocol::time::CommitTimestamp;
+use stampede_replication::PrimaryHandle;
+use stampede_store::{GroupHash, Key};
+
+/// The primary that serves a page.
+pub struct ScanContext<'a, 'primary> {
+    /// Its state and its log.
+    pub primary: &'a mut PrimaryHandle<'primary>,
+    /// Its recent changes.
+    pub history: PartitionHistory<'a>,
+    /// Returns whether a writer has locked the row with this key and group hash.
+    pub is_row_locked: &'a dyn Fn(Key, GroupHash) -> bool,
+}
+
+impl ScanContext<'_, '_> {
+    /// Returns the rows of the partition at `timestamp`.
+    pub(crate) fn open_history(
+        &self,
+        timestamp: CommitTimestamp,
+    ) -> Result<HistoryView<'_>, TooOld> {
+        self.history.open_view(self.primary.get_state(), timestamp)
+    }
+}

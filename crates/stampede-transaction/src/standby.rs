@@ -1,0 +1,249 @@
+//! The roles in which a partition runs no transactions: that of a standby, and that of its fenced source.
+//!
+//! This module answers the requests that change a role. [`stampede_standby`] applies the source's records.
+
+use stampede_feed::iterate_current_cursors;
+use stampede_metadata::{ROLE_GROUP, read_metadata, to_key};
+use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
+use stampede_protocol::id::LogIndex;
+use stampede_protocol::mutation::{Mutation, Space};
+use stampede_protocol::recovery::RestoreMetadata;
+use stampede_protocol::standby::{
+    Claim, Opening, PassiveRole, Promotion, Role, RoleReport, Stage, StandbyPhase, StandbyRequest,
+    StandbyState,
+};
+use stampede_protocol::transaction::TransactionRequest;
+use stampede_replication::MAX_FIRST_INDEX;
+use stampede_standby::{ImportEntry, create_invalid_error, replay, staging};
+use stampede_state::PartitionState;
+use stampede_store::Key;
+
+use crate::admission::check_standby_growth;
+use crate::bulk_requests::{check_capacity, hold_value};
+use crate::caller::Caller;
+use crate::context::Context;
+use crate::service::Timer;
+
+/// What the worker must do after a [`StandbyRequest`].
+pub enum RoleChange {
+    /// Abort the undecided work of the partition, and attach it again (R63).
+    RestartService,
+    /// Win an election whose barrier has at least this index, and writes these encoded mutations (R62). The
+    /// request has no response yet.
+    Promote(LogIndex, Vec<u8>),
+}
+
+/// Returns the role of the partition with `state`.
+pub fn read_role(state: &PartitionState) -> Role {
+    read_metadata(state, ROLE_GROUP).unwrap_or_default()
+}
+
+/// Refuses `request` unless a partition with `role` answers it.
+#[cold]
+pub(crate) fn check_passive_request(
+    role: PassiveRole,
+    request: &TransactionRequest,
+) -> Result<(), Error> {
+    use TransactionRequest::*;
+    match (request, role) {
+        (Standby(_) | GetUnixTime, _) | (ReadLog(_) | ReleaseLog(_), PassiveRole::Fenced) => Ok(()),
+        _ => Err(create_role_error(role)),
+    }
+}
+
+/// Returns the refusal of a transaction by a partition with `role`.
+#[cold]
+pub(crate) fn create_role_error(role: PassiveRole) -> Error {
+    let message = match role {
+        PassiveRole::Standby => {
+            "the cluster is a standby, and refuses reads and writes until `stampede standby promote`"
+        }
+        PassiveRole::Fenced => {
+            "the cluster is fenced for a switchover to its standby, and refuses reads and writes"
+        }
+    };
+    Error::new(ErrorCode::Unavailable, message)
+}
+
+/// Handles the encoded [`StandbyRequest`] in `bytes`. All of its changes are one entry, or none if it fails.
+pub(crate) fn handle_request(
+    context: &mut Context,
+    caller: Caller,
+    bytes: &[u8],
+) -> Result<(), Error> {
+    let request = decode(bytes).map_err(|_| {
+        create_invalid_error(format!("the standby request is malformed; {RELEASE_MISMATCH_HINT}"))
+    })?;
+    context.finish_entry();
+    let old_role = read_role(context.primary.get_state());
+    if let (StandbyRequest::Open(opening), Role::Standby(standby)) = (&request, &old_role) {
+        let change = prepare_opening(context.primary.get_state(), standby, opening)?;
+        context.service.role_change = Some(Box::new(change));
+        return Ok(());
+    }
+    let mut entry = ImportEntry::new(context.primary.get_next_index());
+    let role = apply_request(context, old_role.clone(), request, &mut entry)?;
+    let has_work = entry.is_incomplete();
+    if role != old_role {
+        entry.put_metadata(to_key(ROLE_GROUP), &encode_role(&role));
+    }
+    context.policies.budget.charge_work(entry.write_to_log(&mut context.primary));
+    if role.to_passive_role() != context.service.passive_role {
+        context.service.passive_role = role.to_passive_role();
+        context.service.role_change = Some(Box::new(RoleChange::RestartService));
+        Timer::ALL.into_iter().for_each(|timer| context.service.advance_timer(timer, context.now));
+    }
+    let state = context.primary.get_state();
+    let source_metadata = RestoreMetadata::from_records(|group| {
+        replay::get_source_record(state, group).map_or(&[], |record| record.value)
+    });
+    let report = RoleReport { role, is_empty: is_empty(context), has_work, source_metadata };
+    hold_value(context, caller, report);
+    Ok(())
+}
+
+/// Adds the changes of `request` to `entry`, and returns the role that follows `role`.
+fn apply_request(
+    context: &mut Context,
+    mut role: Role,
+    request: StandbyRequest,
+    entry: &mut ImportEntry,
+) -> Result<Role, Error> {
+    match (request, &mut role) {
+        (StandbyRequest::Claim(claim), Role::Serving) if is_empty(context) => {
+            role = Role::Standby(Box::new(create_standby(claim)));
+        }
+        (StandbyRequest::Claim(claim), Role::Standby(standby))
+            if standby.phase == StandbyPhase::Following
+                && claim.source == standby.claim.source
+                && (claim.session, 0) >= (standby.claim.session, standby.next_sequence) =>
+        {
+            check_capacity(context)?;
+            (standby.claim, standby.next_sequence) = (claim, 0);
+            staging::discard_incomplete_records(standby);
+            staging::delete_unused_chunks(context.primary.get_state(), standby, entry);
+        }
+        (StandbyRequest::Release(session), Role::Standby(standby))
+            if session == standby.claim.session && standby.segments.is_empty() =>
+        {
+            role = Role::Serving;
+        }
+        (StandbyRequest::Stage(stage), Role::Standby(standby))
+            if standby.phase == StandbyPhase::Following
+                && (stage.session, stage.sequence)
+                    == (standby.claim.session, standby.next_sequence) =>
+        {
+            stage_part(context, standby, &stage, entry)?;
+        }
+        (StandbyRequest::Freeze, Role::Standby(standby)) => {
+            standby.phase = standby.phase.max(StandbyPhase::Frozen);
+        }
+        (StandbyRequest::Settle(cut), Role::Standby(standby))
+            if standby.phase != StandbyPhase::Following =>
+        {
+            check_capacity(context)?;
+            let state = context.primary.get_state();
+            replay::apply_prefix(state, standby, cut, entry)?;
+            // The settlement reads the state, which lacks the records of `entry`.
+            if standby.phase == StandbyPhase::Frozen && entry.is_empty() {
+                replay::settle_cut(context.service.partition, state, standby, cut, entry)?;
+                standby.phase = StandbyPhase::Settled;
+            } else if standby.phase == StandbyPhase::Frozen {
+                entry.mark_incomplete();
+            }
+            staging::delete_unused_chunks(state, standby, entry);
+        }
+        (StandbyRequest::Complete, Role::Promoted(promotion)) => promotion.is_complete = true,
+        (StandbyRequest::SetFenced(true), Role::Serving | Role::Promoted(_)) => {
+            role = Role::Fenced(context.issue_timestamp());
+        }
+        (StandbyRequest::SetFenced(false), Role::Fenced(_)) => role = Role::Serving,
+        // The request is a repetition or does not apply. The report tells the caller which.
+        _ => {}
+    }
+    Ok(role)
+}
+
+fn stage_part(
+    context: &mut Context,
+    standby: &mut StandbyState,
+    stage: &Stage,
+    entry: &mut ImportEntry,
+) -> Result<(), Error> {
+    check_capacity(context)?;
+    if !stage.records.is_empty() {
+        check_standby_growth(context)?;
+    }
+    let state = context.primary.get_state();
+    if let Some(cut) = stage.common_cut {
+        replay::apply_prefix(state, standby, cut, entry)?;
+    }
+    staging::delete_unused_chunks(state, standby, entry);
+    standby.next_sequence += 1;
+    staging::append_part(state, standby, stage, entry)
+}
+
+fn create_standby(claim: Claim) -> StandbyState {
+    StandbyState {
+        claim,
+        next_sequence: 0,
+        phase: StandbyPhase::Following,
+        segments: Vec::new(),
+        applied_cut: None,
+        position: None,
+        min_timestamp: Default::default(),
+        max_source_index: 0,
+        client_generation: Default::default(),
+    }
+}
+
+fn is_empty(context: &Context) -> bool {
+    let (state, service) = (context.primary.get_state(), &context.service);
+    service.passive_role.is_none()
+        && !service.is_awaiting_restore
+        && service.feeds.is_none()
+        && state.get_intents().is_empty()
+        && state.get_decisions().is_empty()
+        && !state.has_user_rows()
+}
+
+/// Returns the promotion of the settled partition with `state`.
+fn prepare_opening(
+    state: &PartitionState,
+    standby: &StandbyState,
+    &Opening { first_index, ref metadata, is_lossless }: &Opening,
+) -> Result<RoleChange, Error> {
+    let cut = (standby.applied_cut.filter(|_| standby.phase == StandbyPhase::Settled))
+        .ok_or_else(|| create_invalid_error("the standby partition is not settled"))?;
+    if first_index <= standby.max_source_index || first_index >= MAX_FIRST_INDEX {
+        return Err(create_invalid_error(format!("first_index {first_index} is out of range")));
+    }
+    let mut mutations = Vec::new();
+    let mut put_metadata = |Key { group, sort_key }: Key, value: &[u8]| {
+        Mutation { space: Space::Metadata, group, sort_key, value: Some(value) }
+            .write(&mut mutations)
+    };
+    let promotion =
+        Promotion { source: standby.claim.source, cut, is_lossless, is_complete: false };
+    put_metadata(to_key(ROLE_GROUP), &encode_role(&Role::Promoted(promotion)));
+    for (group, value) in metadata.encode_records() {
+        put_metadata(to_key(group), &value);
+    }
+    if is_lossless {
+        // A cursor that is older than the barrier counts as suspended.
+        for cursor in iterate_current_cursors(state, replay::get_source_data_loss_index(state)) {
+            put_metadata(cursor.key, cursor.value);
+        }
+    }
+    for Key { group, sort_key } in replay::iterate_source_keys() {
+        Mutation { space: Space::Metadata, group, sort_key, value: None }.write(&mut mutations);
+    }
+    Ok(RoleChange::Promote(first_index, mutations))
+}
+
+fn encode_role(role: &Role) -> Vec<u8> {
+    let mut value = Vec::new();
+    encode(&mut value, role);
+    value
+}
