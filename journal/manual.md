@@ -15,3 +15,4 @@ A fact stays in a user page if an application or an operator must act on it, or 
 deleted: [transactions](details-transactions.md), [clients and commands](details-clients.md), [placement and budgets](details-cluster.md),
 and [storage and recovery](details-storage.md). File layouts are in [Formats](../docs/formats.md), and measurements in
 [What features cost](../docs/feature-costs.md).
+The pages for contributors were shortened in the same way, into the details of the [benchmarks](details-benchmarks.md).
