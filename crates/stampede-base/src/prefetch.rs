@@ -9,7 +9,7 @@
 //! Prefetch methods take `&self`. They can waste time, but cannot change a result.
 
 use arrayvec::ArrayVec;
-use stampede_store::{GroupHash, Store};
+use stampede_store::{GroupHash, PrefetchPath, Store};
 
 /// The number of lookups that one window prefetches. More would evict the first ones.
 const MAX_LOOKUP_COUNT: usize = 256;
@@ -27,8 +27,8 @@ pub struct Lookups<'a> {
     record_count: usize,
     bucket_count: usize,
     directory_count: usize,
-    /// The lookups that go on to the end of their group, each with the passes that it has taken.
-    inserts: ArrayVec<(&'a Store, GroupHash, u8), MAX_LOOKUP_COUNT>,
+    /// The lookups that go on below the root of their group, each with the passes that it has taken.
+    descents: ArrayVec<(&'a Store, GroupHash, PrefetchPath<'a>, u8), MAX_LOOKUP_COUNT>,
 }
 
 impl Default for Lookups<'_> {
@@ -42,20 +42,19 @@ impl<'a> Lookups<'a> {
     /// Creates an empty set of lookups.
     #[inline(always)]
     pub fn new() -> Self {
-        let (lookups, inserts) = (ArrayVec::new(), ArrayVec::new());
-        Self { lookups, record_count: 0, bucket_count: 0, directory_count: 0, inserts }
+        let (lookups, descents) = (ArrayVec::new(), ArrayVec::new());
+        Self { lookups, record_count: 0, bucket_count: 0, directory_count: 0, descents }
     }
 
-    /// Starts to load the records of the group with `hash`. With `is_ordered` it goes on to the end of
-    /// the group, where a record with a sort key usually is. Returns false if there are enough lookups.
+    /// Starts to load `path` in the group with `hash`. Returns false if there are enough lookups.
     #[inline(always)]
-    pub fn add_hash(&mut self, store: &'a Store, hash: GroupHash, is_ordered: bool) -> bool {
+    pub fn add_hash(&mut self, store: &'a Store, hash: GroupHash, path: PrefetchPath<'a>) -> bool {
         let has_capacity = !self.lookups.is_full();
         if has_capacity {
             store.prefetch_directory(hash);
             self.lookups.push((store, hash));
-            if is_ordered {
-                self.inserts.push((store, hash, 0));
+            if !matches!(path, PrefetchPath::Root) {
+                self.descents.push((store, hash, path, 0));
             }
         }
         has_capacity
@@ -64,7 +63,7 @@ impl<'a> Lookups<'a> {
     /// Calls [`Self::add_hash`] for a group with one record.
     #[inline]
     pub fn add(&mut self, store: &'a Store, group: &[u8]) -> bool {
-        self.add_hash(store, store.hash_group(group), false)
+        self.add_hash(store, store.hash_group(group), PrefetchPath::Root)
     }
 
     /// Ends a pass: takes the next step of the lookups of earlier passes. Returns whether any
@@ -79,11 +78,11 @@ impl<'a> Lookups<'a> {
         }
         (self.record_count, self.bucket_count) = (self.bucket_count, self.directory_count);
         self.directory_count = self.lookups.len();
-        self.inserts.retain(|(store, hash, pass_count)| {
+        self.descents.retain(|(store, hash, path, pass_count)| {
             *pass_count += 1;
             let step = pass_count.checked_sub(LOOKUP_PASS_COUNT + 1);
-            step.is_none_or(|step| store.prefetch_group_end(*hash, step))
+            step.is_none_or(|step| store.prefetch_path(*hash, *path, step))
         });
-        self.record_count < self.lookups.len() || !self.inserts.is_empty()
+        self.record_count < self.lookups.len() || !self.descents.is_empty()
     }
 }

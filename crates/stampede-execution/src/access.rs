@@ -30,9 +30,10 @@ pub(super) enum Staged<'a> {
     /// The deltas of the field claims are added. No after-image exists.
     Added,
     Written {
-        /// The row's `on_expire`, and then its fields.
+        /// Starts with the row's `on_expire`, and ends with its fields.
         bytes: Cow<'a, [u8]>,
         on_expire_length: u32,
+        row_offset: u32,
         expiry_ms: Option<u64>,
     },
     Deleted,
@@ -42,7 +43,8 @@ impl Staged<'_> {
     /// Returns the length of the after-image, or 0.
     #[inline]
     pub fn get_length(&self) -> usize {
-        if let Self::Written { bytes, .. } = self { bytes.len() } else { 0 }
+        let Self::Written { ref bytes, on_expire_length, row_offset, .. } = *self else { return 0 };
+        bytes.len() - (row_offset - on_expire_length) as usize
     }
 
     /// Stages the encoded `row`.
@@ -52,14 +54,22 @@ impl Staged<'_> {
             std::hint::cold_path();
             row = [on_expire, &row].concat();
         }
-        Self::Written { bytes: row.into(), on_expire_length: on_expire.len() as u32, expiry_ms }
+        let on_expire_length = on_expire.len() as u32;
+        Self::Written {
+            bytes: row.into(),
+            on_expire_length,
+            row_offset: on_expire_length,
+            expiry_ms,
+        }
     }
 
     /// Returns the after-image.
     #[inline(always)]
     pub fn get_stored_row(&self) -> Option<StoredRow<'_>> {
-        let Self::Written { ref bytes, on_expire_length, expiry_ms } = *self else { return None };
-        let (on_expire, row) = bytes.split_at(on_expire_length as usize);
+        let Self::Written { ref bytes, on_expire_length, row_offset, expiry_ms } = *self else {
+            return None;
+        };
+        let (on_expire, row) = (&bytes[..on_expire_length as usize], &bytes[row_offset as usize..]);
         Some(StoredRow { expiry_ms, version: None, on_expire, row })
     }
 }
@@ -82,6 +92,8 @@ pub struct Access<'a> {
     pub stored_length: u32,
     /// Whether it is an addition that locks the row only because it creates its field.
     pub creates_field: bool,
+    /// Whether the expiry time of the after-image, if it has one, counts from the clock of the execution.
+    pub starts_lifetime: bool,
     /// Whether a result holds the version of the staged row.
     pub(super) is_version_reported: bool,
     /// Whether additions are logged as the after-image of the row.
@@ -101,6 +113,7 @@ impl<'a> Access<'a> {
             staged: Staged::Unchanged,
             stored_length: 0,
             creates_field: false,
+            starts_lifetime: false,
             is_version_reported: false,
             logs_after_image: false,
         }

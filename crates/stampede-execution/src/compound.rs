@@ -1,11 +1,13 @@
 //! Runs the operations that have alternatives, placeholders or an `on_expire`.
 
+use std::borrow::Cow;
+
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::limits::{MAX_ROW_BYTES, PLACEHOLDER_BYTES};
 use stampede_protocol::operation::write_bound_on_expire;
 use stampede_protocol::placeholder::{Bindings, visit_placeholders, write_bound_row};
 use stampede_protocol::result::write_choice_result;
-use stampede_protocol::{Operation, OperationKind, RowRef, ValueRef};
+use stampede_protocol::{Operation, RowRef, ValueRef};
 
 use crate::access::Staged;
 use crate::{Execution, Source, WORK_BYTES_PER_OPERATION};
@@ -22,16 +24,18 @@ impl<'a> Execution<'a> {
         mut operation: &'a [u8],
     ) -> Result<(), Error> {
         let operation = &Operation::read(&mut operation).expect("the operation is validated");
-        if operation.is_first_of() {
-            self.run_first_of(source, operation)?;
-        } else {
-            self.run_alternative(source, operation)?;
-        }
+        self.run_alternatives(source, operation)?;
         let staged = &mut self.accesses[self.current_index].staged;
         if let Some((on_expire, stored)) = operation.get_on_expire().zip(staged.get_stored_row()) {
             self.staged_bytes += on_expire.len();
+            // The row of a `put` or an `insert` ends the operation, so it needs no copy.
+            let bytes = match operation.get_row().and(operation.get_bytes_from_on_expire()) {
+                Some(bytes) => Cow::Borrowed(bytes),
+                None => [on_expire, stored.row].concat().into(),
+            };
             *staged = Staged::Written {
-                bytes: [on_expire, stored.row].concat().into(),
+                row_offset: (bytes.len() - stored.row.len()) as u32,
+                bytes,
                 on_expire_length: on_expire.len() as u32,
                 expiry_ms: stored.expiry_ms,
             };
@@ -45,40 +49,32 @@ impl<'a> Execution<'a> {
         Ok(())
     }
 
+    /// Runs `operation` on the first of its sort keys whose conditions hold. Only a `first_of` has several.
+    ///
     /// Each skipped row stays among the accesses as a guard of its false condition. So the choice holds at
     /// the transaction's position in the serial order, and a rerun of its intent repeats it (R41).
-    fn run_first_of(&mut self, source: &Source, operation: &Operation<'a>) -> Result<(), Error> {
+    #[inline(always)]
+    fn run_alternatives(
+        &mut self,
+        source: &Source,
+        operation: &Operation<'a>,
+    ) -> Result<(), Error> {
         let mut sort_keys = operation.iterate_sort_keys().peekable();
         while let Some(sort_key) = sort_keys.next() {
-            if sort_keys.peek().is_some() && !self.test_alternative(source, operation, sort_key)? {
+            let (alternative, is_optional) =
+                (operation.select_alternative(sort_key), sort_keys.peek().is_some());
+            if !self.run_row_operation(source, &alternative, is_optional)? {
                 self.add_work(WORK_BYTES_PER_OPERATION);
                 self.examined_bytes += operation.bytes.len();
                 source.check_examined_bytes(self.examined_bytes)?;
                 continue;
             }
-            write_choice_result(self.results, sort_key);
-            return self.run_alternative(
-                source,
-                &operation.select_alternative(OperationKind::Update, sort_key),
-            );
+            if operation.is_first_of() {
+                write_choice_result(self.results, sort_key);
+            }
+            break;
         }
         Ok(())
-    }
-
-    /// Returns whether the conditions of `operation` hold for the row `sort_key`.
-    fn test_alternative(
-        &mut self,
-        source: &Source,
-        operation: &Operation<'a>,
-        sort_key: &'a [u8],
-    ) -> Result<bool, Error> {
-        let check = operation.select_alternative(OperationKind::Check, sort_key);
-        self.run_row_operation(source, &check, true)
-    }
-
-    #[inline(never)]
-    fn run_alternative(&mut self, source: &Source, operation: &Operation<'a>) -> Result<(), Error> {
-        self.run_row_operation(source, operation, source.is_intent).map(drop)
     }
 
     /// Checks that the current row stays within its limit, whatever values its placeholders get.
@@ -111,6 +107,7 @@ impl<'a> Execution<'a> {
             access.staged = Staged::Written {
                 bytes: bytes.into(),
                 on_expire_length,
+                row_offset: on_expire_length,
                 expiry_ms: stored.expiry_ms,
             };
         }

@@ -173,7 +173,7 @@ impl<'a> Execution<'a> {
                 None if operation.is_compound() => {
                     self.run_compound_operation(source, operation.bytes)
                 }
-                None => self.run_row_operation(source, &operation, source.is_intent).map(drop),
+                None => self.run_row_operation(source, &operation, false).map(drop),
             };
             if let Err(error) = result.and_then(|()| self.check_sizes(source, operation.kind)) {
                 self.keep_failed_accesses(operation.bytes);
@@ -300,13 +300,13 @@ impl<'a> Execution<'a> {
         *self.index.get_or_insert_default().rows.entry(key).or_insert(self.accesses.len())
     }
 
-    /// Returns whether the conditions hold. A false one is an error, unless `tolerates_false_condition`.
+    /// Returns whether `operation` has applied. If a condition is false, one that `is_optional` only guards it.
     #[inline(always)]
     fn run_row_operation(
         &mut self,
         source: &Source,
         operation: &Operation<'a>,
-        tolerates_false_condition: bool,
+        is_optional: bool,
     ) -> Result<bool, Error> {
         let key = Key { group: operation.group, sort_key: operation.sort_key };
         let hash = source.rows.hash_group(key.group);
@@ -338,7 +338,9 @@ impl<'a> Execution<'a> {
         let kept = current.map(|(row, _)| row).unwrap_or_default();
         let current = current.map(|(row, version)| to_versioned_row(row, version));
         let row = current.map(|current| current.row).unwrap_or_default();
-        access.mode = access.mode.merge_with(get_mode(operation));
+        if !is_optional {
+            access.mode = access.mode.merge_with(get_mode(operation));
+        }
         let mut examine_row = || {
             self.examined_bytes += row.as_bytes().len();
             source.check_examined_bytes(self.examined_bytes)
@@ -349,9 +351,17 @@ impl<'a> Execution<'a> {
         let are_true = access.check_conditions(
             operation,
             current,
-            tolerates_false_condition,
+            is_optional || source.is_intent,
             &mut examine_row,
         )?;
+        if is_optional {
+            if !are_true {
+                access.staged = staged;
+                return Ok(false);
+            }
+            access.mode = access.mode.merge_with(get_mode(operation));
+        }
+        access.starts_lifetime |= operation.ttl_ms.is_some();
         let expiry_ms = operation
             .ttl_ms
             .map(|ttl_ms| source.clock_ms + adjust_ttl_ms(source, operation, row, ttl_ms));
@@ -378,6 +388,7 @@ impl<'a> Execution<'a> {
                 Staged::Written {
                     bytes: Cow::Borrowed(row.as_bytes()),
                     on_expire_length: 0,
+                    row_offset: 0,
                     expiry_ms,
                 }
             }
@@ -388,13 +399,13 @@ impl<'a> Execution<'a> {
                     access.is_version_reported |= matches!(staged, Staged::Written { .. });
                 }
                 access.staged = staged;
-                return Ok(are_true);
+                return Ok(true);
             }
         };
         self.staged_bytes =
             (self.staged_bytes + change.get_length()).saturating_sub(staged.get_length());
         access.staged = change;
-        Ok(are_true)
+        Ok(true)
     }
 
     #[inline(never)]

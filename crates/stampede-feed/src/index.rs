@@ -12,7 +12,7 @@ use stampede_history::{add_to_field, decode_stored_row};
 use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::mutation::Space;
 use stampede_state::{PartitionState, Term};
-use stampede_store::Key;
+use stampede_store::{Key, PrefetchPath};
 
 use crate::page::PageChange;
 use crate::queue::{PREFETCHED_COUNT, StepLimit, prefetch_records};
@@ -338,10 +338,10 @@ impl ChangeIndex {
     }
 }
 
-fn prefetch_rows<'a>(state: &PartitionState, keys: impl Iterator<Item = Key<'a>>) {
+fn prefetch_rows<'a>(state: &'a PartitionState, keys: impl Iterator<Item = Key<'a>>) {
     let (rows, mut lookups) = (state.get_store(Space::Rows), Lookups::new());
     for Key { group, sort_key } in keys {
-        lookups.add_hash(rows, rows.hash_group(group), !sort_key.is_empty());
+        lookups.add_hash(rows, rows.hash_group(group), PrefetchPath::new(sort_key, false));
     }
     while lookups.advance_lookups() {}
 }

@@ -14,7 +14,7 @@ use stampede_protocol::feed::{ChangeKind, ChangePosition};
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
 use stampede_state::{PartitionState, Term};
-use stampede_store::{GroupHash, Store};
+use stampede_store::{GroupHash, PrefetchPath, Store};
 
 use crate::page::PageChange;
 use crate::queue::{PREFETCHED_COUNT, prefetch_records};
@@ -207,10 +207,10 @@ fn undo_addition<'a>(row: AfterImage, terms: &[u8], row_bytes: &mut Vec<u8>) -> 
     AfterImage::Computed(start..row_bytes.len())
 }
 
-fn prefetch_rows<'a>(rows: &Store, changes: impl Iterator<Item = &'a DecodedChange<'a>>) {
+fn prefetch_rows<'a>(rows: &'a Store, changes: impl Iterator<Item = &'a DecodedChange<'a>>) {
     let (mut lookups, mut previous_hash) = (Lookups::new(), None);
     for change in changes.filter(|change| previous_hash.replace(change.hash) != Some(change.hash)) {
-        lookups.add_hash(rows, change.hash, !change.stored.key.sort_key.is_empty());
+        lookups.add_hash(rows, change.hash, PrefetchPath::new(change.stored.key.sort_key, false));
     }
     while lookups.advance_lookups() {}
 }

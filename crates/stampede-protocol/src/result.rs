@@ -26,6 +26,7 @@ const CHOICE_TAG: u8 = 4;
 const FAILURE_TAG: u8 = 5;
 
 /// Appends the result of a `first_of` update that chose `sort_key`.
+#[inline]
 pub fn write_choice_result(output: &mut Vec<u8>, sort_key: &[u8]) {
     let offset = begin_record(output, CHOICE_TAG);
     output.extend_from_slice(sort_key);
@@ -33,6 +34,7 @@ pub fn write_choice_result(output: &mut Vec<u8>, sort_key: &[u8]) {
 }
 
 /// Removes the result of a `first_of` update from `results`, and returns the chosen sort key.
+#[inline]
 pub fn read_choice_result<'a>(results: &mut &'a [u8]) -> Result<&'a [u8], MalformedResults> {
     let Some((CHOICE_TAG, bytes)) = read_record(results) else { return Err(MalformedResults) };
     Ok(&bytes[RECORD_HEADER_BYTES..])

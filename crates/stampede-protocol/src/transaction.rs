@@ -5,13 +5,17 @@ use serde::{Deserialize, Serialize};
 use crate::commit::AttemptId;
 use crate::consistency::Consistency;
 use crate::encoding::{
-    append_bytes, count_varint_bytes, read_byte, read_slice, read_varint, write_slice, write_varint,
+    append_bytes, count_varint_bytes, read_byte, read_slice, read_varint, write_slice,
+    write_slice_with, write_varint,
 };
 use crate::error::Error;
 use crate::frame::FrameError;
 use crate::frame::read_trailing_field;
 use crate::id::{LogIndex, PartitionId, TransactionId};
 use crate::idempotency::SettleKey;
+use crate::operation::write_bound_on_expire;
+use crate::placeholder::{Bindings, write_bound_row};
+use crate::row::RowRef;
 use crate::table_scan::TableScanRequest;
 use crate::time::{CommitTimestamp, Timestamp};
 
@@ -298,14 +302,32 @@ impl<'a> StoredRow<'a> {
     /// Appends the value of the record to `output`.
     #[inline(always)]
     pub fn encode(self, output: &mut Vec<u8>) {
+        self.encode_numbers(output);
+        if !self.on_expire.is_empty() {
+            write_slice(output, self.on_expire);
+        }
+        append_bytes(output, self.row);
+    }
+
+    /// Like [`Self::encode`], with the values of `bindings` in place of the placeholders.
+    pub fn encode_bound(self, output: &mut Vec<u8>, bindings: &Bindings) {
+        let resolve = &|placeholder| bindings.get_value(placeholder);
+        self.encode_numbers(output);
+        if !self.on_expire.is_empty() {
+            write_slice_with(output, |output| {
+                write_bound_on_expire(output, self.on_expire, resolve)
+            });
+        }
+        write_bound_row(output, RowRef::from_trusted_bytes(self.row), resolve);
+    }
+
+    /// Appends the flags, the expiry time and the version.
+    #[inline(always)]
+    fn encode_numbers(self, output: &mut Vec<u8>) {
         let expiry_flag = self.expiry_ms.map_or(0, |_| Self::EXPIRY_FLAG);
         let on_expire_flag = if self.on_expire.is_empty() { 0 } else { Self::ON_EXPIRE_FLAG };
         output.push(expiry_flag | on_expire_flag | self.version.map_or(0, |_| Self::VERSION_FLAG));
         self.expiry_ms.inspect(|&expiry_ms| write_varint(output, expiry_ms));
         self.version.inspect(|&version| write_varint(output, version));
-        if on_expire_flag != 0 {
-            write_slice(output, self.on_expire);
-        }
-        append_bytes(output, self.row);
     }
 }

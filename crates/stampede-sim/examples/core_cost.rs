@@ -42,7 +42,6 @@ const SERVER_COUNT: usize = 3;
 const TURN_DURATION: Duration = Duration::from_micros(500);
 /// The Unix time at which the virtual time starts.
 const START_UNIX_US: u64 = 1_800_000_000_000_000;
-const HOLD_TIME: Duration = Duration::from_secs(600);
 const FEED_POLL_INTERVAL_US: u64 = 250_000;
 const CLIENT: Origin =
     Origin::Client(ClientHandle { worker_index: 0, principal: Principal::ADMIN, connection_id: 1 });
@@ -73,6 +72,9 @@ struct Arguments {
     /// Make each checkout a hold of `order-lifecycle`, for which this many warehouses are empty
     #[arg(long, value_name = "EMPTY_COUNT", value_parser = clap::value_parser!(u8).range(..3))]
     holds: Option<u8>,
+    /// The lifetime of each hold, in virtual time
+    #[arg(long, default_value_t = 600_000)]
+    hold_ms: u64,
     /// Measure only this type of transaction, after a warm-up with the mix
     #[arg(long)]
     only: Option<TransactionType>,
@@ -381,6 +383,7 @@ fn main() {
         idempotency_keys,
         basket_size,
         holds,
+        hold_ms,
         only,
         disk,
         feed,
@@ -437,7 +440,7 @@ fn main() {
                 &mut builder,
                 (cart.shopper, order_id),
                 items,
-                HOLD_TIME,
+                Duration::from_millis(hold_ms),
             );
             return client.execute(&hold, &options, 0);
         }
@@ -460,4 +463,6 @@ fn main() {
         network_bytes / transactions as usize,
         disk_bytes / transactions as usize
     );
+    // Freeing the rows would take a tenth of a profile's samples.
+    std::mem::forget(cluster);
 }

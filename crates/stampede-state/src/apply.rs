@@ -8,7 +8,7 @@ use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::time::CommitTimestamp;
-use stampede_store::{GroupHash, Key};
+use stampede_store::{GroupHash, Key, PrefetchPath};
 
 use crate::PartitionState;
 use crate::access::{AccessKind, AccessRecord};
@@ -31,7 +31,7 @@ struct Write<'a> {
     index: LogIndex,
     hash: GroupHash,
     store_index: u8,
-    /// Whether the end of the record's group is yet to be prefetched.
+    /// Whether the record has a sort key.
     is_ordered: bool,
 }
 
@@ -269,7 +269,13 @@ impl<'a, 'input> Batch<'a, 'input> {
                 _ => get_store(write).prefetch_record(write.hash),
             }
             if write.is_ordered {
-                ordered.push((get_store(write), write.hash));
+                let path = match write.record {
+                    LogRecord::Access(AccessRecord { kind, key, .. }) => {
+                        PrefetchPath::new(key.sort_key, kind == AccessKind::Put)
+                    }
+                    _ => PrefetchPath::End,
+                };
+                ordered.push((get_store(write), write.hash, path));
             }
         }
         for step in 0..KeyTable::PREFETCH_STEP_COUNT {
@@ -279,7 +285,7 @@ impl<'a, 'input> Batch<'a, 'input> {
         }
         let mut step = 0;
         while !ordered.is_empty() {
-            ordered.retain(|(store, hash)| store.prefetch_group_end(*hash, step));
+            ordered.retain(|(store, hash, path)| store.prefetch_path(*hash, *path, step));
             step += 1;
         }
     }

@@ -14,7 +14,7 @@ use std::ops::{Bound, Range};
 use smallvec::SmallVec;
 use stampede_protocol::encoding::append_bytes;
 use stampede_store::prefetch::prefetch_elements;
-use stampede_store::{Key, Record, Store};
+use stampede_store::{Key, Record, Store, compare_keys};
 
 use self::removals::{DeferredRemovals, iterate_keys};
 
@@ -36,6 +36,8 @@ pub(crate) struct ExpiryIndex {
     /// No index key in the first run has a later time.
     max_first_expiry_ms: u64,
     last_run: Vec<u8>,
+    /// The index keys of `last_run` before this offset have times below `max_expiry_ms`.
+    latest_offset: usize,
     /// No index key has a later time.
     max_expiry_ms: u64,
     removals: DeferredRemovals,
@@ -130,6 +132,7 @@ impl ExpiryIndex {
                 put_run(runs, &self.last_run);
                 self.last_run.clear();
             }
+            self.latest_offset = self.last_run.len();
             &mut self.last_run
         } else {
             return self.insert_key(runs, &encode_expiry_key(expiry_ms, row));
@@ -169,27 +172,36 @@ impl ExpiryIndex {
             runs.delete(Key { group: RUN_GROUP, sort_key: &sort_key }, |_| {});
         } else {
             std::mem::swap(&mut self.first_run, &mut self.last_run);
+            self.latest_offset = 0;
         }
         self.max_first_expiry_ms = iterate_keys(&self.first_run).last().map_or(0, |(time, _)| time);
     }
 
     fn is_in_last_run(&self, key: &[u8]) -> bool {
-        read_index_key(&mut &self.last_run[..]).is_some_and(|first_key| first_key <= key)
+        read_index_key(&mut &self.last_run[..])
+            .is_some_and(|first_key| compare_keys(first_key, key).is_le())
     }
 
     /// Inserts the absent index key `key` at any position.
     #[inline(never)]
     fn insert_key(&mut self, runs: &mut Store, key: &[u8]) {
         // Returns the offset of the second half if the run is to be split.
-        let insert_into = |run: &mut Vec<u8>| {
-            let offset = locate_key(run, key).start;
+        let insert_into = |run: &mut Vec<u8>, min_offset: usize| {
+            let (offset, length) =
+                (min_offset + locate_key(&run[min_offset..], key).start, run.len());
             append_index_key(run, key);
-            run[offset..].rotate_right(LENGTH_BYTES + key.len());
+            if offset < length {
+                run[offset..].rotate_right(LENGTH_BYTES + key.len());
+            }
             find_split_offset(run)
         };
         if self.is_in_last_run(key) {
-            if let Some(offset) = insert_into(&mut self.last_run) {
+            if decode_time(key) < self.max_expiry_ms {
+                self.latest_offset = 0;
+            }
+            if let Some(offset) = insert_into(&mut self.last_run, self.latest_offset) {
                 put_run(runs, self.last_run.drain(..offset).as_slice());
+                self.latest_offset = self.latest_offset.saturating_sub(offset);
             }
         } else if let Some(run) = find_run(runs, key) {
             if self.removals.may_contain_key(key) && !locate_key(run.value, key).is_empty() {
@@ -199,7 +211,7 @@ impl ExpiryIndex {
             let sort_key = IndexKey::from_slice(run.key.sort_key);
             let mut value = Vec::with_capacity(run.value.len() + LENGTH_BYTES + key.len());
             value.extend_from_slice(run.value);
-            if let Some(offset) = insert_into(&mut value) {
+            if let Some(offset) = insert_into(&mut value, 0) {
                 put_run(runs, value.drain(offset..).as_slice());
             }
             let key = Key { group: RUN_GROUP, sort_key: &sort_key };
@@ -207,7 +219,7 @@ impl ExpiryIndex {
         } else {
             self.max_first_expiry_ms = self.max_first_expiry_ms.max(decode_time(key));
             self.first_run.drain(..std::mem::take(&mut self.first_offset));
-            if let Some(offset) = insert_into(&mut self.first_run) {
+            if let Some(offset) = insert_into(&mut self.first_run, 0) {
                 put_run(runs, self.first_run.drain(offset..).as_slice());
             }
         }
@@ -218,6 +230,7 @@ impl ExpiryIndex {
     fn remove_key(&mut self, runs: &mut Store, key: &[u8]) {
         if self.is_in_last_run(key) {
             self.last_run.drain(locate_key(&self.last_run, key));
+            self.latest_offset = 0;
         } else if let Some(range) = self.find_in_first_run(key) {
             self.first_run.drain(self.first_offset + range.start..self.first_offset + range.end);
         } else {
@@ -255,7 +268,7 @@ fn locate_key(run: &[u8], key: &[u8]) -> Range<usize> {
     loop {
         let offset = run.len() - remainder.len();
         let Some(other) = read_index_key(&mut remainder) else { return offset..offset };
-        let ordering = decode_time(other).cmp(&decode_time(key)).then_with(|| other.cmp(key));
+        let ordering = compare_keys(other, key);
         if ordering.is_ge() {
             return offset..if ordering.is_eq() { run.len() - remainder.len() } else { offset };
         }
@@ -307,9 +320,15 @@ type IndexKey = SmallVec<[u8; 128]>;
 
 /// Returns the index key of `row` if that expires at `expiry_ms`.
 pub fn encode_expiry_key(expiry_ms: u64, row: Key) -> IndexKey {
-    let mut key = IndexKey::from_slice(&encode_header(expiry_ms, row)[LENGTH_BYTES..]);
-    key.extend_from_slice(row.group);
-    key.extend_from_slice(row.sort_key);
+    let header = &encode_header(expiry_ms, row)[LENGTH_BYTES..];
+    let mut key = IndexKey::from_elem(0, header.len() + row.group.len() + row.sort_key.len());
+    let (header_target, row_target) = key.split_at_mut(header.len());
+    let (group_target, sort_key_target) = row_target.split_at_mut(row.group.len());
+    header_target.copy_from_slice(header);
+    group_target.copy_from_slice(row.group);
+    if !row.sort_key.is_empty() {
+        sort_key_target.copy_from_slice(row.sort_key);
+    }
     key
 }
 

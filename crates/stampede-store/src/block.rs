@@ -289,6 +289,26 @@ impl Block {
         unsafe { &mut *self.locate_children() }
     }
 
+    /// Drops the children in `range`, and moves those before it to the start of `target` and those after it
+    /// to the end. The children of `target` that they replace are leaked, so they should be absent.
+    #[inline]
+    pub(crate) fn move_children(mut self, range: Range<usize>, target: &mut Self) {
+        self.get_children_mut()[range.clone()].fill_with(|| None);
+        let (children, target) = (self.get_children(), target.get_children_mut());
+        let (head, tail) = (&children[..range.start], &children[range.end..]);
+        let (target_head, remainder) = target.split_at_mut(head.len());
+        let tail_start = remainder.len() - tail.len();
+        let target_tail = &mut remainder[tail_start..];
+        // SAFETY: each target has the length of its source and is in another allocation. The block owns its
+        // allocation, in which no child remains to be dropped, and is forgotten below.
+        unsafe {
+            target_head.as_mut_ptr().copy_from_nonoverlapping(head.as_ptr(), head.len());
+            target_tail.as_mut_ptr().copy_from_nonoverlapping(tail.as_ptr(), tail.len());
+            heap::free(NonNull::new_unchecked(self.get_start()), self.get_header().get_size());
+        }
+        std::mem::forget(self);
+    }
+
     /// Starts to load the beginning of the allocation.
     #[inline]
     pub(crate) fn prefetch(&self) {

@@ -3,6 +3,8 @@
 //! Library calls cost more than the work on 20 bytes, and `memcmp` takes a slow path on the dangling
 //! address of an empty slice (see `journal/row-store.md`).
 
+use std::cmp::Ordering;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The longest key that takes the inline paths.
@@ -36,6 +38,21 @@ pub(crate) fn is_equal(left: &[u8], right: &[u8]) -> bool {
     } else {
         left == right
     }
+}
+
+/// Orders two keys bytewise, a word at a time.
+#[inline(always)]
+pub fn compare_keys(mut left: &[u8], mut right: &[u8]) -> Ordering {
+    while let Some(((left_word, left_tail), (right_word, right_tail))) =
+        left.split_first_chunk().zip(right.split_first_chunk())
+    {
+        if left_word != right_word {
+            return u64::from_be_bytes(*left_word).cmp(&u64::from_be_bytes(*right_word));
+        }
+        (left, right) = (left_tail, right_tail);
+    }
+    let difference = left.iter().zip(right).find(|(left, right)| left != right);
+    difference.map_or(left.len().cmp(&right.len()), |(left, right)| left.cmp(right))
 }
 
 #[inline(always)]
@@ -97,6 +114,21 @@ mod tests {
                 changed[index] = 1;
                 assert!(!is_equal(&zeros, &changed) && hashes.insert(hasher.hash_bytes(&changed)));
             }
+        }
+    }
+
+    #[test]
+    fn compare_keys_agrees_with_the_order_of_slices() {
+        let mut keys = Vec::new();
+        for length in 0..20 {
+            keys.push(vec![0x80; length]);
+            for (index, byte) in (0..length).flat_map(|index| [(index, 0), (index, 0xff)]) {
+                keys.push(vec![0x80; length]);
+                keys.last_mut().unwrap()[index] = byte;
+            }
+        }
+        for left in &keys {
+            assert!(keys.iter().all(|right| compare_keys(left, right) == left.cmp(right)));
         }
     }
 

@@ -26,9 +26,10 @@ mod record;
 mod store;
 mod table;
 
+pub use bytes::compare_keys;
 pub use chunk::{avoid_page_fault_stalls, start_prefaulting};
 pub use compaction::{Compaction, HeapUsage, measure_heap_usage};
 pub use group::SortKeyRange;
 pub use record::{Key, Record};
 pub use stampede_prefetch as prefetch;
-pub use store::{Cursor, GroupHash, PassOrder, RecordMut, Store};
+pub use store::{Cursor, GroupHash, PassOrder, PrefetchPath, RecordMut, Store};

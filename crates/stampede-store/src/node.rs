@@ -5,9 +5,11 @@
 //! The block's key is the group, its version is the node's height, and its value is
 //! `[end offset of each key: u32][keys]`.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use crate::block::Block;
+use crate::bytes::compare_keys;
 use crate::record::{Key, Record};
 
 /// A node with more children is split.
@@ -45,18 +47,18 @@ impl<'a> Node<'a> {
         self.children.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_child(&self, index: usize) -> &'a Block {
         self.children[index].as_ref().expect("a node has no absent child")
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_key(&self, index: usize) -> &'a [u8] {
         self.get_key_bytes(index..index + 1)
     }
 
     /// Returns record `index` of a leaf.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn get_record(&self, index: usize) -> Record<'a> {
         let key = Key { group: self.group, sort_key: self.get_key(index) };
         Record { key, ..self.get_child(index).get_record() }
@@ -78,15 +80,22 @@ impl<'a> Node<'a> {
     /// Returns the index of `sort_key` in a leaf, or the index at which to insert it.
     #[inline]
     pub(crate) fn find_key(&self, sort_key: &[u8]) -> Result<usize, usize> {
-        let index = self.count_keys(|key| key < sort_key);
-        let is_found = index < self.get_child_count() && self.get_key(index) == sort_key;
-        if is_found { Ok(index) } else { Err(index) }
+        let (mut low, mut high) = (0, self.get_child_count());
+        while low < high {
+            let middle = (low + high) / 2;
+            match compare_keys(self.get_key(middle), sort_key) {
+                Ordering::Less => low = middle + 1,
+                Ordering::Equal => return Ok(middle),
+                Ordering::Greater => high = middle,
+            }
+        }
+        Err(low)
     }
 
     /// Returns the index of the child of an inner node that covers `sort_key`.
     #[inline]
     pub(crate) fn find_child(&self, sort_key: &[u8]) -> usize {
-        self.count_keys(|key| key <= sort_key)
+        self.count_keys(|key| compare_keys(key, sort_key).is_le())
     }
 
     #[inline]
@@ -105,10 +114,12 @@ impl<'a> Node<'a> {
         let (mut child_count, mut end_offset) = (0, 0);
         let mut append_offsets = |old_offsets: &[[u8; OFFSET_BYTES]], old_start: usize| {
             let shift = u32::wrapping_sub(end_offset, old_start as u32);
+            let shift_offset =
+                |old: &[u8; OFFSET_BYTES]| u32::from_ne_bytes(*old).wrapping_add(shift);
             for (new, old) in end_offsets[child_count..].iter_mut().zip(old_offsets) {
-                end_offset = u32::from_ne_bytes(*old).wrapping_add(shift);
-                *new = end_offset.to_ne_bytes();
+                *new = shift_offset(old).to_ne_bytes();
             }
+            end_offset = old_offsets.last().map_or(end_offset, shift_offset);
             child_count += old_offsets.len();
         };
         append_offsets(&self.end_offsets[head.clone()], self.get_start_offset(head.start));
@@ -143,13 +154,10 @@ pub(crate) fn splice_children(block: &mut Block, range: Range<usize>, entry: Opt
     let node = Node::decode(block);
     let (key, child) = entry.unzip();
     let rebuilt = node.copy_keys(0..range.start, key, range.end..node.get_child_count());
-    let mut old_block = block.replace(rebuilt);
-    let (old_children, new_children) = (old_block.get_children_mut(), block.get_children_mut());
-    let tail_start = range.start + usize::from(child.is_some());
-    new_children[..range.start].swap_with_slice(&mut old_children[..range.start]);
-    new_children[tail_start..].swap_with_slice(&mut old_children[range.end..]);
+    let old_block = block.replace(rebuilt);
+    old_block.move_children(range.clone(), block);
     if child.is_some() {
-        new_children[range.start] = child;
+        block.get_children_mut()[range.start] = child;
     }
 }
 

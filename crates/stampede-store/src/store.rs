@@ -8,6 +8,7 @@ use crate::bytes::Hasher;
 use crate::compaction::{Compaction, VISIT_WORK_BYTES};
 use crate::group::{self, Scan, SortKeyRange};
 use crate::heap::flush_cache;
+use crate::node::Node;
 use crate::record::{Key, Record};
 use crate::table::Table;
 
@@ -24,6 +25,29 @@ impl GroupHash {
     #[inline]
     pub fn to_bits(self) -> u64 {
         self.0
+    }
+}
+
+/// The part of a group that a prefetch loads.
+#[derive(Clone, Copy, Debug)]
+pub enum PrefetchPath<'a> {
+    /// Its only record, or its root.
+    Root,
+    /// The nodes at its end, where ascending sort keys are inserted.
+    End,
+    /// The record with this sort key, and the nodes above it.
+    Record(&'a [u8]),
+}
+
+impl<'a> PrefetchPath<'a> {
+    /// Returns the path to `sort_key`. With `is_insert`, its record is probably absent.
+    #[inline(always)]
+    pub fn new(sort_key: &'a [u8], is_insert: bool) -> Self {
+        match sort_key {
+            [] => Self::Root,
+            _ if is_insert => Self::End,
+            _ => Self::Record(sort_key),
+        }
     }
 }
 
@@ -378,7 +402,13 @@ impl Store {
     /// reads the hash slot, so call it some time after [`Self::prefetch_bucket`].
     #[inline]
     pub fn prefetch_record(&self, hash: GroupHash) {
-        let Some(block) = self.table.find_probable_block(hash.0) else { return };
+        if let Some(block) = self.table.find_probable_block(hash.0) {
+            self.prefetch_stored_record(block);
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_stored_record(&self, block: &Block) {
         let Totals { record_count, byte_count } = self.totals;
         if byte_count < record_count * SMALL_RECORD_BYTES {
             block.prefetch_header();
@@ -393,6 +423,38 @@ impl Store {
         if let Some(block) = self.table.find_probable_block(hash.0) {
             block.prefetch_header();
         }
+    }
+
+    /// Takes the step `step`, from 0, along `path`. It follows [`Self::prefetch_record`]. Returns whether a
+    /// step remains.
+    #[inline]
+    pub fn prefetch_path(&self, hash: GroupHash, path: PrefetchPath, step: u8) -> bool {
+        match path {
+            PrefetchPath::Root => false,
+            PrefetchPath::End => self.prefetch_group_end(hash, step),
+            PrefetchPath::Record(sort_key) => {
+                self.prefetch_sorted_record(hash, sort_key, step) == Some(true)
+            }
+        }
+    }
+
+    /// Starts to load the block that is `step + 1` levels below the root. Returns whether that is a node.
+    #[inline(never)]
+    fn prefetch_sorted_record(&self, hash: GroupHash, sort_key: &[u8], step: u8) -> Option<bool> {
+        let (mut block, mut is_node) = (self.table.find_probable_block(hash.0)?, true);
+        for _ in 0..=step {
+            let node = (!block.is_record()).then(|| Node::decode(block))?;
+            is_node = node.height > 0;
+            let index =
+                if is_node { node.find_child(sort_key) } else { node.find_key(sort_key).ok()? };
+            block = node.get_child(index);
+        }
+        if is_node {
+            block.prefetch()
+        } else {
+            self.prefetch_stored_record(block)
+        }
+        Some(is_node)
     }
 
     /// Takes the step `step`, from 0, toward the end of a group of several records, where ascending

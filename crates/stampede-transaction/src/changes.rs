@@ -75,6 +75,31 @@ fn pack_new_key(access: &Access) -> Option<PackedKey> {
     )
 }
 
+/// Adds the timestamp of `stamp` and the records that `write_records` appends to the open entry. They are the
+/// writes of the intent `intent_index`.
+#[inline]
+pub(crate) fn write_staged_changes(
+    context: &mut Context,
+    intent_index: LogIndex,
+    stamp: CommitStamp,
+    write_records: impl FnOnce(&mut Vec<u8>),
+) {
+    let id = find_transaction_id(context, intent_index);
+    let (mut entry, mut recorder) = open_changes(context, stamp, id);
+    entry.write_accesses(write_records, |record, hash, previous| {
+        recorder.record_change(&RowChange::new(record, hash, previous));
+    });
+    feeds::write_records(context);
+}
+
+/// Returns the id in the intent `intent_index`, if the partition has a feed.
+#[inline(always)]
+fn find_transaction_id(context: &Context, intent_index: LogIndex) -> Option<TransactionId> {
+    let intents =
+        context.service.feeds.is_some().then(|| context.primary.get_state().get_intents())?;
+    Intent::decode_transaction_id(intents.get_payload(intent_index)?)
+}
+
 /// Adds the timestamp of `stamp` and the commit of the intent `intent_index` to the open entry. Returns the
 /// earliest expiry time of its rows.
 #[inline]
@@ -83,10 +108,7 @@ pub(crate) fn write_intent_changes(
     intent_index: LogIndex,
     stamp: CommitStamp,
 ) -> Option<u64> {
-    let intents =
-        context.service.feeds.is_some().then(|| context.primary.get_state().get_intents());
-    let id = intents
-        .and_then(|intents| Intent::decode_transaction_id(intents.get_payload(intent_index)?));
+    let id = find_transaction_id(context, intent_index);
     let (mut entry, mut recorder) = open_changes(context, stamp, id);
     let expiry_ms = entry.commit_intent(intent_index, |record, hash, previous| {
         recorder.record_change(&RowChange::new(record, hash, previous));

@@ -78,8 +78,8 @@ impl HotRowSampler {
         let candidates = &mut self.candidates;
         let create_candidate = |weight| Candidate {
             partition,
-            group: row.group.into(),
-            sort_key: row.sort_key.into(),
+            group: SmallVec::from_slice(row.group),
+            sort_key: SmallVec::from_slice(row.sort_key),
             sample_count: 1,
             weight,
         };

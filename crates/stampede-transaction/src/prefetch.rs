@@ -13,12 +13,12 @@ use stampede_base::prefetch::Lookups;
 use stampede_protocol::commit::{CommitBody, CommitMessage, ReadMessage};
 use stampede_protocol::id::{PartitionId, TransactionId};
 use stampede_protocol::mutation::Space;
-use stampede_protocol::operation::iterate_keys;
+use stampede_protocol::operation::{OperationKind, iterate_keys};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_state::{Fingerprint, KeyTable, PartitionState, encode_block_group};
 use stampede_store::prefetch::prefetch_value;
-use stampede_store::{GroupHash, Key};
+use stampede_store::{GroupHash, Key, PrefetchPath};
 
 use crate::coordinator::hash_attempt;
 use crate::participant::hash_entry;
@@ -231,9 +231,11 @@ impl<'a> Prefetcher<'a> {
                 continue;
             };
             for &(hash, is_ordered) in &intent.written_groups {
-                prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered);
+                let path = if is_ordered { PrefetchPath::End } else { PrefetchPath::Root };
+                prefetch_row(self.engine, &mut self.lookups, state, hash, path);
             }
             state.get_intents().prefetch_payload(intent.index);
+            intent.staged_writes.as_ref().inspect(|writes| writes.prefetch_records());
             locks.prefetch_held(&intent.held);
         }
         self.advance_lookups();
@@ -279,7 +281,9 @@ impl<'a> Prefetcher<'a> {
             for operation in iterate_keys(operations) {
                 let key = Key { group: operation.group, sort_key: operation.sort_key };
                 let hash = state.get_store(Space::Rows).hash_group(key.group);
-                let mut is_ordered = !key.sort_key.is_empty();
+                let is_insert =
+                    matches!(operation.kind, OperationKind::Put | OperationKind::Insert);
+                let mut path = PrefetchPath::new(key.sort_key, is_insert);
                 if previous_hash.replace(hash) == Some(hash) {
                     continue;
                 }
@@ -287,9 +291,9 @@ impl<'a> Prefetcher<'a> {
                     && let Some(service) = (self.find_service)(partition)
                 {
                     _ = self.keys.try_push((service, state.get_keys(), fingerprint, 0));
-                    is_ordered = false;
+                    path = PrefetchPath::Root;
                 }
-                if !prefetch_row(self.engine, &mut self.lookups, state, hash, is_ordered) {
+                if !prefetch_row(self.engine, &mut self.lookups, state, hash, path) {
                     break;
                 }
             }
@@ -325,9 +329,9 @@ pub(crate) fn prefetch_row<'a>(
     lookups: &mut Lookups<'a>,
     state: &'a PartitionState,
     hash: GroupHash,
-    is_ordered: bool,
+    path: PrefetchPath<'a>,
 ) -> bool {
     engine.locks.prefetch_group(hash);
     engine.history.prefetch_bucket(hash);
-    lookups.add_hash(state.get_store(Space::Rows), hash, is_ordered)
+    lookups.add_hash(state.get_store(Space::Rows), hash, path)
 }

@@ -114,6 +114,8 @@ pub fn iterate_operations(operations: &[u8]) -> impl Iterator<Item = Operation<'
 /// The address of an operation, for routing and prefetching.
 #[derive(Clone, Copy, Debug)]
 pub struct OperationKey<'a> {
+    /// What the operation does.
+    pub kind: OperationKind,
     /// See [`Operation::group`].
     pub group: &'a [u8],
     /// The partition key.
@@ -131,9 +133,10 @@ pub fn iterate_keys(operations: &[u8]) -> impl Iterator<Item = OperationKey<'_>>
 impl<'a> OperationKey<'a> {
     #[inline(always)]
     fn read(input: &mut &'a [u8]) -> Option<Self> {
-        let mut body = &read_record(input)?.1[RECORD_HEADER_BYTES..];
+        let (tag, bytes) = read_record(input)?;
+        let (kind, mut body) = (OperationKind::from_tag(tag), &bytes[RECORD_HEADER_BYTES..]);
         let group = read_slice(&mut body)?;
-        Some(Self { group, key: split_group(group)?.1, sort_key: read_slice(&mut body)? })
+        Some(Self { kind, group, key: split_group(group)?.1, sort_key: read_slice(&mut body)? })
     }
 }
 

@@ -69,10 +69,12 @@ pub struct ExpiryUpdate<'a> {
 
 impl<'a> ExpiryUpdate<'a> {
     /// Iterates over the updates of the encoded `on_expire`.
+    #[inline]
     pub fn iterate(on_expire: &'a [u8]) -> impl Iterator<Item = Self> + Clone {
         read_sequence!(on_expire, Self::read)
     }
 
+    #[inline(always)]
     pub(super) fn read(input: &mut &'a [u8]) -> Option<Self> {
         Some(Self {
             table: read_slice(input)?,
@@ -82,6 +84,7 @@ impl<'a> ExpiryUpdate<'a> {
     }
 
     /// Returns the sort key, unless it is a placeholder.
+    #[inline]
     pub fn get_sort_key(&self) -> Option<&'a [u8]> {
         self.sort_key.as_bytes().or(self.sort_key.as_str().map(str::as_bytes))
     }

@@ -83,10 +83,16 @@ impl<'a> Operation<'a> {
         self.has_flag(ON_EXPIRE_FLAG).then(|| Some(read_option_slices(self.bytes)?.1[1]))?
     }
 
-    /// Returns one alternative of a `first_of`: its conditions alone as a `check`, or the whole `update`.
+    /// Returns the end of its encoding, from the first byte of [`Self::get_on_expire`], unless that is empty.
     #[inline]
-    pub fn select_alternative(&self, kind: OperationKind, sort_key: &'a [u8]) -> Self {
-        Self { kind, sort_key, ..*self }
+    pub fn get_bytes_from_on_expire(&self) -> Option<&'a [u8]> {
+        self.bytes.get(self.bytes.element_offset(self.get_on_expire()?.first()?)?..)
+    }
+
+    /// Returns the `update` of one alternative of a `first_of`.
+    #[inline]
+    pub fn select_alternative(&self, sort_key: &'a [u8]) -> Self {
+        Self { sort_key, ..*self }
     }
 
     /// Passes each of its placeholders to `visit`.
@@ -94,7 +100,7 @@ impl<'a> Operation<'a> {
         if !self.has_placeholders() {
             return;
         }
-        if let Some(row) = self.get_row() {
+        if let Some(row) = self.get_row().filter(|row| !row.as_bytes().is_empty()) {
             visit_placeholders(ValueRef::Map(row), &mut visit);
         }
         for (_, change) in self.iterate_changes() {
@@ -105,12 +111,15 @@ impl<'a> Operation<'a> {
             }
         }
         for update in ExpiryUpdate::iterate(self.get_on_expire().unwrap_or_default()) {
-            visit_placeholders(update.sort_key, &mut visit);
+            if let ValueRef::Placeholder(placeholder) = update.sort_key {
+                visit(placeholder);
+            }
         }
     }
 }
 
 /// Returns the sort key of the encoded operation `bytes`, and the slices after it.
+#[inline(always)]
 pub(super) fn read_option_slices(bytes: &[u8]) -> Option<(&[u8], [&[u8]; 2])> {
     let mut body = bytes.get(RECORD_HEADER_BYTES..)?;
     read_slice(&mut body)?;

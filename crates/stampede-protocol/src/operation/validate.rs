@@ -1,12 +1,16 @@
 //! The one validation pass over operations from an untrusted source.
 
-use super::options::{KIND_MASK, read_option_slices};
+use smallvec::SmallVec;
+
+use super::options::{FIRST_OF_FLAG, KIND_MASK, PLACEHOLDERS_FLAG, read_option_slices};
 use super::scan::read_row_version;
 use super::{
     Change, Condition, ExpiryUpdate, Operation, OperationKind, is_reserved_table,
     iterate_operations,
 };
-use crate::encoding::{compare_names, is_utf8, quote_bytes, read_slice};
+use crate::encoding::{
+    compare_names, is_utf8, quote_bytes, read_record, read_sequence, read_slice,
+};
 use crate::error::{Error, ErrorCode};
 use crate::idempotency::{KEY_TABLE, PERIOD_START_CLOCK_FIELD, PERIOD_START_FIELD};
 use crate::limits::*;
@@ -72,9 +76,11 @@ pub fn validate_operations_with(
         if operation.has_flag(!KIND_MASK) {
             std::hint::cold_path();
             summary.has_placeholders |= operation.has_placeholders();
-            summary.alternative_count =
-                validate_with_options(operation.bytes, is_selected, summary.alternative_count)
-                    .map_err(attribute_error)?;
+            if is_selected || operation.is_first_of() {
+                summary.alternative_count =
+                    validate_with_options(operation.bytes, is_selected, summary.alternative_count)
+                        .map_err(attribute_error)?;
+            }
         } else if is_selected {
             validate_operation::<false>(&operation, 1).map_err(attribute_error)?;
             check_reserved_table(&operation).map_err(attribute_error)?;
@@ -103,10 +109,16 @@ pub fn validate_logged_operations(mut operations: &[u8]) -> Result<(), Error> {
 /// Checks what only the `operations` of a whole transaction show: the number of their placeholders, and that
 /// each [`Placeholder::Chosen`] names a `first_of` update.
 pub fn validate_placeholders(operations: &[u8]) -> Result<(), Error> {
-    let is_first_of =
-        Vec::from_iter(iterate_operations(operations).map(|operation| operation.is_first_of()));
-    let mut count = 0;
-    for (index, operation) in (0..).zip(iterate_operations(operations)) {
+    let (mut is_first_of, mut count) = (SmallVec::<[bool; 256]>::new(), 0);
+    for (tag, _) in read_sequence!(operations, read_record) {
+        is_first_of.push(tag & FIRST_OF_FLAG != 0);
+    }
+    for (index, (tag, mut bytes)) in (0..).zip(read_sequence!(operations, read_record)) {
+        let Some(operation) =
+            (tag & PLACEHOLDERS_FLAG != 0).then(|| Operation::read(&mut bytes)).flatten()
+        else {
+            continue;
+        };
         let mut unbound = None;
         operation.visit_placeholders(|placeholder| {
             count += 1;

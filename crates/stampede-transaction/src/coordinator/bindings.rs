@@ -25,13 +25,12 @@ pub(super) fn bind_transaction(
     let stamp = context.issue_stamp();
     let results = std::mem::take(execution.results);
     let (mut remaining_results, mut has_reads) = (&results[..], false);
-    let (mut choices, mut uses) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
+    let (mut choices, mut uses) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 64]>::new());
     for (index, operation) in (0..).zip(iterate_operations(operations)) {
         if operation.is_first_of() {
-            choices.extend(
-                read_choice_result(&mut remaining_results)
-                    .map(|sort_key| (index, to_chosen_value(sort_key))),
-            );
+            if let Ok(sort_key) = read_choice_result(&mut remaining_results) {
+                choices.push((index, to_chosen_value(sort_key)));
+            }
         } else if operation.kind.is_read() {
             has_reads |= split_result(&mut remaining_results).is_some();
         }
@@ -49,7 +48,7 @@ pub(super) fn bind_transaction(
         Placeholder::Results => ValueRef::Null,
     };
     let bound_results = if has_reads { bind_results(&results, &resolve)? } else { results.clone() };
-    let (mut table, mut bindings) = (BindingTable::default(), Vec::new());
+    let (mut table, mut bindings) = (BindingTable::default(), Vec::with_capacity(results.len()));
     for uses in uses.chunk_by(|left, right| left.0 == right.0) {
         bindings.clear();
         for &(_, placeholder) in uses {

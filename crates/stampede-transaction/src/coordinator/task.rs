@@ -597,7 +597,7 @@ impl Task {
     fn merge_results(&self, context: &Context, results: &mut Vec<u8>) -> Result<(), Error> {
         check_results_length(results.len() + self.votes.get_result_bytes())?;
         let voters = self.votes.get_voters().iter();
-        let mut parts: SmallVec<[_; 8]> =
+        let mut parts: SmallVec<[_; 32]> =
             voters.map(|voter| (voter.share.partition, &voter.results[..])).collect();
         let home = context.service.partition;
         parts.insert(parts.partition_point(|(other, _)| *other < home), (home, results));

@@ -4,13 +4,14 @@ use arrayvec::ArrayVec;
 use stampede_execution::{Access, Execution, Source};
 use stampede_history::CommitStamp;
 use stampede_protocol::commit::Prepare;
-use stampede_protocol::id::{LogIndex, ServerId};
+use stampede_protocol::id::{LogIndex, ServerId, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::placeholder::Bindings;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_state::{Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
+use super::staged_writes::StagedWrites;
 use crate::admission::find_reached_limit;
 use crate::changes::{watch_expiring_rows, write_changes, write_intent_changes};
 use crate::concurrency::{HeldLocks, Holder, Requester};
@@ -29,7 +30,7 @@ const STALLED_INQUIRY_COUNT: u32 = 2;
 pub(crate) struct LoggedIntent {
     pub index: LogIndex,
     /// Whether its body is [`IntentBody::Operations`].
-    has_operations: bool,
+    pub has_operations: bool,
 }
 
 pub(crate) struct InstalledIntent {
@@ -50,6 +51,8 @@ pub(crate) struct InstalledIntent {
     pub deferred_commit: Option<Box<(CommitTimestamp, Vec<u8>)>>,
     /// Whether its body is [`IntentBody::Operations`].
     has_operations: bool,
+    /// The writes of those operations, unless the commit has to run them again.
+    pub staged_writes: Option<StagedWrites>,
 }
 
 impl InstalledIntent {
@@ -74,6 +77,7 @@ impl InstalledIntent {
             unanswered_count: 0,
             is_wounded: false,
             deferred_commit: None,
+            staged_writes: None,
             has_operations,
         };
         context.locks.acquire_locks(
@@ -232,6 +236,32 @@ impl InstalledIntent {
 
     #[inline(never)]
     fn commit_operations(&mut self, context: &mut Context, stamp: CommitStamp, bindings: &[u8]) {
+        let bindings = &Bindings::decode(bindings, stamp.timestamp);
+        // At a memory limit, the key reserve needs the sizes of the deleted rows.
+        match self.staged_writes.take().filter(|_| find_reached_limit(context).is_none()) {
+            Some(writes) => {
+                if cfg!(debug_assertions) {
+                    self.repeat_execution(context, bindings, |context, execution, _| {
+                        writes.check_records(context, execution, self.index, bindings)
+                    });
+                }
+                writes.commit_records(context, self.index, stamp, bindings)
+            }
+            None => self.repeat_execution(context, bindings, |context, execution, id| {
+                write_changes(context, execution, Some(self.index), id, stamp)
+            }),
+        }
+        self.remove_intent(context);
+    }
+
+    /// Runs the logged operations again, and passes their execution and the transaction's id to `consume`.
+    #[inline(never)]
+    fn repeat_execution(
+        &self,
+        context: &mut Context,
+        bindings: &Bindings,
+        consume: impl FnOnce(&mut Context, &Execution, Option<TransactionId>),
+    ) {
         let payload = context.primary.get_state().get_intents().get_payload(self.index);
         let Some(Intent { body: IntentBody::Operations(operations), .. }) =
             payload.and_then(Intent::decode)
@@ -243,14 +273,13 @@ impl InstalledIntent {
         let mut execution = Execution::new(&mut results);
         repeat_operations(context, &mut execution, &operations, self.index);
         if execution.has_placeholders() {
-            execution.bind_placeholders(&Bindings::decode(bindings, stamp.timestamp));
+            execution.bind_placeholders(bindings);
         }
-        write_changes(context, &execution, Some(self.index), id, stamp);
-        self.remove_intent(context);
+        consume(context, &execution, id);
     }
 }
 
-/// Returns whether the intent of `execution` holds its operations, which the commit runs again. A
+/// Returns whether the intent of `execution` holds its operations, whose writes the commit logs. A
 /// lifetime then starts at the commit, however long the transaction waits in other partitions, and
 /// placeholders get their values.
 ///

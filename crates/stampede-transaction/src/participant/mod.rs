@@ -3,6 +3,7 @@
 mod direct;
 mod intent;
 mod reads;
+mod staged_writes;
 mod table;
 
 use std::time::Duration;
@@ -24,6 +25,7 @@ pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
 pub(crate) use self::reads::{AnsweredRead, ReadShares};
+use self::staged_writes::StagedWrites;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{
@@ -503,6 +505,10 @@ fn evaluate_prepare(
             let mut intent =
                 InstalledIntent::new(context, &execution, &requester, slot, logged, header.vote);
             intent.home_server = home.server;
+            if logged.has_operations {
+                intent.staged_writes =
+                    StagedWrites::new(context, &execution, &requester, intent_index);
+            }
             // The owner of a reservation may have passed older waiters.
             if requester.reservation.is_some() {
                 intent.send_wound(context, &header);
