@@ -116,6 +116,7 @@ One entry per design decision, with the problem, the options with their numbers,
 |---|---|
 | [simulator](simulator.md), [history-checking](history-checking.md) | Seeded faults on the real code, and a checker for counters as well as lists |
 | [independent-check](independent-check.md), [code-review](code-review.md) | What checks by models that wrote none of the code found |
+| [crate-split](crate-split.md) | Why feeds, scans and snapshots sit below the transaction crate, and what the move cost |
 | [flaky-tests](flaky-tests.md) | The causes of tests that failed on another machine |
 | [load-generator](load-generator.md), [valkey-comparison](valkey-comparison.md) | An audit that merges across generators; how Valkey is driven |
 | [figures](figures.md) | Every run behind the manual's figures for one machine |
