@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use mio::{Events, Poll, Token};
 use rand::rngs::SmallRng;
-use stampede_client::{ClientOptions, Commit, Failure};
+use stampede_client::{ClientOptions, Commit, Failure, IdempotencyKey};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::time::Timestamp;
 
@@ -33,6 +33,7 @@ struct PendingRequest<Request> {
     transaction_type: TransactionType,
     arrival: Timestamp,
     attempt_count: u32,
+    key: String,
     body: Vec<u8>,
 }
 
@@ -87,14 +88,11 @@ impl<W: Workload> HttpSession<W> {
         })
     }
 
-    fn encode_body(&mut self, request: &W::Request) -> io::Result<Vec<u8>> {
+    fn encode_body(&mut self, request: &W::Request, key: &str) -> io::Result<Vec<u8>> {
         let Plan::OneShot(transaction, _) = self.workload.encode_request(request) else {
             return Err(io::Error::other("--http cannot send an interactive transaction"));
         };
-        let (key, timeout_ms) = (
-            stampede_client::IdempotencyKey::generate_name(),
-            self.options.settings.timeout.as_millis(),
-        );
+        let timeout_ms = self.options.settings.timeout.as_millis();
         let deadline_ms =
             std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() + timeout_ms;
         let mut body = Vec::with_capacity(INITIAL_BODY_BYTES);
@@ -179,7 +177,7 @@ impl<W: Workload> HttpSession<W> {
             }
             *code = ErrorCode::OutcomeUnknown;
         }
-        let PendingRequest { request, transaction_type, arrival, attempt_count, .. } = pending;
+        let PendingRequest { request, transaction_type, arrival, attempt_count, key, .. } = pending;
         let result = outcome.as_ref().map(drop).map_err(|error| error.code);
         let now = recorder.record_completion(Completion {
             transaction_type,
@@ -187,7 +185,11 @@ impl<W: Workload> HttpSession<W> {
             result,
             attempt_count,
         });
-        self.workload.handle_outcome(request, &outcome.map_err(Failure::from), now);
+        let outcome = outcome.map_err(|error| Failure {
+            idempotency_key: Some(Box::new(IdempotencyKey::new(key).with_scope(""))),
+            ..Failure::from(error)
+        });
+        self.workload.handle_outcome(request, &outcome, now);
     }
 }
 
@@ -196,12 +198,14 @@ impl<W: Workload> Session for HttpSession<W> {
 
     fn start_transaction(&mut self, arrival: Timestamp, rng: &mut SmallRng) {
         let (transaction_type, request) = self.workload.draw_request(arrival, rng);
-        match self.encode_body(&request) {
+        let key = IdempotencyKey::generate_name();
+        match self.encode_body(&request, &key) {
             Ok(body) => self.queue.push_back(PendingRequest {
                 request,
                 transaction_type,
                 arrival,
                 attempt_count: 0,
+                key,
                 body,
             }),
             Err(error) => self.encoding_error = Some(error),

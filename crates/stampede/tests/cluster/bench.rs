@@ -276,6 +276,14 @@ async fn probe_of_a_server_without_primaries_is_an_error() {
 }
 
 #[tokio::test]
+async fn audit_settles_the_unknown_outcomes_of_an_http_sale() {
+    let arguments = "flash-sale --http --checkouts-only --timeout-ms 2 --rate 300 --duration 0.5";
+    let stdout = run_successfully(&format!("bench {arguments} {SMALL_RUN}")).await;
+    let report: Value = serde_json::from_str(&stdout).unwrap();
+    assert_eq!(report["audit_passed"], true, "{report}");
+}
+
+#[tokio::test]
 async fn sale_runs_over_http_with_and_without_tls() {
     for arguments in ["--tls", "--checkouts-only"] {
         let arguments = format!("flash-sale --http {arguments} --rate 300 --duration 0.5");
