@@ -14,6 +14,7 @@ use super::rows::{
 };
 use super::{Basket, BulkReader, CartId, Inventory, ItemId, OrderId, Population, ShopperId};
 use crate::error::BenchError;
+use crate::load::cpu::count_cpus;
 
 /// The initial count of an item that must not sell out.
 pub const UNLIMITED_STOCK: i64 = 1_000_000_000_000;
@@ -22,6 +23,8 @@ const ORDER_PAGE_ROW_COUNT: u32 = 256;
 /// How long holds may outlive their time before the audit runs anyway.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(30);
 const EXPIRY_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The shopper ids that one thread hashes at a time. A partition of 500 MB takes 320 million.
+const SEARCH_BLOCK_LENGTH: u32 = 1 << 18;
 
 /// One of `count` equal shares of the work.
 #[derive(Clone, Copy, Debug)]
@@ -86,9 +89,26 @@ impl LargePartitions {
         let slot_count = partition_count.div_ceil(128).min(u8::MAX.into()) as u8;
         let total_bytes = byte_count as usize * partitions.len();
         let shopper_count = total_bytes.div_ceil(CART_ROW_BYTES * usize::from(slot_count)).max(1);
-        let shoppers =
-            find_ids(first_shopper..u32::MAX, format_shopper_key, partitions, partition_count);
-        Self { shoppers: Population::Listed(shoppers.take(shopper_count).collect()), slot_count }
+        let mut shoppers = Vec::new();
+        let mut blocks = (first_shopper..u32::MAX)
+            .step_by(SEARCH_BLOCK_LENGTH as usize)
+            .map(|start| start..start.saturating_add(SEARCH_BLOCK_LENGTH))
+            .peekable();
+        let search_block = |block| {
+            find_ids(block, format_shopper_key, partitions, partition_count).collect::<Vec<_>>()
+        };
+        while shoppers.len() < shopper_count && blocks.peek().is_some() {
+            std::thread::scope(|scope| {
+                let threads: Vec<_> = (blocks.by_ref().take(count_cpus()))
+                    .map(|block| scope.spawn(move || search_block(block)))
+                    .collect();
+                for thread in threads {
+                    shoppers.extend(thread.join().expect("search_block does not panic"));
+                }
+            });
+        }
+        shoppers.truncate(shopper_count);
+        Self { shoppers: Population::Listed(shoppers.into()), slot_count }
     }
 }
 
