@@ -1,7 +1,8 @@
 //! Moves primaries away from overloaded workers.
 //!
 //! A load step may have reached other servers too, which their last reports do not show. So the
-//! balancer asks those that a plan involves for new reports, and then plans all moves at once.
+//! balancer asks those that a plan involves for new reports, and then plans all moves at once. A server
+//! that does not answer in time is probably busy, and receives nothing.
 
 mod load_model;
 mod plan;
@@ -11,7 +12,7 @@ mod spreader;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use stampede_protocol::control::{ServerReport, WorkerReport};
+use stampede_protocol::control::{ServerReport, WorkerLoad, WorkerReport};
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
 
@@ -27,7 +28,8 @@ use crate::cluster::Cluster;
 const MIN_MEDIAN_FACTOR: f32 = 1.4;
 /// Most workers may be saturated, so one that has had no idle time for a while needs no such proof.
 const FULL_BUSY_FRACTION: f32 = 0.98;
-/// A server that a plan involves is asked for a report if its last one is older than this.
+/// A server that a plan involves is asked for a report if its last one is older than this, or than an
+/// overload.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(100);
 /// The longest time that a decision waits for those reports, and the shortest between two decisions.
 const DECISION_INTERVAL: Duration = Duration::from_millis(25);
@@ -39,33 +41,36 @@ struct Overload {
     workers: Vec<WorkerReport>,
 }
 
+/// The reports that a decision awaits.
+struct ReportRequest {
+    /// Earlier reports are stale.
+    min_report_time: Timestamp,
+    awaited_servers: BTreeSet<ServerId>,
+}
+
 /// The overloaded servers, and the next decision.
 #[derive(Default)]
 pub(crate) struct Balancer {
     overloads: BTreeMap<ServerId, Overload>,
     decision_at: Option<Timestamp>,
     last_decision_at: Timestamp,
-    /// The servers whose reports the next decision still awaits, once it has asked for any.
-    awaited_servers: Option<BTreeSet<ServerId>>,
+    report_request: Option<ReportRequest>,
 }
 
 impl Balancer {
     /// Schedules a decision if `report` shows a worker that moves might relieve.
     pub fn handle_report(&mut self, cluster: &Cluster, report: ServerReport) {
         let (source, mut workers) = (report.info.id, report.workers);
-        if let Some(awaited) = &mut self.awaited_servers
-            && awaited.remove(&source)
-            && awaited.is_empty()
+        if let Some(ReportRequest { awaited_servers, .. }) = &mut self.report_request
+            && awaited_servers.remove(&source)
+            && awaited_servers.is_empty()
         {
             self.decision_at = Some(cluster.now);
         }
         workers.retain(|worker| is_overloaded(&worker.load));
         if !workers.is_empty() {
-            let min_rate = MIN_MEDIAN_FACTOR * compute_median_work_rate(cluster);
-            workers.retain(|WorkerReport { load, .. }| {
-                load.work_rate >= min_rate
-                    || load.is_saturated && load.busy_fraction >= FULL_BUSY_FRACTION
-            });
+            let median_rate = compute_median_work_rate(cluster);
+            workers.retain(|worker| has_excess_load(&worker.load, median_rate));
         }
         if workers.is_empty() {
             self.overloads.remove(&source);
@@ -94,14 +99,23 @@ impl Balancer {
         {
             return Vec::new();
         }
-        let mut plan = Plan::new(cluster, copy_rate);
+        let request = self.report_request.take();
+        let min_report_time = request.as_ref().map(|request| request.min_report_time);
+        let mut plan = Plan::new(cluster, copy_rate, min_report_time.unwrap_or_default());
+        // The requested reports may have raised the median.
+        let median_rate = compute_median_work_rate(cluster);
         for (&server, Overload { since, workers }) in &self.overloads {
-            workers.iter().for_each(|worker| plan.relieve_worker(server, worker, now - *since));
+            for worker in workers.iter().filter(|worker| has_excess_load(&worker.load, median_rate))
+            {
+                plan.relieve_worker(server, worker, now - *since);
+            }
         }
-        let stale_servers = find_stale_servers(cluster, &plan.transfers);
-        if self.awaited_servers.take().is_none() && !stale_servers.is_empty() {
-            stale_servers.iter().copied().for_each(request_report);
-            self.awaited_servers = Some(stale_servers);
+        let overload_starts = self.overloads.values().map(|overload| overload.since);
+        let min_report_time = overload_starts.fold(now - MAX_REPORT_AGE, Timestamp::max);
+        let awaited_servers = find_stale_servers(cluster, &plan.transfers, min_report_time);
+        if request.is_none() && !awaited_servers.is_empty() {
+            awaited_servers.iter().copied().for_each(request_report);
+            self.report_request = Some(ReportRequest { min_report_time, awaited_servers });
             self.decision_at = Some(now + DECISION_INTERVAL);
             return Vec::new();
         }
@@ -111,13 +125,23 @@ impl Balancer {
     }
 }
 
-/// Returns the members and the targets of `transfers` that have no recent report.
-fn find_stale_servers(cluster: &Cluster, transfers: &[Transfer]) -> BTreeSet<ServerId> {
+/// Returns whether load explains the overload of a worker, given the `median_rate` of all workers.
+fn has_excess_load(load: &WorkerLoad, median_rate: f32) -> bool {
+    load.work_rate >= MIN_MEDIAN_FACTOR * median_rate
+        || load.is_saturated && load.busy_fraction >= FULL_BUSY_FRACTION
+}
+
+/// Returns the members and the targets of `transfers` that have not reported since `min_report_time`.
+fn find_stale_servers(
+    cluster: &Cluster,
+    transfers: &[Transfer],
+    min_report_time: Timestamp,
+) -> BTreeSet<ServerId> {
     let servers = transfers.iter().flat_map(|transfer| {
         let members = cluster.get_partition(transfer.partition).route.replicas.iter();
         members.copied().chain([transfer.step.target])
     });
-    servers.filter(|id| cluster.now - cluster.servers[id].reported_at > MAX_REPORT_AGE).collect()
+    servers.filter(|id| cluster.servers[id].reported_at < min_report_time).collect()
 }
 
 fn compute_median_work_rate(cluster: &Cluster) -> f32 {

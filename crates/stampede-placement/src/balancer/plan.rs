@@ -8,6 +8,7 @@ use std::time::Duration;
 use stampede_protocol::admin::status::MoveReason;
 use stampede_protocol::control::WorkerReport;
 use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::time::Timestamp;
 
 use super::load_model::{LoadModel, WorkerId, find_owner_index};
 use super::rules::{BUSY_FRACTION, is_hot, is_improvement, select_hot_partitions};
@@ -51,12 +52,15 @@ pub(super) struct Plan<'a> {
     model: LoadModel<'a>,
     /// The bytes per second that a copy is expected to reach.
     copy_rate: f64,
+    /// A server whose last report is earlier is no target.
+    min_report_time: Timestamp,
     pub transfers: Vec<Transfer>,
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(cluster: &'a Cluster, copy_rate: f64) -> Self {
-        Self { cluster, model: LoadModel::new(cluster), copy_rate, transfers: Vec::new() }
+    pub fn new(cluster: &'a Cluster, copy_rate: f64, min_report_time: Timestamp) -> Self {
+        let model = LoadModel::new(cluster);
+        Self { cluster, model, copy_rate, min_report_time, transfers: Vec::new() }
     }
 
     /// Plans the moves away from the worker of `report` on `server`, which has been overloaded for
@@ -178,6 +182,7 @@ impl<'a> Plan<'a> {
         source: Source,
         workers: impl Iterator<Item = (&'a Server, u16)>,
     ) -> bool {
+        let workers = workers.filter(|(server, _)| server.reported_at >= self.min_report_time);
         let candidates = workers.filter_map(|(server, index)| {
             server.workers.get(usize::from(index)).filter(|load| !load.is_saturated)?;
             Some((server, index, self.model.predict_rate((server.info.id, index), id)))

@@ -97,6 +97,21 @@ fn first_handover_ends_within_200_ms_of_a_sale_start() {
 }
 
 #[test]
+fn sale_start_moves_no_partition_to_busy_servers_that_report_late() {
+    let mut simulation = create_cluster(6, 1);
+    let planner = simulation.find_primary(PartitionId::SYSTEM).unwrap();
+    let overloaded = simulation.list_servers().into_iter().find(|&id| id != planner).unwrap();
+    for server in simulation.list_servers().into_iter().filter(|&id| id != planner) {
+        simulation.delay_link(planner, server, Duration::from_millis(30));
+    }
+    // One server has a load of 1.2 workers, and each other one of 0.9.
+    let mut partitions = simulation.list_partitions().repeat(3);
+    partitions.extend(list_primaries(&simulation, overloaded));
+    run_reads(&mut simulation, &partitions, 5.7, Duration::from_millis(500));
+    assert_eq!(count_moves(&simulation), 0);
+}
+
+#[test]
 fn sale_on_spread_partitions_is_never_slow_and_needs_no_move() {
     let mut simulation = create_cluster(6, 1);
     simulation.call_planner(PlannerRequest::SetBalancingPaused(true)).unwrap();

@@ -54,9 +54,7 @@ fn goodput_of_contended_transactions_is_level_during_a_long_overload() {
     });
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the goodput has fallen with seed 5")]
 fn goodput_of_contended_transactions_is_level_from_the_first_second() {
     assert_level_goodput(5);
 }
