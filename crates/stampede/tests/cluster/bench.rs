@@ -277,8 +277,9 @@ async fn probe_of_a_server_without_primaries_is_an_error() {
 
 #[tokio::test]
 async fn audit_settles_the_unknown_outcomes_of_an_http_sale() {
-    let arguments = "flash-sale --http --checkouts-only --timeout-ms 2 --rate 300 --duration 0.5";
-    let stdout = run_successfully(&format!("bench {arguments} {SMALL_RUN}")).await;
+    let line = "bench flash-sale --http --checkouts-only --timeout-ms 2 --rate 300 --duration 0.5 \
+        --no-pin --partitions 16 --stock-rows 1000 --shoppers 1000 --json";
+    let stdout = run_successfully(line).await;
     let report: Value = serde_json::from_str(&stdout).unwrap();
     assert_eq!(report["audit_passed"], true, "{report}");
 }
