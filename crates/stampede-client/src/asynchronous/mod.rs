@@ -296,6 +296,11 @@ impl Client {
     /// Returns the number of data partitions.
     pub async fn get_partition_count(&self) -> Result<u16, Error> {
         self.wait_until_ready(None).await?;
+        self.get_known_partition_count().await
+    }
+
+    /// Like [`Self::get_partition_count`], but returns 0 instead of waiting for the first routing table.
+    pub(crate) async fn get_known_partition_count(&self) -> Result<u16, Error> {
         self.access_machine(|machine| machine.get_routing().routes.len().saturating_sub(1) as u16)
             .await
     }

@@ -69,7 +69,11 @@ impl<'a> PageReader<'a> {
     ) -> Result<Self, Error> {
         validate_feed_name(name)?;
         let mut cursor = PageCursor::decode(name, cursor)?;
-        let partition_count = client.get_partition_count().await?;
+        // During an outage the client is not ready, and the polls wait for longer than that check does.
+        let partition_count = match client.get_known_partition_count().await? {
+            0 => client.get_partition_count().await?,
+            partition_count => partition_count,
+        };
         let partitions: Vec<_> = segment.iterate_partitions(partition_count).collect();
         // The cursor may be that of another `segment_count`.
         cursor.failed_partitions.retain(|partition| partitions.binary_search(partition).is_ok());
