@@ -77,3 +77,13 @@ No backup runs in it, and the cause was not found. The byte stays in the header 
 
 `backups::continuous`, and the backup of each random run, which kills and resumes the capture under faults and compares its cuts with the commit timestamps.
 The scripted tests of markers now choose a timestamp. One of them expected holes in a restored feed, and now requires a prefix. Five mutations cover R32 and R59.
+
+## Missing manifests at the end
+
+A chain without its newest manifests is a valid shorter chain, so a restore ended earlier without a message. Objects of changes hold the sequence number of their manifest,
+and a crash leaves at most two manifests unwritten. Changes beyond those prove a loss, which is now an error. Changes within them give a warning.
+
+| Option | Result |
+|---|---|
+| An object that names the last manifest | Not built: half as many `PUT`s again, and a copy that lacks the newest manifests usually has an old one of those too |
+| **List the changes after the last manifest** | Chosen: one more request. It misses a loss of both kinds of object |

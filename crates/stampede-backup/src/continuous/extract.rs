@@ -37,6 +37,8 @@ struct CutSearch {
     /// The nearest timestamps that can be restored, among the manifests so far.
     earlier: Option<CommitTimestamp>,
     later: Option<CommitTimestamp>,
+    /// Whether changes follow the manifests of the last cut's chain.
+    has_unlisted_changes: bool,
 }
 
 impl CutSearch {
@@ -77,9 +79,11 @@ impl CutSearch {
         chain: Chain,
         paths: &mut Vec<ObjectName>,
     ) -> Result<Option<Plan>, BackupError> {
-        let Some(last_sequence) = location.find_last_sequence(chain).await? else {
-            return Ok(None);
-        };
+        let last_sequence = location.find_last_sequence(chain).await?;
+        if self.timestamp.is_none() {
+            self.has_unlisted_changes = location.check_chain_end(chain, last_sequence).await?;
+        }
+        let Some(last_sequence) = last_sequence else { return Ok(None) };
         let (mut manifests, mut last_plan) =
             (read_manifests(location, chain, 0..=last_sequence), None::<Plan>);
         while let Some((manifest, _)) = manifests.try_next().await? {
@@ -117,16 +121,18 @@ impl CutSearch {
 }
 
 /// Writes the state at `timestamp`, or else at the last cut, from `location` to `output` as a backup file.
-/// With `tables`, that holds only what an export of those tables needs.
+/// With `tables`, that holds only what an export of those tables needs. Returns a warning if the last cut
+/// may not be the last one that was stored.
 pub async fn extract_backup(
     location: &Location,
     timestamp: Option<CommitTimestamp>,
     tables: &[String],
     output: impl Write + Send + 'static,
     report: ReportProgress<'_>,
-) -> Result<(), BackupError> {
-    let (plan, paths) =
-        CutSearch { timestamp, earlier: None, later: None }.search_location(location).await?;
+) -> Result<Option<String>, BackupError> {
+    let mut search =
+        CutSearch { timestamp, earlier: None, later: None, has_unlisted_changes: false };
+    let (plan, paths) = search.search_location(location).await?;
     let (paths, (first_index, mut remaining_count)) =
         (&paths[..plan.object_count], plan.last_manifest);
     let mut assembler = FileAssembler::new(plan.cluster, output)?;
@@ -152,5 +158,11 @@ pub async fn extract_backup(
         }
         assembler.wait_for_output().await;
     }
-    assembler.finish_file(plan.cut).await.map(drop)
+    assembler.finish_file(plan.cut).await?;
+    Ok(search.has_unlisted_changes.then(|| {
+        format!(
+            "no manifest lists the changes after {}: the backup is running, was interrupted, or lacks its newest manifests",
+            format_time(plan.cut.timestamp)
+        )
+    }))
 }

@@ -8,12 +8,13 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::sync::Arc;
 
+use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::BackupError;
@@ -23,6 +24,8 @@ const MAGIC: &[u8; 16] = b"STAMPEDE OBJECT\n";
 const CHAIN_PREFIX: &str = "base-";
 /// The highest ratio of the sizes of an LZ4 block's content and of the block.
 const MAX_COMPRESSION_RATIO: usize = 255;
+/// A writer stores the changes of one manifest while it writes the previous one, so a crash can lose both.
+const MAX_UNWRITTEN_MANIFEST_COUNT: u64 = 2;
 
 /// A directory, or a prefix in an S3-compatible bucket.
 #[derive(Clone)]
@@ -95,6 +98,17 @@ pub(super) fn create_damage_error(path: &Path, problem: &str) -> BackupError {
     BackupError::Damaged(format!("the object {path} {problem}"))
 }
 
+/// Returns the highest sequence number with which a name among `objects` begins.
+async fn find_highest_sequence(
+    objects: BoxStream<'_, object_store::Result<ObjectMeta>>,
+) -> Result<Option<u64>, BackupError> {
+    let sequences =
+        objects.map_ok(|object| object.location.filename()?.split('-').next()?.parse::<u64>().ok());
+    Ok(sequences
+        .try_fold(None, |last, sequence| std::future::ready(Ok(last.max(sequence))))
+        .await?)
+}
+
 impl Location {
     /// Returns whether `name` is a URL, and so no path.
     pub fn is_url(name: &std::path::Path) -> bool {
@@ -141,11 +155,31 @@ impl Location {
         &self,
         chain: Chain,
     ) -> Result<Option<u64>, BackupError> {
-        let objects = self.store.list(Some(&format!("{chain}/manifests").into()));
-        let sequences = objects.map_ok(|object| object.location.filename()?.parse::<u64>().ok());
-        Ok(sequences
-            .try_fold(None, |last, sequence| std::future::ready(Ok(last.max(sequence))))
-            .await?)
+        find_highest_sequence(self.store.list(Some(&format!("{chain}/manifests").into()))).await
+    }
+
+    /// Returns whether `chain` has changes that the manifests up to `last_sequence` do not list. Fails if they
+    /// prove that a later manifest was written and is missing.
+    pub(super) async fn check_chain_end(
+        &self,
+        chain: Chain,
+        last_sequence: Option<u64>,
+    ) -> Result<bool, BackupError> {
+        let get_successor = |sequence: Option<u64>| sequence.map_or(0, |sequence| sequence + 1);
+        let offset = format!("{chain}/changes/{:012}", get_successor(last_sequence)).into();
+        let objects =
+            self.store.list_with_offset(Some(&format!("{chain}/changes").into()), &offset);
+        let Some(changes_sequence) = find_highest_sequence(objects).await? else {
+            return Ok(false);
+        };
+        // A running backup has written further manifests since `last_sequence` was listed.
+        let next_sequence = get_successor(self.find_last_sequence(chain).await?);
+        if changes_sequence >= next_sequence + MAX_UNWRITTEN_MANIFEST_COUNT {
+            let problem =
+                "is missing, although later changes exist; only an earlier time can be restored";
+            return Err(create_damage_error(&chain.locate_manifest(next_sequence), problem));
+        }
+        Ok(next_sequence == get_successor(last_sequence))
     }
 
     /// Returns the verified content of the object `path`, and its checksum.

@@ -88,7 +88,9 @@ pub(super) async fn read_chain_end(
     location: &Location,
     chain: Chain,
 ) -> Result<Option<ChainEnd>, BackupError> {
-    let Some(last_sequence) = location.find_last_sequence(chain).await? else { return Ok(None) };
+    let last_sequence = location.find_last_sequence(chain).await?;
+    location.check_chain_end(chain, last_sequence).await?;
+    let Some(last_sequence) = last_sequence else { return Ok(None) };
     let first_sequence = last_sequence - last_sequence % FULL_POSITION_PERIOD;
     let manifests: Vec<_> =
         read_manifests(location, chain, first_sequence..=last_sequence).try_collect().await?;

@@ -9,7 +9,7 @@ pub mod recover;
 pub mod restore;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
@@ -59,13 +59,15 @@ async fn open_backup(
         let file = tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?;
         let result =
             extract_backup(&Location::open(path)?, time, tables, file.try_clone()?, report).await;
-        check_temporary_copy(result)?;
+        if let Some(warning) = check_temporary_copy(result)? {
+            _ = writeln!(io::stderr(), "warning: {warning}");
+        }
         Ok(Backup::open(file, report)?)
     };
     backup.await.with_context(|| format!("cannot use --input {}", path.display()))
 }
 
-fn check_temporary_copy(result: Result<(), BackupError>) -> anyhow::Result<()> {
+fn check_temporary_copy<T>(result: Result<T, BackupError>) -> anyhow::Result<T> {
     match result {
         Err(BackupError::Io(error)) => Err(error).context(TEMPORARY_FILE_CONTEXT),
         result => Ok(result?),

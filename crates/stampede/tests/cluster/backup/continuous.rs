@@ -226,6 +226,44 @@ async fn damaged_missing_or_foreign_object_restores_nothing() {
     assert!(backups[0].read_log().contains("but this is cluster"));
 }
 
+#[tokio::test]
+async fn missing_newest_manifests_are_reported_and_a_restart_takes_a_new_base() {
+    let (cluster, mut backup) = (TestCluster::start().await, ContinuousBackup::new());
+    let client = cluster.connect().await;
+    backup.restart_command(&cluster, &[]).await;
+    let base_time = backup.wait_for_base().await;
+    let manifest_count = backup.list_objects("manifests").len();
+    for key in ["boots", "coats", "hats", "socks"] {
+        client.execute(&create_increment(key)).await.unwrap();
+        backup.wait_for_present().await;
+    }
+    backup.kill_command().await;
+
+    let (manifests, last_changes) =
+        (backup.list_objects("manifests"), backup.list_objects("changes").pop().unwrap());
+    let last_sequence: usize =
+        last_changes.file_name().unwrap().to_str().unwrap()[..12].parse().unwrap();
+    manifests[last_sequence..].iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    let output =
+        run_to_exit(&mut backup.create_command(&["export", "--input", &backup.location]), "").await;
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && log.contains("or lacks its newest manifests"), "{log}");
+
+    manifests[manifest_count..last_sequence]
+        .iter()
+        .for_each(|path| std::fs::remove_file(path).unwrap());
+    let error = backup.read_backup(&["export"]).await.unwrap_err();
+    assert!(error.contains(&format!("manifests/{manifest_count:012} is missing")), "{error}");
+    assert_eq!(backup.read_backup(&["export", "--as-of", &base_time]).await, Ok(Vec::new()));
+
+    backup.restart_command(&cluster, &[]).await;
+    wait_until("the next base is complete", async || {
+        backup.read_log().contains("base-00000002 is complete")
+    })
+    .await;
+    assert_eq!(backup.read_backup(&["export"]).await.unwrap().len(), 4);
+}
+
 /// Checks new bases, the retention, the metrics and the refusal of a second writer.
 async fn check_location(mut backup: ContinuousBackup) {
     let source = TestCluster::start().await;
