@@ -45,5 +45,8 @@ The lag with enough cores is not measured, nor is the effect on the source's cap
 - Every partition is read and written ten times a second, even if it is idle. A cut for each worker would remove most of that cost.
 - The partitions are written in lockstep, so the slowest one sets the length of a batch.
 - A client that was connected to the standby before the promotion keeps its generation until the next refresh, and gets `key_expired` for the keys that it generates meanwhile.
-- The random simulations do not include `run_standby`. In a trial over about 330 seeds, one switchover timed out before its fence. That seed had an image window of 2,000 bytes, and
-  the capture acknowledges only after 128 KiB or 500 ms.
+
+## Small windows
+
+In a trial of `run_standby` over about 330 random seeds, one switchover timed out before its fence. That seed had an image window of 2,000 bytes, and the capture acknowledged only after
+128 KiB or 500 ms. It now also acknowledges at each tick of its polls, and the random seeds include the standby.

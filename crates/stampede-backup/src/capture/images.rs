@@ -127,6 +127,9 @@ impl ImageStreams {
         if now >= self.next_keepalive_at {
             self.next_keepalive_at = now + KEEPALIVE_INTERVAL;
             self.acknowledge_streams(0);
+        } else if !self.is_paused {
+            // The window of a server may be smaller than `ACKNOWLEDGEMENT_BYTES`.
+            self.acknowledge_streams(1);
         }
         for (&partition, fetch) in &mut self.fetches {
             let Some(assign_at) = fetch.assign_at else { continue };

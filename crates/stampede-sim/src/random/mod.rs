@@ -37,6 +37,8 @@ const HOT_READ_RUN_DURATION: Duration = Duration::from_secs(2);
 const COMMAND_PROBABILITY: f64 = 0.25;
 /// The share of the remaining seeds that end with old disks on former members, if they have the servers.
 const ROLLBACK_PROBABILITY: f64 = 0.5;
+/// The share of the seeds without a command or old disks that end with the promotion of a standby.
+const STANDBY_PROBABILITY: f64 = 0.15;
 /// The share of the seeds without a command that end with stock holds under further faults.
 const HOLD_PROBABILITY: f64 = 0.3;
 
@@ -98,13 +100,18 @@ pub fn run_seed_with_options(seed: u64, adjust_options: impl FnOnce(&mut Options
         if is_timed { time_failover(&mut simulation, &mut rng) } else { Duration::ZERO };
     let committed_count = simulation.audit().committed_count;
     let has_command = !is_large && rng.random_bool(COMMAND_PROBABILITY);
-    let second_cluster =
+    let mut second_cluster =
         has_command.then(|| run_random_command(&mut simulation, &mut rng)).flatten();
-    if !is_large && !has_command && rng.random_bool(ROLLBACK_PROBABILITY) {
+    let has_rollbacks = !is_large && !has_command && rng.random_bool(ROLLBACK_PROBABILITY);
+    if has_rollbacks {
         run_rollbacks(&mut simulation, &mut rng);
     }
     if !is_large && !has_command && rng.random_bool(HOLD_PROBABILITY) {
         run_holds(&mut simulation, &mut rng);
+    }
+    // The checks of the standby need a source without earlier orders.
+    if !is_large && !has_command && !has_rollbacks && rng.random_bool(STANDBY_PROBABILITY) {
+        second_cluster = Some(run_standby(&mut simulation, &mut rng));
     }
     let mut marks = simulation.collect_marks();
     for (name, count) in second_cluster.iter().flat_map(Simulation::collect_marks) {
