@@ -31,3 +31,31 @@ timestamps stopped advancing on all servers. A commit clock that is ahead of the
 ## Limits
 
 Nothing rejects a wrong wall clock. After a step of an hour, commit times are ahead for two hours.
+
+## Commit times ran ahead after a fault
+
+A model tester exported a backup as of the wall-clock time of an acknowledgement, and the export lacked that commit. All servers shared one clock.
+There were two causes.
+
+| Fault | Lead | Cause |
+|---|---|---|
+| A kill of all servers | Up to 2 s | A restart election adopts the ceilings, which were 2 s ahead |
+| A kill and start of one server | 31, 77 and 368 ms in three runs | The period of the cuts grew, probably with the first round trips to the new process. The next cut moved to a multiple of the new period, but its timer kept the old one, and a close raises the clocks |
+
+**A wrong guess** was that the ceiling explained both. A single server's ceiling enters no ordinary election.
+
+The timer of a cut now waits until a correct clock has reached it. The options for the ceiling were:
+
+| Option | Result |
+|---|---|
+| The backup maps wall-clock times to timestamps | Not built: `$commit_time` and the feeds would stay ahead, and a commit time would no longer name its own cut |
+| Wait until the wall clock has passed a ceiling of 2 s | Not built: a quick restart would take up to 1.8 s longer |
+| A ceiling of 200 ms, which a restart election waits for anyway | Not built: every sync above 100 ms would delay reads, and a voter may have stopped later than the candidate started |
+| **A ceiling of 500 ms, and a pre-vote that names the remainder** (R69) | Chosen. In the simulator, a restart that takes no time commits again within 0.6 s |
+
+The first version ended the wait of all candidates at one instant. Their votes split, and each of eight seeds took 0.66 to 0.70 s. They now continue in the order of the configuration.
+
+**Cost:** while the disks of two members stall, reads that close a timestamp wait after 0.25 to 0.5 s instead of 1 to 2 s.
+A forced recovery does not wait, so within 0.5 s of a crash it can still move the clocks ahead by the remainder.
+
+The changed timing exposed a bug of the client. A feed's page that began during an outage waited for a new client generation, and so failed after 5 s instead of 20 s.

@@ -110,7 +110,8 @@ impl Turn {
     /// Records that another primary may expose the commits that this worker knows of (R30).
     #[cold]
     pub fn record_succession(&self) {
-        self.cuts.update(|barrier| barrier.record_exposure(self.commit_clock.get_latest()));
+        self.cuts
+            .update(|barrier| barrier.record_exposure(self.commit_clock.get_latest(), self.now));
     }
 
     /// Returns the size of the data at which this server, which holds `data_bytes`, would refuse

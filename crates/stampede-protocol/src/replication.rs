@@ -211,6 +211,8 @@ pub struct Vote {
     pub last: LogPosition,
     /// The clock of the voter, which the candidate adopts (R28).
     pub clock: CommitClock,
+    /// For how long a restart election would still move the clocks ahead, to the voter's ceiling (R69).
+    pub restart_delay_ms: u16,
     /// Whether the request was a pre-vote.
     pub is_pre_vote: bool,
     /// Whether the voter is or follows a responsive primary.

@@ -251,12 +251,14 @@ impl Consensus {
         if matches!(request.kind, ElectionKind::Restart(_)) || request.last.index == 0 {
             clock.close_through(context.shared.ceiling.replayed);
         }
+        let restart_delay = context.shared.ceiling.compute_restart_delay(context.turn);
         let vote = ReplicationMessage::Vote(Vote {
             candidate,
             requested_epoch: request.epoch,
             epoch: copy.get_epoch(),
             last: copy.log.get_last_position(),
             clock,
+            restart_delay_ms: restart_delay.as_micros().div_ceil(1000) as u16,
             is_pre_vote,
             has_primary: self.get_live_primary(context.get_view()).is_some(),
             is_granted,
@@ -332,9 +334,12 @@ impl Consensus {
             return;
         }
         if candidate.kind == ElectionKind::PreVote {
-            // A new process first gives its peers time to name the witnesses (R36).
-            let restart_time =
-                self.timer.last_primary_contact + context.turn.settings.failure_timeout;
+            candidate.record_restart_delay(vote, context.turn);
+            // A new process first gives its peers time to name the witnesses (R36), and the wall clock time
+            // to pass the voters' ceilings (R69).
+            let restart_time = (self.timer.last_primary_contact
+                + context.turn.settings.failure_timeout)
+                .max(candidate.ceiling_expiry);
             match candidate.find_winnable_kind() {
                 Some(ElectionKind::Restart(_)) if context.turn.now < restart_time => {
                     self.timer.deadline = restart_time;

@@ -86,6 +86,7 @@ impl CutRecord {
 #[derive(Debug)]
 pub struct CutBarrier {
     pub(super) last_closed: CommitTimestamp,
+    last_closed_at: Timestamp,
     /// No higher timestamp has left the server. It is the open cut, or else the lowest that may follow.
     pub(super) exposure_limit: CommitTimestamp,
     records: BTreeMap<CommitTimestamp, CutRecord>,
@@ -113,6 +114,7 @@ impl Default for CutBarrier {
     fn default() -> Self {
         Self {
             last_closed: CommitTimestamp::ZERO,
+            last_closed_at: Timestamp::default(),
             exposure_limit: CommitTimestamp::ZERO + MIN_CUT_PERIOD,
             records: BTreeMap::new(),
             configurations: BTreeMap::new(),
@@ -175,18 +177,18 @@ impl CutBarrier {
     /// Returns whether outputs with timestamps up to `timestamp` may leave now. They then count as exposed.
     pub fn try_expose(&mut self, timestamp: CommitTimestamp, now: Timestamp) -> bool {
         if !self.is_open() && now >= self.activity_end {
-            self.record_exposure(timestamp);
+            self.record_exposure(timestamp, now);
         }
         timestamp <= self.exposure_limit
     }
 
     /// Records that timestamps up to `timestamp` may become visible, which spoils the lower unsealed cuts.
-    pub fn record_exposure(&mut self, timestamp: CommitTimestamp) {
+    pub fn record_exposure(&mut self, timestamp: CommitTimestamp, now: Timestamp) {
         if timestamp > self.exposure_limit {
             if let Some(record) = self.get_open_record() {
                 record.is_sealed = true;
             }
-            self.exposure_limit = round_up(timestamp, MIN_CUT_PERIOD);
+            self.schedule_cut(round_up(timestamp, MIN_CUT_PERIOD), timestamp, now);
         }
     }
 
@@ -291,6 +293,14 @@ impl CutBarrier {
         }
     }
 
+    /// Makes `cut` the lowest that may follow. Its close raises the clocks, so the timer waits until a clock that
+    /// showed `timestamp` at `time` has reached it (R69).
+    fn schedule_cut(&mut self, cut: CommitTimestamp, timestamp: CommitTimestamp, time: Timestamp) {
+        self.exposure_limit = cut;
+        let distance = Duration::from_micros((cut.0 - timestamp.0).div_ceil(1000));
+        self.close_deadline = self.close_deadline.max(time + distance);
+    }
+
     /// Returns the newest cut that a peer has closed and this server can still join, or else its own.
     fn select_next_cut(&self, input: CutInput) -> Option<CommitTimestamp> {
         let mut announced = self.records.range(self.exposure_limit..);
@@ -304,7 +314,7 @@ impl CutBarrier {
 
     fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
         let CutInput { member, period, now, .. } = input;
-        (self.last_closed, self.exposure_limit) = (timestamp, timestamp);
+        (self.last_closed, self.last_closed_at, self.exposure_limit) = (timestamp, now, timestamp);
         self.period = self.period.max(period);
         self.status.period = self.period;
         // A clock that is ahead of the wall clock is slow. Cuts advance it, but slower than time does.
@@ -342,7 +352,6 @@ impl CutBarrier {
         self.status.period = self.period;
         self.status.notice_delay = self.notice_delays[0].max(self.notice_delays[1]);
         self.notice_delays = [Duration::ZERO, self.notice_delays[0]];
-        self.exposure_limit = round_up(CommitTimestamp(timestamp.0 + 1), self.period);
         let incarnations = record.members.iter().map(|member| member.incarnation.0);
         let digest = MemberDigest(incarnations.fold(0, u64::wrapping_add));
         // A successor could expose this server's commits early. Then a member has noticed its election.
@@ -356,6 +365,8 @@ impl CutBarrier {
             notices.push(CutNotice { timestamp, step: CutStep::Sealed(digest) });
             self.record_seal(timestamp, input.member, digest);
         }
+        let next_cut = round_up(CommitTimestamp(timestamp.0 + 1), self.period);
+        self.schedule_cut(next_cut, timestamp, self.last_closed_at);
         true
     }
 

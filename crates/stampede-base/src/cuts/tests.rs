@@ -24,6 +24,8 @@ struct Cluster {
     barriers: [CutBarrier; SERVER_COUNT],
     clocks: [CommitTimestamp; SERVER_COUNT],
     now: Timestamp,
+    /// The period that each server needs, as a power of two times [`MIN_CUT_PERIOD`].
+    period_exponents: [u32; SERVER_COUNT],
     /// The sender, the receiver and the content of each notice in flight.
     notices: Vec<(usize, usize, CutNotice)>,
     /// The highest timestamp that each server has exposed.
@@ -48,7 +50,7 @@ impl Cluster {
         let input = CutInput {
             member,
             peers,
-            period: MIN_CUT_PERIOD,
+            period: MIN_CUT_PERIOD * (1 << self.period_exponents[index]),
             notice_delay: Default::default(),
             clock,
             now: self.now,
@@ -148,7 +150,7 @@ fn cut_is_not_certified_without_a_quorum_of_each_primary() {
     let mut cluster = Cluster::with_open_cut();
     let configuration = Configuration::new([1, 2, 3].map(to_member));
     cluster.barriers[1].set_configurations(PartitionId(0), vec![configuration]);
-    cluster.barriers[2].record_exposure(AFTER_FIRST_CUT);
+    cluster.barriers[2].record_exposure(AFTER_FIRST_CUT, cluster.now);
     cluster.deliver_among(SERVER_COUNT);
     assert_eq!(cluster.list_certified(), [CommitTimestamp::ZERO; SERVER_COUNT]);
 }
@@ -164,7 +166,7 @@ fn no_member_exposes_a_later_commit_before_all_have_closed_a_certified_cut() {
             match rng.random_range(0..100) {
                 0 => barrier.record_demand(cluster.now),
                 1 => {
-                    barrier.record_exposure(clock);
+                    barrier.record_exposure(clock, cluster.now);
                     cluster.exposed[index] = clock;
                 }
                 2..8 => {
@@ -194,4 +196,29 @@ fn no_member_exposes_a_later_commit_before_all_have_closed_a_certified_cut() {
         }
     }
     assert!(certified_count > 1000, "only {certified_count} cuts were certified");
+}
+
+#[test]
+fn no_cut_is_ahead_of_correct_clocks_while_periods_and_primaries_change() {
+    let mut cut_count = 0;
+    for seed in 0..100 {
+        let (mut rng, mut cluster) = (SmallRng::seed_from_u64(seed), Cluster::default());
+        for _ in 0..3000 {
+            cluster.now = cluster.now + Duration::from_micros(rng.random_range(0..400));
+            let (index, clock) =
+                (rng.random_range(0..SERVER_COUNT), CommitTimestamp(cluster.now.0 * 1000));
+            cluster.clocks = [clock; _];
+            match rng.random_range(0..100) {
+                0 => cluster.barriers[index].record_demand(cluster.now),
+                1 => cluster.barriers[index].record_exposure(clock, cluster.now),
+                2 => cluster.period_exponents[index] = rng.random_range(0..12u32).saturating_sub(6),
+                40.. if !cluster.notices.is_empty() => cluster.deliver_notice(0),
+                _ => cluster.advance_server(index),
+            }
+            let cuts = cluster.barriers.each_ref().map(|barrier| barrier.last_closed);
+            assert!(cuts.iter().all(|&cut| cut <= clock), "seed={seed}: {cuts:?}, clock={clock:?}");
+        }
+        cut_count += cluster.exposed_at_close.len();
+    }
+    assert!(cut_count > 1000, "only {cut_count} cuts were closed");
 }

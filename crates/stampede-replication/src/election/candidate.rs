@@ -1,10 +1,14 @@
 //! Counting the votes of one election (R3, R6, R19, R36).
 
+use std::time::Duration;
+
 use smallvec::SmallVec;
+use stampede_base::Turn;
 use stampede_protocol::id::{Epoch, LogIndex, LogPosition, PartitionId, ServerId};
 use stampede_protocol::membership::{Configuration, Member};
 use stampede_protocol::recovery::ForcedElection;
 use stampede_protocol::replication::{ElectionKind, ReplicationMessage, Vote, VoteRequest};
+use stampede_protocol::time::Timestamp;
 
 use crate::{Context, LocalCopy};
 
@@ -40,6 +44,8 @@ pub struct Candidate {
     pub grants: SmallVec<[(Member, bool); 4]>,
     /// The servers outside the configuration whose logs do not pass `last` (R36).
     pub witnesses: SmallVec<[ServerId; 4]>,
+    /// During a pre-vote, when the wall clock has passed the ceilings of the voters so far (R69).
+    pub ceiling_expiry: Timestamp,
     /// During a pre-vote, the election of the current epoch that has timed out. A voter may take any
     /// time to sync its vote, so that election can still be won.
     pub overdue_election: Option<Box<Self>>,
@@ -60,6 +66,7 @@ impl Candidate {
             predecessor: None,
             grants: SmallVec::new(),
             witnesses: SmallVec::new(),
+            ceiling_expiry: Timestamp::default(),
             overdue_election: None,
             has_yielded: false,
         }
@@ -124,6 +131,18 @@ impl Candidate {
             }
         }
         is_relevant
+    }
+
+    /// Postpones a restart election by the delay in `vote` (R69). All candidates learn the same time, so they
+    /// continue in the order of the configuration, or their votes would split.
+    pub fn record_restart_delay(&mut self, vote: &Vote, turn: &Turn) {
+        if vote.restart_delay_ms > 0 {
+            let servers = self.configuration.iterate_servers();
+            let rank = servers.take_while(|&server| server != turn.member.server).count() as u32;
+            let delay = Duration::from_millis(vote.restart_delay_ms.into())
+                + turn.settings.campaign_interval * rank;
+            self.ceiling_expiry = self.ceiling_expiry.max(turn.now + delay);
+        }
     }
 
     /// Counts `vote` for the overdue election, which a refusal ends. Returns that election if it

@@ -5,16 +5,17 @@
 
 use std::time::Duration;
 
+use stampede_base::Turn;
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use super::disk::{DiskRecord, DiskWriter};
 use crate::log::continuation::Continuation;
 
 /// How far a new ceiling is ahead. A sync may take half of this before reads wait for it. If all servers
-/// restart sooner, commit timestamps are ahead of the wall clock until it has passed.
-const CEILING_LEAD: Duration = Duration::from_secs(2);
+/// restart sooner, their elections wait for the remainder (R69).
+const CEILING_LEAD: Duration = Duration::from_millis(500);
 /// The size of a [`DiskRecord::Ceiling`].
 const RECORD_BYTES: usize = 1 + size_of::<CommitTimestamp>();
 
@@ -28,6 +29,8 @@ pub struct ClockCeiling {
     logged: (CommitTimestamp, u64),
     /// The highest ceiling of the server's earlier processes.
     pub(crate) replayed: CommitTimestamp,
+    /// When a correct wall clock has passed `replayed`.
+    replayed_expiry: Option<Timestamp>,
 }
 
 impl ClockCeiling {
@@ -42,6 +45,14 @@ impl ClockCeiling {
             return true;
         }
         false
+    }
+
+    /// Returns the time until the commit clock passes the replayed ceiling (R69). All results end within one
+    /// [`CEILING_LEAD`], even if the wall clock is wrong.
+    pub(crate) fn compute_restart_delay(&mut self, turn: &Turn) -> Duration {
+        let lead_ns = self.replayed.0.saturating_sub(turn.commit_clock.get_latest().0);
+        let lead = Duration::from_nanos(lead_ns).min(CEILING_LEAD);
+        *self.replayed_expiry.get_or_insert(turn.now + lead) - turn.now
     }
 
     /// Returns the highest ceiling that `disk` has synced.

@@ -1,5 +1,7 @@
 //! Nothing commits at or below the timestamp of a snapshot read, whichever primary follows (R27, R28).
 
+use std::time::Duration;
+
 use stampede_core::Durability;
 use stampede_protocol::Consistency;
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -14,6 +16,8 @@ use crate::support::*;
 const SERVERS: [ServerId; 3] = [ServerId(1), ServerId(2), ServerId(3)];
 /// The primary of every partition, so no other server sends a batch.
 const FAST_SERVER: ServerId = SERVERS[0];
+/// Over a third of the lead of a ceiling, and under half of it.
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(175);
 
 fn create_options(seed: u64) -> Options {
     Options { partition_count: 2, worker_counts: vec![1; 3], ..Options::new(seed, 3) }
@@ -80,7 +84,7 @@ fn successor_that_missed_the_round_learns_the_clock_from_a_vote() {
             || is_campaign && message.source == Node::Server(SERVERS[1])
     });
     simulation.run_for(to_millis(10));
-    let timestamp = read_with_offset(&mut simulation, HOUR_US + 1_000_000);
+    let timestamp = read_with_offset(&mut simulation, HOUR_US + 250_000);
     simulation.kill_server(FAST_SERVER);
     assert_write_follows(&mut simulation, timestamp);
     assert_eq!(simulation.find_primary(PARTICIPANT), Some(SERVERS[2]));
@@ -104,7 +108,7 @@ fn forwarder_that_missed_the_round_learns_the_clock_from_the_attachment() {
             && [FAST_SERVER, home_server].map(Node::Server).contains(&message.source)
             && message.destination != Node::Server(FAST_SERVER)
     });
-    let timestamp = read_with_offset(&mut simulation, HOUR_US + 1_000_000);
+    let timestamp = read_with_offset(&mut simulation, HOUR_US + 250_000);
     [FAST_SERVER, home_server].into_iter().for_each(|server| simulation.kill_server(server));
     assert_write_follows(&mut simulation, timestamp);
 }
@@ -121,7 +125,7 @@ fn closed_timestamp_survives_a_power_cut_with_one_old_disk() {
         let mut timestamp = read_ahead(&mut simulation);
         // Later reads log no entry.
         for _ in 1..read_count {
-            simulation.run_for(to_millis(700));
+            simulation.run_for(RENEWAL_INTERVAL);
             timestamp = read_ahead(&mut simulation);
         }
         SERVERS.into_iter().for_each(|server| simulation.cut_power(server));
@@ -150,14 +154,14 @@ fn closed_timestamp_survives_although_its_primary_has_not_synced() {
 fn followers_acknowledge_no_read_above_their_durable_ceiling() {
     let mut simulation = create_lopsided_cluster(create_options(4));
     read_ahead(&mut simulation);
-    simulation.run_for(to_millis(100));
+    simulation.run_for(to_millis(25));
     for server in [SERVERS[1], SERVERS[2]] {
         simulation.set_disk_condition(server, DiskCondition::Stalled);
     }
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
     let answers = [(); 4].map(|()| {
         let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-        simulation.run_for(to_millis(700));
+        simulation.run_for(RENEWAL_INTERVAL);
         simulation.has_reply(ticket)
     });
     assert_eq!(answers, [true, true, true, false]);
@@ -202,4 +206,22 @@ fn restart_of_one_server_does_not_move_commit_times_ahead() {
     let start_us = simulation.get_wall_clock_us();
     let commit = simulation.execute(1, &create_transfer(&simulation)).unwrap();
     assert!((start_us..=simulation.get_wall_clock_us()).contains(&commit.timestamp.to_unix_us()));
+}
+
+#[test]
+fn restart_of_all_servers_does_not_move_commit_times_ahead() {
+    // With two restarted servers, the candidate may be the one without a replayed ceiling.
+    for (seed, first_index) in (0..8).zip([0, 1].into_iter().cycle()) {
+        let mut simulation = create_lopsided_cluster(create_options(seed));
+        let read = create_read(&simulation, &[HOME, PARTICIPANT]);
+        let ticket = start_read(&mut simulation, 0, &read, Consistency::Snapshot);
+        simulation.wait_for_transaction(ticket).unwrap();
+        let (start_us, servers) = (simulation.get_wall_clock_us(), &SERVERS[first_index..]);
+        servers.iter().for_each(|&server| simulation.kill_server(server));
+        servers.iter().for_each(|&server| simulation.start_server(server));
+        let commit = simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        let (commit_us, end_us) = (commit.timestamp.to_unix_us(), simulation.get_wall_clock_us());
+        assert!(commit_us <= end_us, "seed={seed}: the commit is {} us ahead", commit_us - end_us);
+        assert!(end_us - start_us < 600_000, "seed={seed}: it took {} us", end_us - start_us);
+    }
 }
