@@ -5,8 +5,8 @@ The arguments that this script does not know go to the benchmark:
 
 scripts/measure_standby.py --workers 2 --rate 110000
 
-`stampede standby` runs in a network namespace of its own, which needs `unshare` and `ip`. There each
-server's port belongs to a relay, which delays the connections to the source.
+`stampede standby` runs in a network namespace of its own, which needs `unshare` and `ip`. There
+each server's port belongs to a relay, which delays the connections to the source.
 """
 
 import argparse
