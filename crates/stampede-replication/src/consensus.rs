@@ -335,11 +335,10 @@ impl Consensus {
         }
         if candidate.kind == ElectionKind::PreVote {
             candidate.record_restart_delay(vote, context.turn);
-            // A new process first gives its peers time to name the witnesses (R36), and the wall clock time
-            // to pass the voters' ceilings (R69).
-            let restart_time = (self.timer.last_primary_contact
-                + context.turn.settings.failure_timeout)
-                .max(candidate.ceiling_expiry);
+            // A new process first gives its peers time to name the witnesses (R36).
+            let witness_time =
+                self.timer.last_primary_contact + context.turn.settings.failure_timeout;
+            let restart_time = witness_time.max(candidate.ceiling_expiry);
             match candidate.find_winnable_kind() {
                 Some(ElectionKind::Restart(_)) if context.turn.now < restart_time => {
                     self.timer.deadline = restart_time;
