@@ -30,6 +30,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--network-faults", action="store_true", help="also drop packets; needs root and nft")
     add("--slow-network", action="store_true", help="make all packets queue; needs root and tc")
     add("--background-rate", type=int, default=0, help="tx/s of a concurrent flash sale")
+    add("--continuous-backup", action="store_true", help="also export past times from a backup")
     add("--processes", type=int, default=2, help="client processes (default: 2)")
     add("--sessions", type=int, default=16, help="threads of each client process (default: 16)")
     add("--skip-adya", action="store_true", help="omit the search for dependency cycles")
@@ -46,6 +47,8 @@ def parse_arguments() -> argparse.Namespace:
     needs_local_cluster = arguments.network_faults or arguments.slow_network or arguments.old_binary
     if arguments.cluster and needs_local_cluster:
         parser.error("--cluster excludes --network-faults, --slow-network and --old-binary")
+    if arguments.continuous_backup and (arguments.cluster or arguments.old_binary):
+        parser.error("--continuous-backup excludes --cluster and --old-binary")
     possible_names = [
         name
         for name, kind in FAULT_KINDS.items()
@@ -76,6 +79,7 @@ def run_audit(arguments: argparse.Namespace) -> Path:
         arguments.sessions,
         arguments.background_rate,
         arguments.old_binary and arguments.old_binary.resolve(),
+        arguments.continuous_backup,
     )
     binary = arguments.binary.resolve()
     if arguments.cluster:

@@ -21,6 +21,7 @@ from audit.local_cluster import Server, wait_until, wait_until_healthy
 from audit.network import CLIENT_ID, Link, drop_packets
 from audit.probes import send_overload
 from audit.record import RETRYABLE_CODES, UNKNOWN_CODE, Json, Observation, Recorder
+from audit.shop.model import ITEM_COUNT
 from audit.workload import ACTIVE_LIST_COUNT, LISTS_PER_SECOND
 
 REPAIR_DELAY = 10.0
@@ -279,6 +280,12 @@ class Injector:
         with ThreadPoolExecutor(8) as executor:
             rngs = [random.Random(self.rng.random()) for _ in range(8)]
             list(executor.map(migrate_repeatedly, rngs))
+
+    def spread_partitions(self) -> None:
+        """Run `balance spread` five times, with random weights for the items of the shop."""
+        for _ in range(5):
+            keys = map(str, self.rng.choices(range(ITEM_COUNT), k=2 * ITEM_COUNT))
+            self.cluster.run_command("balance", "spread", "--timeout=5", *keys)
 
     def overload_cluster(self) -> None:
         """Offer more work than the cluster can do, for four seconds."""

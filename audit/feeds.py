@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import json
 import subprocess
 import threading
 from collections import defaultdict
@@ -12,10 +11,11 @@ from pathlib import Path
 
 from audit.interfaces import Cluster
 from audit.record import Json, Observation, Record
+from audit.shop.model import FEED_TABLES
 from audit.workload import INITIAL_STOCK
 
 FEED = "audit"
-TABLES = ["orders", "stock", "locks", "owners"]
+TABLES = ["orders", "stock", "locks", "owners", *FEED_TABLES]
 CONSUMER_LIFETIME = 3.0
 
 
@@ -50,20 +50,17 @@ def consume_feed(cluster: Cluster, directory: Path) -> Iterator[None]:
         raise RuntimeError(f"the last consumer failed with exit code {exit_code}")
 
 
-def observe_feed(directory: Path, record: Record) -> Iterator[Observation]:
+def observe_feed(record: Record) -> Iterator[Observation]:
     """Compare the changes with the final rows, which other checks compare with the commits."""
     changes: defaultdict[str, list[Json]] = defaultdict(list)
     first_deliveries: dict[tuple[int, str], Json] = {}
-    last_positions: dict[int, str] = {}
-    for change in _iterate_changes(directory):
-        partition, position = change["partition"], change["position"]
-        if position > last_positions.get(partition, ""):
-            last_positions[partition], first_deliveries[partition, position] = position, change
-            changes[change["table"]].append(change)
-        else:
-            first_delivery = first_deliveries.get((partition, position))
-            violation = None if change == first_delivery else f"{change} was {first_delivery}"
-            yield Observation("a feed repeats a change unaltered", violation)
+    for change in record.changes:
+        first_deliveries[change["partition"], change["position"]] = change
+        changes[change["table"]].append(change)
+    for change in record.repeated_changes:
+        first_delivery = first_deliveries.get((change["partition"], change["position"]))
+        violation = None if change == first_delivery else f"{change} was {first_delivery}"
+        yield Observation("a feed repeats a change unaltered", violation)
     yield from _observe_orders(changes["orders"], record)
     yield from _observe_stock(changes["stock"], record)
     is_equal = _group_rows(changes["locks"]) == _group_rows(changes["owners"])
@@ -110,9 +107,3 @@ def _group_rows(changes: list[Json]) -> defaultdict[str, list[Json]]:
     for change in changes:
         rows[change["key"].partition("-")[2]].append(change["row"])
     return rows
-
-
-def _iterate_changes(directory: Path) -> Iterator[Json]:
-    for path in sorted(directory.glob("*.changes")):
-        # A killed consumer may have left a part of a line.
-        yield from map(json.loads, path.read_text().split("\n")[:-1])

@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import stampede
 
@@ -20,6 +20,7 @@ RETRY_DELAY = 0.05
 JSON_LINES_COMMANDS = {"export", "scan-table"}
 
 Result = TypeVar("Result")
+Buffer = TypeVar("Buffer", stampede.Transaction, stampede.InteractiveTransaction)
 
 
 @dataclass(frozen=True)
@@ -101,11 +102,36 @@ def decode_response(body: Json) -> Response:
 
 def create_transaction(operations: list[Json]) -> stampede.Transaction:
     """Convert operations from the JSON form to the Python client's."""
-    transaction = stampede.Transaction()
+    return add_operations(stampede.Transaction(), operations)
+
+
+def add_operations(transaction: Buffer, operations: list[Json]) -> Buffer:
+    """Append operations in the JSON form to `transaction`, and return it."""
     for operation in operations:
-        arguments = {"conditions" if name == "if" else name: operation[name] for name in operation}
+        arguments = {name: _convert_value(value) for name, value in operation.items()}
+        if "if" in arguments:
+            arguments["conditions"] = arguments.pop("if")
+        if "ttl_ms" in arguments:
+            arguments["ttl"] = arguments.pop("ttl_ms") / 1000
         getattr(transaction, arguments.pop("op"))(**arguments)
     return transaction
+
+
+def _convert_value(value: object) -> Any:
+    """Replace the placeholders in `value`, and the updates of an `on_expire`."""
+    match value:
+        case {"$chosen": int(index)}:
+            return stampede.Chosen(index)
+        case {"$commit_time": True}:
+            return stampede.COMMIT_TIME
+        case {"op": "update", **arguments}:
+            return stampede.ExpiryUpdate(**_convert_value(arguments))
+        case dict():
+            return {name: _convert_value(item) for name, item in value.items()}
+        case list():
+            return [_convert_value(item) for item in value]
+        case _:
+            return value
 
 
 def encode_result(result: object) -> Json:

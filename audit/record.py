@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, TypeAlias
 
+from audit.shop.model import Order, OrderAnswer, ShopState, StockRead
+
 Json: TypeAlias = dict[str, Any]
 
 COMMITTED_CODES = {"committed", "replayed"}
@@ -164,7 +166,10 @@ class State:
     orders: dict[str, int]
 
 
-Event: TypeAlias = Request | Basket | Coverage | StatusAnswer | Gap | Fault | Observation | State
+ShopEvent: TypeAlias = Order | OrderAnswer | StockRead | ShopState
+Event: TypeAlias = (
+    Request | Basket | Coverage | StatusAnswer | Gap | Fault | Observation | State | ShopEvent
+)
 
 
 class Recorder:
@@ -184,7 +189,7 @@ class Recorder:
 
 @dataclass
 class Record:
-    """All events of a run."""
+    """All events of a run. `changes` has the first delivery of each change of the feed."""
 
     requests: list[Request] = field(default_factory=list)
     baskets: list[Basket] = field(default_factory=list)
@@ -194,6 +199,12 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     observations: list[Observation] = field(default_factory=list)
     states: list[State] = field(default_factory=list)
+    orders: list[Order] = field(default_factory=list)
+    order_answers: list[OrderAnswer] = field(default_factory=list)
+    stock_reads: list[StockRead] = field(default_factory=list)
+    shop_states: list[ShopState] = field(default_factory=list)
+    changes: list[Json] = field(default_factory=list)
+    repeated_changes: list[Json] = field(default_factory=list)
 
     def get_final_state(self) -> State:
         """Return the rows after the run."""
@@ -212,6 +223,10 @@ def load_record(directory: Path) -> Record:
         "Fault": (Fault, record.faults),
         "Observation": (Observation, record.observations),
         "State": (State, record.states),
+        "Order": (Order, record.orders),
+        "OrderAnswer": (OrderAnswer, record.order_answers),
+        "StockRead": (StockRead, record.stock_reads),
+        "ShopState": (ShopState, record.shop_states),
     }
     for path in sorted(directory.glob("*.jsonl")):
         with path.open() as lines:
@@ -221,4 +236,17 @@ def load_record(directory: Path) -> Record:
                     fields["calls"] = [Call(**call) for call in fields["calls"]]
                 events.append(event_class(**fields))
     record.requests = list({request.request_id: request for request in record.requests}.values())
+    _load_changes(directory, record)
     return record
+
+
+def _load_changes(directory: Path, record: Record) -> None:
+    last_positions: dict[int, str] = {}
+    for path in sorted(directory.glob("*.changes")):
+        # A killed consumer may have left a part of a line.
+        for change in map(json.loads, path.read_text().split("\n")[:-1]):
+            if change["position"] > last_positions.get(change["partition"], ""):
+                last_positions[change["partition"]] = change["position"]
+                record.changes.append(change)
+            else:
+                record.repeated_changes.append(change)

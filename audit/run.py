@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import multiprocessing
 import random
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
@@ -32,8 +33,11 @@ from audit.sessions import (
     run_sessions,
     run_status_queries,
 )
+from audit.shop.sessions import create_stock, query_key, run_shop_sessions
+from audit.shop.states import export_final_state, export_past_states, export_state, follow_cluster
 
 MAX_PENDING_QUERIES = 1000
+RESTORED_KEY_COUNT = 200
 
 
 @dataclass(frozen=True)
@@ -48,23 +52,34 @@ class RunOptions:
     session_count: int
     background_rate: int
     old_binary: Path | None
+    has_continuous_backup: bool
 
 
 def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> None:
     """Write the record of a run against the empty `cluster` to `options.directory`."""
     recorder = Recorder(options.directory)
     wait_until_healthy(cluster)
-    # Version 0.1.0 has no feeds.
-    feed = (
-        contextlib.nullcontext() if options.old_binary else consume_feed(cluster, options.directory)
-    )
-    with sample_metrics(cluster, recorder), feed:
+    location = options.directory / "continuous-backup"
+    # Version 0.1.0 has neither feeds nor the operations of the shop.
+    has_shop = not options.old_binary
+    with sample_metrics(cluster, recorder), contextlib.ExitStack() as stack:
+        if has_shop:
+            stack.enter_context(consume_feed(cluster, options.directory))
+        if options.has_continuous_backup:
+            stack.enter_context(follow_cluster(cluster, location))
         final_state = _run_workload(options, cluster, servers, recorder)
+        if has_shop:
+            recorder.write_event(export_final_state(cluster))
     list_count, sku_count = len(final_state.lists), len(final_state.stock)
     recorder.write_event(final_state)
-    if not options.old_binary:
-        for observation in observe_feed(options.directory, load_record(options.directory)):
+    record, rng = load_record(options.directory), random.Random(options.seed)
+    if has_shop:
+        for observation in observe_feed(record):
             recorder.write_event(observation)
+    if options.has_continuous_backup:
+        for shop_state in export_past_states(cluster.binary, location, record.faults, rng):
+            recorder.write_event(shop_state)
+        shutil.rmtree(location)
     recorder.write_event(_observe_copies(cluster))
     recorder.write_event(_observe_intents(cluster))
     for server in servers:
@@ -81,6 +96,11 @@ def record_run(options: RunOptions, cluster: Cluster, servers: list[Server]) -> 
             _restore_with_interruptions(target, path, recorder)
             with stampede.Client(target.addresses) as client:
                 rows = state.read_state(client, "backup", float(path.stem), list_count, sku_count)
+                if has_shop:
+                    shop_state = export_state(target, "restored", float(path.stem))
+                    orders = rng.choices(record.orders, k=RESTORED_KEY_COUNT)
+                    shop_state.statuses = {order.name: query_key(client, order) for order in orders}
+                    recorder.write_event(shop_state)
         recorder.write_event(rows)
     for path in paths:
         path.unlink()
@@ -93,6 +113,8 @@ def _run_workload(
     sku_count = int(options.duration * workload.SKUS_PER_SECOND)
     with stampede.Client(cluster.addresses) as client:
         state.create_rows(client, sku_count)
+        if not options.old_binary:
+            create_stock(client)
 
     # The sale of an upgrade stays a client of the old release throughout.
     sale_cluster = replace(cluster, binary=options.old_binary or cluster.binary)
@@ -144,6 +166,8 @@ def _run_clients(options: RunOptions, injector: Injector, sku_count: int) -> Non
             for index in range(options.process_count)
         ),
     ]
+    if not options.old_binary:
+        processes.append(spawner.Process(target=run_shop_sessions, args=(context,)))
     for process in processes:
         process.start()
     try:

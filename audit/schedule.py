@@ -70,6 +70,9 @@ FAULT_KINDS = {
     "migrate+pause": FaultKind(combine_faults(_migrate, Injector.pause_server, 1.5), True),
     "migrate+empty-disk": FaultKind(combine_faults(_migrate, Injector.erase_disk, 1.5), True),
     "backup+kill": FaultKind(combine_faults(Injector.take_backup, Injector.kill_server, 0.2), True),
+    "spread+kill": FaultKind(
+        combine_faults(Injector.spread_partitions, Injector.kill_server, 0.5), True
+    ),
     "replace": FaultKind(replacement.replace_dead_machine, True),
     "migrate+replace": FaultKind(
         combine_faults(_migrate, replacement.replace_dead_machine, 1.5), True

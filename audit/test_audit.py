@@ -1,5 +1,6 @@
 """Runs a short audit, and tests that the checks detect violations that are added to its record."""
 
+import dataclasses
 import os
 import subprocess
 import sys
@@ -8,11 +9,12 @@ from pathlib import Path
 
 import pytest
 
-from audit.checks import check_record
+from audit.checks import check_record, shop, shop_reads
 from audit.checks.availability import GAP_PROMISE, PAUSE_PROMISE
 from audit.checks.baskets import ORDER_PROMISE, find_order_violation
 from audit.locks import DELETION_PROMISE
 from audit.record import Basket, Call, Fault, Gap, Record, Request, load_record
+from audit.shop.model import INITIAL_ROW, OrderAnswer, StockRead
 
 REPOSITORY = Path(__file__).parents[1]
 BINARY = os.environ.get("STAMPEDE_BINARY", str(REPOSITORY / "target" / "debug" / "stampede"))
@@ -85,6 +87,54 @@ def add_long_gap(record: Record) -> None:
     record.gaps, record.faults = [Gap(1, 2.1)], [Fault("kill", 1, 2, is_single_failure=True)]
 
 
+def find_choice(record: Record) -> OrderAnswer:
+    commits = (answer for answer in record.order_answers if answer.code == "committed")
+    return next(answer for answer in commits if answer.chosen)
+
+
+def report_order_as_aborted(record: Record) -> None:
+    find_choice(record).code = "status-aborted"
+
+
+def alter_reported_choice(record: Record) -> None:
+    find_choice(record).chosen[0] = "south"
+
+
+def skip_first_warehouses(record: Record) -> None:
+    for order in record.orders:
+        for _, warehouses, _ in order.lines:
+            warehouses.reverse()
+
+
+def return_row_with_stock(record: Record) -> None:
+    failures = (answer for answer in record.order_answers if answer.code == "condition_failed")
+    next(answer for answer in failures if answer.rows).rows[0] = INITIAL_ROW
+
+
+def drop_expiry(record: Record) -> None:
+    record.changes.remove(next(change for change in record.changes if change["kind"] == "expire"))
+
+
+def find_last_read(record: Record, consistency: str) -> StockRead:
+    reads = [read for read in record.stock_reads if read.consistency == consistency]
+    return max(reads, key=lambda read: (len(read.rows), read.start_time))
+
+
+def mix_states_in_reads(record: Record) -> None:
+    for consistency in ("strict", "snapshot", "stale"):
+        find_last_read(record, consistency).rows["0/east"] = INITIAL_ROW
+
+
+def read_uncommitted_stock(record: Record) -> None:
+    find_last_read(record, "stale").rows["0/east"] = INITIAL_ROW | {"available": -1}
+
+
+def omit_restored_order(record: Record) -> None:
+    state = next(state for state in record.shop_states if state.source == "final")
+    orders = dict(sorted(state.orders.items(), key=lambda order: order[1]["time"])[1:])
+    record.shop_states.append(dataclasses.replace(state, source="restored", orders=orders))
+
+
 def test_short_run_keeps_the_safety_promises(record_directory: Path) -> None:
     report = check_record(load_record(record_directory), None)
     assert report.case_counts["P1 an acknowledged commit is never lost"] > 100
@@ -106,6 +156,9 @@ def test_short_run_keeps_the_safety_promises(record_directory: Path) -> None:
         (postdate_backup, "each backup holds every earlier commit"),
         (lose_basket, ORDER_PROMISE),
         (add_long_gap, GAP_PROMISE),
+        (skip_first_warehouses, shop.CHOICE_PROMISE),
+        (drop_expiry, shop.HOLD_PROMISE),
+        (read_uncommitted_stock, shop_reads.STATE_PROMISE.format("stale")),
     ],
 )
 def test_violation_is_detected(
@@ -114,6 +167,28 @@ def test_violation_is_detected(
     record = load_record(record_directory)
     add_violation(record)
     assert promise in check_record(record, None).violations
+
+
+def test_shop_violations_are_detected(record_directory: Path) -> None:
+    record = load_record(record_directory)
+    report_order_as_aborted(record)
+    alter_reported_choice(record)
+    return_row_with_stock(record)
+    mix_states_in_reads(record)
+    omit_restored_order(record)
+    assert check_record(record, None).violations.keys() >= {
+        shop.ANSWER_PROMISE,
+        shop.RESULT_PROMISE,
+        shop.FAILURE_PROMISE,
+        shop_reads.ORDER_PROMISE,
+        shop_reads.MONOTONICITY_PROMISE,
+        shop_reads.FRESHNESS_PROMISE.format("strict"),
+        shop_reads.FRESHNESS_PROMISE.format("snapshot"),
+        shop_reads.PREFIX_PROMISE.format("stale"),
+        "shop: each restored state is a prefix of the commits",
+        "shop: each restored state holds every earlier commit",
+        "shop: each restored state holds whole orders and expiries",
+    }
 
 
 def create_read(row: str, value: int, time: float) -> Basket:

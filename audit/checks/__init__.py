@@ -4,7 +4,10 @@ from pathlib import Path
 
 from audit.checks import availability, backups, baskets, outcomes, serializability, stock
 from audit.checks.report import Report
+from audit.checks.shop import check_shop
+from audit.checks.shop_reads import check_shop_reads
 from audit.record import Record
+from audit.shop.history import ShopHistory
 
 
 def check_record(record: Record, history_path: Path | None) -> Report:
@@ -20,6 +23,10 @@ def check_record(record: Record, history_path: Path | None) -> Report:
         serializability.check_with_adya(record, applied_ids, history_path, report)
     baskets.check_baskets(record, report)
     backups.check_backups(record, applied_ids, report)
+    if record.orders:
+        history = ShopHistory(record)
+        check_shop(record, history, report)
+        check_shop_reads(record, history, report)
     availability.check_gaps(record, report)
     for observation in record.observations:
         report.add_case(observation.promise, observation.violation is None, observation.violation)

@@ -1,0 +1,1 @@
+"""A shop with warehouses and holds, whose commits are replayed in the order of their timestamps."""
