@@ -145,7 +145,9 @@ impl ExpiryIndex {
 
     #[inline]
     fn remove_row(&mut self, runs: &mut Store, expiry_ms: u64, row: Key) {
-        if self.iterate_first_rows().next() == Some((expiry_ms, row)) {
+        if expiry_ms <= self.max_first_expiry_ms
+            && self.iterate_first_rows().next() == Some((expiry_ms, row))
+        {
             self.first_offset += HEADER_BYTES + row.group.len() + row.sort_key.len();
         } else {
             self.remove_key(runs, &encode_expiry_key(expiry_ms, row));

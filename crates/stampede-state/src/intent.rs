@@ -183,6 +183,13 @@ struct BindingEntries {
 }
 
 impl BindingTable {
+    /// Makes room for the bindings of `participant_count` more participants, of `byte_count` in total.
+    pub fn reserve_bindings(&mut self, participant_count: usize, byte_count: usize) {
+        let BindingEntries { ranges, bytes } = &mut **self.0.get_or_insert_default();
+        ranges.reserve(participant_count);
+        bytes.reserve(byte_count);
+    }
+
     /// Adds the `bindings` of `participant`, which must be above all earlier ones.
     pub fn push_bindings(&mut self, participant: PartitionId, bindings: &[u8]) {
         let BindingEntries { ranges, bytes } = &mut **self.0.get_or_insert_default();

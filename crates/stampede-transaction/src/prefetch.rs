@@ -4,8 +4,8 @@
 //! |---|---|---|---|
 //! | On adding it | The partition's headers | The same, and the index of attempts | The same, and the index of intents |
 //! | First | Its rows and locks | The task | The intent |
-//! | Second | | The task's operations | The intent's rows and locks |
-//! | Last | | The task's rows and locks | |
+//! | Second | | The task's operations and voters | The intent's rows and locks, or its staged writes |
+//! | Last | | The task's rows and locks | The rows of those writes |
 
 use arrayvec::ArrayVec;
 use stampede_base::KeyHash;
@@ -16,12 +16,14 @@ use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{OperationKind, iterate_keys};
 use stampede_protocol::peer::Relay;
 use stampede_protocol::transaction::TransactionRequest;
-use stampede_state::{Fingerprint, KeyTable, PartitionState, encode_block_group};
+use stampede_state::{
+    AccessKind, AccessRecord, Fingerprint, KeyTable, PartitionState, encode_block_group,
+};
 use stampede_store::prefetch::prefetch_value;
 use stampede_store::{GroupHash, Key, PrefetchPath};
 
 use crate::coordinator::hash_attempt;
-use crate::participant::hash_entry;
+use crate::participant::{StagedWrites, hash_entry};
 use crate::slots::Slot;
 use crate::{Engine, PartitionService};
 
@@ -76,6 +78,7 @@ pub struct Prefetcher<'a> {
     shares: ArrayVec<Share<'a>, WINDOW_LENGTH>,
     votes: ArrayVec<Continuation<'a>, WINDOW_LENGTH>,
     commits: ArrayVec<Continuation<'a>, WINDOW_LENGTH>,
+    staged_commits: ArrayVec<(&'a PartitionState, &'a StagedWrites), WINDOW_LENGTH>,
     acknowledgements: ArrayVec<KeyHash, WINDOW_LENGTH>,
     lookups: Lookups<'a>,
     /// The idempotency keys, each with its next step of [`KeyTable::prefetch_insert`].
@@ -99,6 +102,7 @@ impl<'a> Prefetcher<'a> {
             shares: ArrayVec::new(),
             votes: ArrayVec::new(),
             commits: ArrayVec::new(),
+            staged_commits: ArrayVec::new(),
             acknowledgements: ArrayVec::new(),
             lookups: Lookups::new(),
             keys: ArrayVec::new(),
@@ -215,6 +219,11 @@ impl<'a> Prefetcher<'a> {
     pub fn run_second_pass(&mut self) {
         let Engine { coordinator, participant, locks, .. } = self.engine;
         for (index, &Continuation { partition, state, slot, .. }) in self.votes.iter().enumerate() {
+            if let Some(slot) = slot
+                && self.votes[..index].last().is_none_or(|previous| previous.slot != Some(slot))
+            {
+                coordinator.attempts.prefetch_voters(slot);
+            }
             let count_votes =
                 || self.votes[..=index].iter().filter(|vote| vote.slot == slot).count();
             if let Some((operations, id)) =
@@ -230,12 +239,16 @@ impl<'a> Prefetcher<'a> {
             let Some(intent) = slot.and_then(|slot| participant.entries.get_intent(slot)) else {
                 continue;
             };
-            for &(hash, is_ordered) in &intent.written_groups {
-                let path = if is_ordered { PrefetchPath::End } else { PrefetchPath::Root };
-                prefetch_row(self.engine, &mut self.lookups, state, hash, path);
+            if let Some(writes) = &intent.staged_writes {
+                writes.prefetch_records();
+                self.staged_commits.push((state, writes));
+            } else {
+                for &(hash, is_ordered) in &intent.written_groups {
+                    let path = if is_ordered { PrefetchPath::End } else { PrefetchPath::Root };
+                    prefetch_row(self.engine, &mut self.lookups, state, hash, path);
+                }
             }
             state.get_intents().prefetch_payload(intent.index);
-            intent.staged_writes.as_ref().inspect(|writes| writes.prefetch_records());
             locks.prefetch_held(&intent.held);
         }
         self.advance_lookups();
@@ -245,6 +258,13 @@ impl<'a> Prefetcher<'a> {
     #[inline(never)]
     pub fn run_last_pass(&mut self) {
         self.prefetch_shares();
+        for &(state, writes) in &self.staged_commits {
+            for (_, AccessRecord { kind, key, .. }) in writes.iterate_records() {
+                let hash = state.get_store(Space::Rows).hash_group(key.group);
+                let path = PrefetchPath::new(key.sort_key, kind == AccessKind::Put);
+                prefetch_row(self.engine, &mut self.lookups, state, hash, path);
+            }
+        }
         while self.advance_lookups() {}
     }
 

@@ -66,6 +66,10 @@ pub(super) fn bind_transaction(
         if uses[0].0 == stamp.home {
             execution.bind_placeholders(&Bindings::decode(&bindings, stamp.timestamp));
         } else if !bindings.is_empty() {
+            if table.get_byte_count() == 0 {
+                // Usually each choice is bound in its own partition, and once more in the order's.
+                table.reserve_bindings(choices.len() + 1, 2 * results.len());
+            }
             table.push_bindings(uses[0].0, &bindings);
             check_length("values of placeholders", table.get_byte_count(), MAX_TRANSACTION_BYTES)?;
         }

@@ -106,6 +106,14 @@ impl AttemptTable {
         execute.attempt.inspect(|&id| self.index.prefetch_bucket(hash_attempt(home, id)));
     }
 
+    /// Starts to load the voters of the task in `slot`, if they are too many to be part of it.
+    #[inline]
+    pub fn prefetch_voters(&self, slot: Slot) {
+        if let Attempt::Running(task) = &self.slots[slot] {
+            task.votes.prefetch_voters();
+        }
+    }
+
     /// Returns the home's operations and the id of the task in `slot`, if it lacks no more votes than
     /// `count_votes` returns.
     #[inline]

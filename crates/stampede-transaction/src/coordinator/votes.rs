@@ -8,6 +8,7 @@ use stampede_protocol::id::{LogIndex, PartitionId, TransactionId};
 use stampede_protocol::limits::MAX_TRANSACTION_BYTES;
 use stampede_protocol::time::Timestamp;
 use stampede_state::{Decision, IntentList};
+use stampede_store::prefetch::prefetch;
 
 use super::plan::{Plan, Share};
 use super::voter::{Vote, Voter};
@@ -16,6 +17,8 @@ use crate::coverage_marks::Mark;
 use crate::messenger::{GatedMessage, ImmediateMessage};
 use crate::{Messenger, PartitionService};
 
+/// A search among more voters reads few of them.
+const MAX_PREFETCHED_VOTER_COUNT: usize = 32;
 /// The participants share this much room for results. One that needs more announces its size first, so
 /// that the home can test the limit and its [budget](super::result_budget) before they are sent.
 const SHARED_RESULT_BYTES: u32 = 64 << 10;
@@ -78,6 +81,17 @@ impl Votes {
     #[inline]
     pub fn get_voters(&self) -> &[Voter] {
         &self.voters
+    }
+
+    /// Starts to load the first voters, unless they are inline.
+    #[inline]
+    pub fn prefetch_voters(&self) {
+        if self.voters.spilled() {
+            self.voters
+                .iter()
+                .take(MAX_PREFETCHED_VOTER_COUNT)
+                .for_each(|voter| prefetch(&voter.share.partition));
+        }
     }
 
     #[inline]

@@ -25,7 +25,7 @@ pub(crate) use self::direct::validate_prepare;
 use self::intent::{InstalledIntent, log_intent};
 pub use self::reads::FollowerCopy;
 pub(crate) use self::reads::{AnsweredRead, ReadShares};
-use self::staged_writes::StagedWrites;
+pub(crate) use self::staged_writes::StagedWrites;
 pub(crate) use self::table::hash_entry;
 use self::table::{Entry, EntryTable, QueuedPrepare, Stage};
 use crate::admission::{

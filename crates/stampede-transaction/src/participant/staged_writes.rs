@@ -96,6 +96,15 @@ impl StagedWrites {
         }
     }
 
+    /// Iterates over the lifetimes and the records.
+    #[inline]
+    pub fn iterate_records(&self) -> impl Iterator<Item = (u64, AccessRecord<'_>)> {
+        let mut input = &self.0[..];
+        std::iter::from_fn(move || {
+            Some((read_varint(&mut input)?, AccessRecord::read(&mut input)?))
+        })
+    }
+
     /// Starts to load the records.
     #[inline]
     pub fn prefetch_records(&self) {
@@ -110,9 +119,8 @@ impl StagedWrites {
         clock_ms: u64,
         bindings: &Bindings,
     ) -> Option<u64> {
-        let (mut input, mut earliest_expiry_ms) = (&self.0[..], None);
-        while let Some(lifetime_ms) = read_varint(&mut input) {
-            let record = AccessRecord::read(&mut input).expect("a record follows each lifetime");
+        let mut earliest_expiry_ms = None;
+        for (lifetime_ms, record) in self.iterate_records() {
             if record.kind != AccessKind::Put {
                 record.write(output);
                 continue;

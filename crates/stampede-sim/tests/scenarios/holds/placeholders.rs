@@ -35,6 +35,26 @@ fn new_primaries_bind_the_values_of_the_decision() {
 }
 
 #[test]
+fn late_commit_starts_the_lifetime_of_a_hold_and_keeps_that_of_an_updated_row() {
+    let mut shop = Shop::new([0, 1]);
+    let (item, mut put) = (shop.item.clone(), Transaction::new());
+    put.put(("offers", &item), &Row::new()).set_ttl_ms(2000);
+    shop.simulation.execute(0, &put).unwrap();
+    let mut hold = shop.create_hold("1", 1600);
+    hold.update(("offers", &item)).set("warehouse", Placeholder::Chosen(1));
+    shop.commit_without_applying(&hold);
+    shop.simulation.run_for(to_millis(1000));
+    shop.release_commits();
+
+    let offer = shop.simulation.read_row(("offers", &item));
+    assert_eq!(offer, Some(Row::new().with("warehouse", "north")));
+    shop.simulation.run_for(to_millis(1200));
+    assert_eq!((shop.simulation.read_row(("offers", &item)), shop.read_stock()), (None, [0, 0]));
+    shop.simulation.run_for(to_millis(600));
+    assert_eq!(shop.read_stock(), [0, 1]);
+}
+
+#[test]
 fn restore_binds_an_intent_of_its_backup() {
     let mut shop = Shop::new([0, 1]);
     shop.commit_without_applying(&shop.create_hold("1", 3000));
