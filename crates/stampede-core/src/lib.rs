@@ -16,6 +16,6 @@ pub use stampede_transport::{
     select_link_owner,
 };
 pub use worker::{
-    Environment, LocalBatch, NotReady, Output, ReplayError, TurnIo, Worker, WorkerMetrics,
-    WorkerOptions,
+    Environment, LocalBatch, NotReady, Output, ReplayError, StatusScan, TurnIo, Worker,
+    WorkerMetrics, WorkerOptions,
 };

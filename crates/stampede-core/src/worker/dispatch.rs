@@ -68,7 +68,9 @@ impl Worker {
                 self.admission.throttle.set_congested(client, is_congested);
             }
             LocalEvent::SlowReaders(clients) => {
-                for partition in self.partitions.iterate_without_flush() {
+                for partition in
+                    self.partitions.iterate_without_flush(0..self.partitions.count_slots())
+                {
                     let copy = partition.replica.get_local_copy_mut();
                     copy.renew_image_streams(&clients, environment.turn.now);
                 }

@@ -12,6 +12,7 @@ use stampede_protocol::id::PartitionId;
 use stampede_store::prefetch::prefetch_all;
 
 pub use self::readiness::NotReady;
+pub(super) use self::readiness::PartitionReadiness;
 pub(super) use self::shutdown::ShutdownProgress;
 use super::Worker;
 use super::test_version::is_test_frame;

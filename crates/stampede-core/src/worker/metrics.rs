@@ -1,6 +1,7 @@
 //! A snapshot of a worker's gauges and counters.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use stampede_base::TransactionTotals;
@@ -78,9 +79,16 @@ impl Worker {
 
     /// Computes the metrics, in time proportional to the number of partitions.
     pub fn get_metrics(&self) -> WorkerMetrics {
+        let mut metrics = WorkerMetrics::default();
+        self.add_partition_metrics(0..self.partitions.count_slots(), &mut metrics);
+        self.add_worker_metrics(metrics)
+    }
+
+    /// Completes `partition_metrics` with the metrics that belong to no partition.
+    pub(super) fn add_worker_metrics(&self, partition_metrics: WorkerMetrics) -> WorkerMetrics {
         let environment = &self.environment;
         let peers = &environment.peers;
-        let mut metrics = WorkerMetrics {
+        WorkerMetrics {
             retained_log_bytes: environment.replication.get_log_bytes(),
             discarded_bytes: environment
                 .replication
@@ -101,9 +109,16 @@ impl Worker {
                 ..self.engine.statistics.counters
             },
             totals: environment.turn.metrics.get_totals().clone(),
-            ..WorkerMetrics::default()
-        };
-        for replica in self.iterate_replicas().filter(|replica| replica.has_copy()) {
+            ..partition_metrics
+        }
+    }
+
+    /// Adds the owned partitions with `indexes` to `metrics`.
+    pub(super) fn add_partition_metrics(&self, indexes: Range<usize>, metrics: &mut WorkerMetrics) {
+        let environment = &self.environment;
+        let replicas =
+            self.partitions.iterate_range(indexes.clone()).map(|partition| &partition.replica);
+        for replica in replicas.filter(|replica| replica.has_copy()) {
             let count_records = |space| replica.get_state().count_records(space) as u64;
             metrics.replica_count += 1;
             metrics.primaryless_count +=
@@ -131,7 +146,7 @@ impl Worker {
                 metrics.intent_count += count_records(Space::Intents);
             }
         }
-        for partition in self.partitions.iterate() {
+        for partition in self.partitions.iterate_range(indexes) {
             let (replica, copy) = (&partition.replica, partition.replica.get_local_copy());
             let incoming_bytes = copy.estimate_fetch_bytes().max(copy.count_staged_bytes());
             metrics.max_image_bytes = metrics
@@ -142,6 +157,5 @@ impl Worker {
                 service.add_feed_metrics(&mut metrics.feeds, environment.turn.now);
             }
         }
-        metrics
     }
 }

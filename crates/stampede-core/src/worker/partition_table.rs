@@ -1,5 +1,6 @@
 //! The partitions that one worker owns, their timers, and which of them this turn has touched.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use arrayvec::ArrayVec;
@@ -109,20 +110,41 @@ impl PartitionTable {
         self.slots.get_mut(id.to_index())?.as_deref_mut()
     }
 
+    /// Returns the number of partitions of the cluster, the system partition included.
+    pub fn count_slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Returns the index of the owned partition that follows `skipped_count` others from `start_index`
+    /// on, or [`Self::count_slots`].
+    pub fn skip_owned_partitions(&self, start_index: usize, skipped_count: usize) -> usize {
+        let mut owned =
+            (start_index..self.slots.len()).filter(|&index| self.slots[index].is_some());
+        owned.nth(skipped_count).unwrap_or(self.slots.len())
+    }
+
     /// Iterates over the partitions that this worker owns.
     pub fn iterate(&self) -> impl Iterator<Item = &Partition> {
-        self.slots.iter().enumerate().filter_map(|(index, slot)| {
-            if let Some(Some(later)) = self.slots.get(index + PREFETCH_DISTANCE) {
-                later.prefetch_header();
-                prefetch_value(later.replica.get_state());
+        self.iterate_range(0..self.slots.len())
+    }
+
+    /// Iterates over the owned partitions with `indexes`.
+    pub fn iterate_range(&self, indexes: Range<usize>) -> impl Iterator<Item = &Partition> {
+        self.slots[indexes].chunks(PREFETCH_DISTANCE).flat_map(|slots| {
+            for partition in slots.iter().flatten() {
+                partition.prefetch_header();
+                prefetch_value(partition.replica.get_state());
             }
-            slot.as_deref()
+            slots.iter().flatten().map(Box::as_ref)
         })
     }
 
-    /// Iterates over the partitions for work that needs no flush and changes no timer.
-    pub fn iterate_without_flush(&mut self) -> impl Iterator<Item = &mut Partition> {
-        self.slots.chunks_mut(PREFETCH_DISTANCE).flat_map(|slots| {
+    /// Iterates over the owned partitions with `indexes`, for work that needs no flush and changes no timer.
+    pub fn iterate_without_flush(
+        &mut self,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = &mut Partition> {
+        self.slots[indexes].chunks_mut(PREFETCH_DISTANCE).flat_map(|slots| {
             for partition in slots.iter().flatten() {
                 partition.prefetch_header();
                 prefetch_value(partition.replica.get_state());

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mio::{Events, Poll};
-use stampede_core::{Durability, LocalBatch, NotReady, Worker};
+use stampede_core::{Durability, LocalBatch, NotReady, StatusScan, Worker};
 use stampede_http::EventLoopHost;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::time::Timestamp;
@@ -85,6 +85,8 @@ pub(crate) struct WorkerLoop {
     shared_turn_end: Option<Timestamp>,
     next_load_period: Timestamp,
     next_sweep: Timestamp,
+    /// The status that was requested and is not published yet.
+    status_scan: Option<StatusScan>,
 }
 
 impl WorkerLoop {
@@ -109,6 +111,7 @@ impl WorkerLoop {
             shared_turn_end: None,
             next_load_period: now,
             next_sweep: now,
+            status_scan: None,
         })
     }
 
@@ -201,9 +204,10 @@ impl WorkerLoop {
             self.finish_load_period(now);
         }
         if std::mem::take(&mut self.io.must_publish_status) {
-            self.publish_status(now);
+            self.status_scan.get_or_insert_with(|| self.core.start_status_scan());
         }
-        deadline.min(self.next_load_period)
+        self.advance_status_scan(now);
+        if self.status_scan.is_some() { now } else { deadline.min(self.next_load_period) }
     }
 
     fn finish_load_period(&mut self, now: Timestamp) {
@@ -218,16 +222,20 @@ impl WorkerLoop {
         }
     }
 
-    fn publish_status(&self, now: Timestamp) {
+    /// Does one turn's share of a requested status, and publishes it once it is complete.
+    fn advance_status_scan(&mut self, now: Timestamp) {
+        let Some(scan) = &mut self.status_scan else { return };
+        let Some((metrics, readiness)) = self.core.advance_status_scan(scan) else { return };
+        self.status_scan = None;
         let status = WorkerStatus {
             published_at: Some(now),
-            readiness: Some(self.core.check_readiness().and_then(|()| {
+            readiness: Some(readiness.and_then(|()| {
                 let unopened_links = self.io.network.list_unopened_links(&self.core);
                 unopened_links.is_empty().then_some(()).ok_or(NotReady::Connecting)
             })),
             serving: Some(self.core.check_serving()),
             is_drained: self.core.is_drained(),
-            core: self.core.get_metrics(),
+            core: metrics,
             io: self.io.network.connections.counters,
         };
         *self.state.workers[usize::from(self.index)].lock_status() = status;

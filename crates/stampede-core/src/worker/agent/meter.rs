@@ -1,5 +1,6 @@
 //! Measures the load of one worker and of its partitions.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use stampede_base::Turn;
@@ -82,6 +83,14 @@ pub(crate) struct WorkerSample {
     pub follower_rate: f32,
 }
 
+/// The part of a [`WorkerSample`] that the visited partitions have contributed.
+#[derive(Default)]
+pub(super) struct PartitionSamples {
+    report: WorkerReport,
+    schedule_rates: Vec<(PartitionId, f32)>,
+    follower_rate: f32,
+}
+
 /// The saturation of one worker.
 pub(super) struct WorkerMeter {
     sampled_at: Timestamp,
@@ -123,7 +132,7 @@ impl WorkerMeter {
         let reading = Reading { time: now, idle_time: pressure.idle_time, committed_count };
         if self.detector.record_turn(reading, pressure.queue_delay) {
             // The time before a load step would dilute the rates.
-            self.sample_partitions(context.partitions, now);
+            self.restart_windows(context.partitions, now);
         }
         let is_alert_due = self.next_alert_at <= now
             && (self.detector.is_saturated()
@@ -138,53 +147,29 @@ impl WorkerMeter {
         is_alert_due
     }
 
+    pub fn is_saturated(&self) -> bool {
+        self.detector.is_saturated()
+    }
+
     #[cold]
-    fn sample_partitions(&self, partitions: &mut PartitionTable, now: Timestamp) {
-        for partition in partitions.iterate_without_flush() {
+    fn restart_windows(&self, partitions: &mut PartitionTable, now: Timestamp) {
+        for partition in partitions.iterate_without_flush(0..partitions.count_slots()) {
             sample_partition(partition, self.work_rate, now);
         }
     }
 
-    /// Measures the worker since the previous call, and returns cold partitions to their workers.
-    pub fn take_sample(
-        &mut self,
-        context: &mut AgentContext<'_>,
+    /// Adds the partitions with `indexes` to `samples`, and returns the cold ones to their workers.
+    pub fn sample_partitions(
+        &self,
+        AgentContext { environment, partitions, engine }: &mut AgentContext<'_>,
         commands: &CommandLog,
-    ) -> WorkerSample {
-        let AgentContext { environment, partitions, engine } = context;
-        probe_sampled_peers(environment);
+        indexes: Range<usize>,
+        PartitionSamples { report, schedule_rates, follower_rate }: &mut PartitionSamples,
+    ) {
         let now = environment.turn.now;
-        let window = (now - std::mem::replace(&mut self.sampled_at, now)).max(MIN_WINDOW);
-        let committed_count = engine.statistics.counters.committed_count;
-        let commit_count =
-            committed_count - std::mem::replace(&mut self.committed_count, committed_count);
-        let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
-        let busy_fraction = environment.turn.pressure.busy_fraction;
-        let turn_duration =
-            window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
-        // A ping waits for the end of its turn, and its pong for the next turn.
-        let own_delay = 2 * turn_duration + environment.turn.pressure.queue_delay;
-        let mut report = WorkerReport {
-            worker_index: environment.turn.worker_index,
-            load: WorkerLoad {
-                busy_fraction,
-                turn_duration,
-                ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
-                network_delay: Duration::from_micros(delay_us),
-                commit_latency: environment.turn.metrics.get_tail_latency(),
-                is_saturated: self.detector.is_saturated(),
-                is_out_of_memory: environment.turn.pressure.get_reached_limit().is_some(),
-                is_stopping: environment.turn.is_stopping,
-                commit_rate: commit_count as f32 / window.as_secs_f32(),
-                ..WorkerLoad::default()
-            },
-            hot_rows: engine.statistics.take_hot_rows(window),
-            ..WorkerReport::default()
-        };
-        self.sample_partitions(partitions, now);
-        let mut follower_rate = 0.0;
-        let (mut returning, mut schedule_rates) = (Vec::new(), Vec::new());
-        for partition in partitions.iterate_without_flush() {
+        let mut returning = Vec::new();
+        for partition in partitions.iterate_without_flush(indexes) {
+            sample_partition(partition, self.work_rate, now);
             let Partition { meter, replica, .. } = &*partition;
             let (byte_count, request_rate) =
                 (replica.get_state().get_byte_count(), meter.request_rate);
@@ -192,7 +177,7 @@ impl WorkerMeter {
             report.load.request_rate += request_rate;
             if replica.is_primary() {
                 report.load.work_rate += request_rate;
-                follower_rate += FOLLOWER_ENTRY_COST * meter.entry_rate.min(request_rate);
+                *follower_rate += FOLLOWER_ENTRY_COST * meter.entry_rate.min(request_rate);
             } else {
                 report.load.work_rate += FOLLOWER_ENTRY_COST * meter.entry_rate;
             }
@@ -221,7 +206,6 @@ impl WorkerMeter {
                 returning.push(id);
             }
         }
-        self.work_rate = report.load.work_rate;
         for id in returning {
             partitions.move_to_worker(
                 id,
@@ -230,6 +214,44 @@ impl WorkerMeter {
                 engine,
             );
         }
+    }
+
+    /// Measures the worker since the previous call. `samples` must hold all partitions.
+    pub fn take_sample(
+        &mut self,
+        AgentContext { environment, engine, .. }: &mut AgentContext<'_>,
+        PartitionSamples { report, schedule_rates, follower_rate }: PartitionSamples,
+    ) -> WorkerSample {
+        probe_sampled_peers(environment);
+        let now = environment.turn.now;
+        let window = (now - std::mem::replace(&mut self.sampled_at, now)).max(MIN_WINDOW);
+        let committed_count = engine.statistics.counters.committed_count;
+        let commit_count =
+            committed_count - std::mem::replace(&mut self.committed_count, committed_count);
+        let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
+        let busy_fraction = environment.turn.pressure.busy_fraction;
+        let turn_duration =
+            window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
+        // A ping waits for the end of its turn, and its pong for the next turn.
+        let own_delay = 2 * turn_duration + environment.turn.pressure.queue_delay;
+        let report = WorkerReport {
+            worker_index: environment.turn.worker_index,
+            load: WorkerLoad {
+                busy_fraction,
+                turn_duration,
+                ping_delay: environment.peers.get_ping_delay().saturating_sub(own_delay),
+                network_delay: Duration::from_micros(delay_us),
+                commit_latency: environment.turn.metrics.get_tail_latency(),
+                is_saturated: self.detector.is_saturated(),
+                is_out_of_memory: environment.turn.pressure.get_reached_limit().is_some(),
+                is_stopping: environment.turn.is_stopping,
+                commit_rate: commit_count as f32 / window.as_secs_f32(),
+                ..report.load
+            },
+            hot_rows: engine.statistics.take_hot_rows(window),
+            ..report
+        };
+        self.work_rate = report.load.work_rate;
         let activity = environment.turn.metrics.take_activity(window);
         let failover_count = environment.turn.marks.get_counts().get("failover").copied();
         WorkerSample {

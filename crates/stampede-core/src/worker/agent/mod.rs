@@ -26,9 +26,10 @@ use stampede_protocol::time::Timestamp;
 
 use self::commands::CommandLog;
 pub(crate) use self::meter::PartitionMeter;
-use self::meter::{WorkerMeter, WorkerSample};
+use self::meter::{PartitionSamples, WorkerMeter, WorkerSample};
 use self::reporter::{Reporter, Urgency};
 use self::stalls::StallMeter;
+use crate::worker::partition_scan::PartitionScan;
 use crate::worker::{LocalEvent, PartitionTable};
 use crate::{ClientHandle, Environment};
 use stampede_transaction::Engine;
@@ -71,9 +72,27 @@ pub(crate) enum ReporterEvent {
     PeerConnected(ServerId),
 }
 
+/// The answer to an [`AgentEvent::Collect`] that is not complete.
+struct PendingSample {
+    collection_number: u64,
+    scan: PartitionScan,
+    samples: PartitionSamples,
+}
+
+impl PendingSample {
+    fn new(collection_number: u64, now: Timestamp) -> Self {
+        Self {
+            collection_number,
+            scan: PartitionScan::new(now),
+            samples: PartitionSamples::default(),
+        }
+    }
+}
+
 /// The agent of one worker.
 pub(crate) struct Agent {
     meter: WorkerMeter,
+    pending_sample: Option<PendingSample>,
     pub stalls: StallMeter,
     commands: CommandLog,
     /// The suspected servers, as last reported.
@@ -88,6 +107,7 @@ impl Agent {
     pub fn new(environment: &mut Environment) -> Self {
         Self {
             meter: WorkerMeter::new(environment.turn.now),
+            pending_sample: None,
             stalls: StallMeter::default(),
             commands: CommandLog::default(),
             suspected_servers: Vec::new(),
@@ -141,15 +161,10 @@ impl Agent {
                 }
             }
             AgentEvent::ClusterVersion(version) => environment.raise_cluster_version(version),
-            AgentEvent::Collect(collection) => {
-                table::fence_superseded_primaries(context);
-                let mut sample = self.meter.take_sample(context, &self.commands);
-                sample.report.suspected_servers.clone_from(&self.suspected_servers);
-                let generation = context.environment.view.client_generation;
-                send_to_reporter(
-                    context.environment,
-                    ReporterEvent::Load(collection, Box::new(sample), generation),
-                );
+            AgentEvent::Collect(collection_number) => {
+                self.pending_sample =
+                    Some(PendingSample::new(collection_number, environment.turn.now));
+                self.advance_sample(context);
             }
             AgentEvent::MoveToWorker(partition, worker_index) => {
                 context.partitions.move_to_worker(
@@ -196,11 +211,42 @@ impl Agent {
         if self.stalls.poll_report(&context.environment.turn, server_count) {
             reporter::send_to_planner(context.environment, PlannerMessage::Stalling);
         }
-        let deadline = self.commands.report_changes(context);
+        let deadline = self.advance_sample(context).min(self.commands.report_changes(context));
         match context.environment.turn.worker_index {
             REPORTING_WORKER => deadline.min(self.reporter.run_timers(context.environment)),
             _ => deadline,
         }
+    }
+
+    /// Does one step of the pending sample, and sends it once it is complete. Returns when more is due.
+    fn advance_sample(&mut self, context: &mut AgentContext<'_>) -> Timestamp {
+        let Some(mut pending) = self.pending_sample.take() else { return Timestamp::NEVER };
+        let now = context.environment.turn.now;
+        let has_changes = !context.environment.replication.changed_routes.is_empty();
+        if has_changes {
+            // The report must not describe a role that a visited partition has lost since.
+            pending = PendingSample::new(pending.collection_number, now);
+        }
+        // The planner's reaction to these conditions matters more than one long turn.
+        let is_urgent =
+            has_changes || self.meter.is_saturated() || !self.suspected_servers.is_empty();
+        let indexes = if is_urgent {
+            pending.scan.take_remainder(context.partitions)
+        } else {
+            pending.scan.take_step(context.partitions, &context.environment.turn)
+        };
+        table::fence_primaries_in_range(context, indexes.clone());
+        self.meter.sample_partitions(context, &self.commands, indexes, &mut pending.samples);
+        if !pending.scan.is_complete(context.partitions) {
+            self.pending_sample = Some(pending);
+            return now;
+        }
+        let mut sample = self.meter.take_sample(context, pending.samples);
+        sample.report.suspected_servers.clone_from(&self.suspected_servers);
+        let generation = context.environment.view.client_generation;
+        let event = ReporterEvent::Load(pending.collection_number, Box::new(sample), generation);
+        send_to_reporter(context.environment, event);
+        Timestamp::NEVER
     }
 
     fn handle_reporter_event(&mut self, context: &mut AgentContext<'_>, event: ReporterEvent) {

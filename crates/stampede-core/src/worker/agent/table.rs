@@ -1,5 +1,7 @@
 //! The server's cached routing table and client generation.
 
+use std::ops::Range;
+
 use std::collections::BTreeSet;
 
 use stampede_protocol::control::{AgentMessage, TableUpdate, TableVersion};
@@ -30,8 +32,13 @@ pub(super) fn apply_update(environment: &mut Environment, update: &TableUpdate, 
 
 /// Fences each copy whose cached route has a higher lineage, and so deposes its primary (R19).
 pub(super) fn fence_superseded_primaries(context: &mut AgentContext<'_>) {
+    fence_primaries_in_range(context, 0..context.partitions.count_slots());
+}
+
+/// Like [`fence_superseded_primaries`], for the partitions with `indexes`.
+pub(super) fn fence_primaries_in_range(context: &mut AgentContext<'_>, indexes: Range<usize>) {
     let AgentContext { environment, partitions, .. } = context;
-    let replicas = partitions.iterate().map(|partition| &partition.replica);
+    let replicas = partitions.iterate_range(indexes).map(|partition| &partition.replica);
     let superseded: Vec<_> = (replicas.filter(|replica| replica.has_copy()))
         .filter_map(|replica| {
             let id = replica.get_partition();

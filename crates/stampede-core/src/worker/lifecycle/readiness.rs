@@ -1,5 +1,7 @@
 //! Whether a server can take requests, and whether the next one may be stopped.
 
+use std::ops::Range;
+
 use stampede_protocol::control::Redundancy;
 use stampede_protocol::id::{PartitionId, ServerId};
 use stampede_transaction::is_awaiting_restore;
@@ -57,6 +59,13 @@ pub enum NotReady {
     Unconfirmed,
 }
 
+/// The first failed checks among the partitions that were visited so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PartitionReadiness {
+    replica_failure: Option<NotReady>,
+    route_failure: Option<NotReady>,
+}
+
 impl Worker {
     /// Succeeds if the worker can route requests. The state of single partitions does not matter,
     /// because every other server would fail their requests too.
@@ -73,9 +82,25 @@ impl Worker {
 
     /// If this succeeds on all workers of a server, any one server of the cluster may be stopped.
     pub fn check_readiness(&self) -> Result<(), NotReady> {
-        self.check_serving()?;
+        let mut readiness = PartitionReadiness::default();
+        self.check_partitions(0..self.partitions.count_slots(), &mut readiness);
+        self.conclude_readiness(readiness)
+    }
+
+    /// Adds the replicas and the routes with `indexes` to `readiness`.
+    pub(crate) fn check_partitions(
+        &self,
+        indexes: Range<usize>,
+        readiness: &mut PartitionReadiness,
+    ) {
+        let PartitionReadiness { replica_failure, route_failure } = readiness;
+        *replica_failure = replica_failure.or_else(|| self.check_replicas(indexes.clone()).err());
+        *route_failure = route_failure.or_else(|| self.check_routes(indexes).err());
+    }
+
+    fn check_replicas(&self, indexes: Range<usize>) -> Result<(), NotReady> {
         let environment = &self.environment;
-        for replica in self.iterate_replicas() {
+        for replica in self.partitions.iterate_range(indexes).map(|partition| &partition.replica) {
             if environment.inspect(replica).is_rejoining() {
                 return Err(NotReady::Rejoining(replica.get_partition()));
             }
@@ -86,10 +111,15 @@ impl Worker {
                 return Err(NotReady::AwaitingRestore(replica.get_partition()));
             }
         }
-        // The worker learns of a peer's failure sooner than the planner does.
-        let peers = &environment.peers;
+        Ok(())
+    }
+
+    /// The worker learns of a peer's failure sooner than the planner does.
+    fn check_routes(&self, indexes: Range<usize>) -> Result<(), NotReady> {
+        let peers = &self.environment.peers;
         let is_missing = |id: &&ServerId| peers.is_suspected(**id) || peers.is_stopping(**id);
-        for (index, route) in environment.view.routing.routes.iter().enumerate() {
+        let routes = self.environment.view.routing.routes.iter().enumerate();
+        for (index, route) in routes.skip(indexes.start).take(indexes.len()) {
             if route.primary.is_none() {
                 return Err(NotReady::NoRoute(PartitionId::from_index(index)));
             }
@@ -97,7 +127,19 @@ impl Worker {
                 return Err(NotReady::MissingServer(server));
             }
         }
-        match self.agent.get_redundancy(environment) {
+        Ok(())
+    }
+
+    /// Returns the worker's readiness, given that of all `partitions`.
+    pub(crate) fn conclude_readiness(
+        &self,
+        partitions: PartitionReadiness,
+    ) -> Result<(), NotReady> {
+        self.check_serving()?;
+        if let Some(failure) = partitions.replica_failure.or(partitions.route_failure) {
+            return Err(failure);
+        }
+        match self.agent.get_redundancy(&self.environment) {
             None | Some(Redundancy::Full) => Ok(()),
             Some(Redundancy::Unconfirmed) => Err(NotReady::Unconfirmed),
             Some(Redundancy::MissingServer(server)) => Err(NotReady::MissingServer(server)),

@@ -130,3 +130,47 @@ fn one_failed_link_leaves_the_unavailable_metric_at_zero() {
     simulation.execute(0, &deposit).unwrap();
     assert_eq!(count_unavailable(&simulation), 0, "partitions that commit count as unavailable");
 }
+
+/// Returns the number of steps of a status scan on each worker of `server`, and checks its results.
+fn count_status_steps(simulation: &Simulation, server: ServerId) -> Vec<usize> {
+    let count_steps = |worker: &stampede_core::Worker| {
+        let mut scan = worker.start_status_scan();
+        let (step_count, (metrics, readiness)) = (1..)
+            .find_map(|step_count| Some((step_count, worker.advance_status_scan(&mut scan)?)))
+            .unwrap();
+        assert_eq!(format!("{metrics:?}"), format!("{:?}", worker.get_metrics()));
+        assert_eq!(readiness, worker.check_readiness());
+        step_count
+    };
+    simulation.iterate_workers(server).map(count_steps).collect()
+}
+
+#[test]
+fn busy_worker_spreads_its_status_and_its_report_over_turns() {
+    let mut options =
+        Options { worker_counts: vec![1; 3], partition_count: 719, ..Options::new(1, 3) };
+    options.cpu.turn_cost = Duration::from_micros(400);
+    let mut simulation = create_cluster(options);
+    simulation.run_for(Duration::from_secs(2));
+    assert_eq!(count_status_steps(&simulation, ServerId(1)), [1]);
+
+    let deposits =
+        Vec::from_iter((0..719).map(|id| create_deposit(&simulation, &[PartitionId(id)])));
+    let run_load = |simulation: &mut Simulation, duration_ms| {
+        for deposit in deposits.iter().cycle().take(duration_ms) {
+            simulation.start_transaction(0, deposit);
+            simulation.run_for(to_millis(1));
+        }
+    };
+    run_load(&mut simulation, 6000);
+    assert_eq!(count_status_steps(&simulation, ServerId(1)), [30]);
+    // The reports from before the load have expired.
+    assert!(simulation.fetch_cluster_status().is_healthy());
+
+    simulation.kill_server(ServerId(3));
+    run_load(&mut simulation, 1000);
+    assert_eq!(count_status_steps(&simulation, ServerId(1)), [30]);
+    assert!(
+        simulation.iterate_workers(ServerId(1)).all(|worker| worker.check_readiness().is_err())
+    );
+}
