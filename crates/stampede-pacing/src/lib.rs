@@ -3,12 +3,14 @@
 //! Nothing here performs I/O or reads a clock. See `journal/send-policy.md`.
 
 mod admission;
+mod coalescing;
 mod response_times;
 mod round_trips;
 mod send_policy;
 mod send_queues;
 
 pub use admission::AdmissionController;
+pub use coalescing::ResponseCoalescer;
 pub use response_times::ResponseTimes;
 pub use round_trips::RoundTrips;
 pub use send_policy::{SendConditions, SendPolicy, SendSettings, Urgency};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stampede_base::Turn;
-use stampede_pacing::{SendConditions, SendPolicy, SendQueues, Urgency};
+use stampede_pacing::{ResponseCoalescer, SendConditions, SendPolicy, SendQueues, Urgency};
 use stampede_protocol::client::{Response, ResponseBody};
 use stampede_protocol::frame::{Frame, FrameBody};
 use stampede_protocol::id::{PartitionId, ServerId};
@@ -62,6 +62,8 @@ pub struct Outbox {
     clients: SendQueues<u32>,
     /// When the output for other processes is written.
     pub policy: SendPolicy,
+    /// Which responses wait for another one.
+    pub coalescer: ResponseCoalescer,
     workers: LocalBatches,
 }
 
@@ -75,6 +77,7 @@ impl Outbox {
             servers: SendQueues::default(),
             clients: SendQueues::default(),
             policy: SendPolicy::default(),
+            coalescer: ResponseCoalescer::default(),
             workers: LocalBatches::new(worker_index, worker_count),
         }
     }
@@ -207,6 +210,7 @@ impl Outbox {
             sibling_count: self.workers.get_worker_count() as u16 - 1,
         };
         self.policy.record_turn(turn.now, &turn.settings.send, conditions);
+        self.coalescer.finish_turn(conditions.busy_fraction);
     }
 
     /// Passes the frames that are due for each other server to `write`, which may take or swap the
@@ -225,6 +229,7 @@ impl Outbox {
         now: Timestamp,
         write: impl FnMut(u32, &mut Vec<u8>),
     ) -> Timestamp {
+        self.coalescer.defer_responses(self.clients.iterate_nonempty(), now);
         self.clients.write_due_output(&mut self.policy, now, write)
     }
 

@@ -44,13 +44,22 @@ impl Worker {
         loop {
             match Frame::split(&mut remainder, limit) {
                 Ok(Some(frame)) => self.receive_frame(origin, arrival_time, frame),
-                Ok(None) => return Ok(input.len() - remainder.len()),
+                Ok(None) => break,
                 Err(error) => {
                     self.report_bad_frame(origin, None, &error);
                     return Err(error);
                 }
             }
         }
+        let frames = &input[..input.len() - remainder.len()];
+        if let Origin::Client(client) = origin {
+            self.environment.outbox.coalescer.record_read(
+                client.connection_id,
+                frames,
+                arrival_time,
+            );
+        }
+        Ok(frames.len())
     }
 
     /// Returns the number of frames that the worker has received.
