@@ -18,6 +18,7 @@ use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 
 use crate::BackupError;
 use crate::error::{create_response_error, create_unavailable_error};
+use crate::versions::fetch_median_time;
 
 /// The number of small requests in flight.
 pub(crate) const REQUEST_CONCURRENCY: usize = 512;
@@ -105,6 +106,18 @@ pub async fn record_key_loss(
     raise_key_floors(client, partitions.collect(), |time| time + MAX_KEY_CLOCK_SKEW).await?;
     client.get_runtime().start_timer(MAX_KEY_CLOCK_SKEW).await;
     Ok(())
+}
+
+/// States that the clusters from which this one was restored or promoted will never commit again (R67). Returns
+/// whether any partition had yet to record that.
+pub async fn retire_source(client: &Client) -> Result<bool, BackupError> {
+    let request =
+        TransactionRequest::RetireSource(fetch_median_time(client).await?.as_millis() as u64);
+    stream::iter(0..client.get_partition_count().await?)
+        .map(|partition| query_primary::<bool>(client, PartitionId(partition), request))
+        .buffer_unordered(REQUEST_CONCURRENCY)
+        .try_fold(false, |has_changed, is_new| async move { Ok(has_changed || is_new) })
+        .await
 }
 
 /// `compute_floor` gets the median of the primaries' clocks, so that one wrong clock does not change the floor.

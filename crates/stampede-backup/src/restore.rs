@@ -284,8 +284,8 @@ fn encode_image(
             parts.push(part.drain(..record_offset).collect());
         }
     };
-    let (space, metadata_records) = (Space::Metadata, metadata.encode_records());
-    let groups = metadata_records.each_ref().map(|(group, _)| *group);
+    let (space, metadata_records) = (Space::Metadata, metadata.encode_records(false));
+    let groups = Vec::from_iter(metadata_records.iter().map(|(group, _)| *group));
     (snapshot.iterate_records())
         .filter(|record| record.mutation.space != space || !groups.contains(&record.mutation.group))
         .for_each(&mut add_record);

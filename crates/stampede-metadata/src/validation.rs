@@ -2,7 +2,7 @@
 
 use stampede_protocol::frame::decode;
 use stampede_protocol::mutation::Space;
-use stampede_protocol::recovery::RESTORE_TIME_GROUP;
+use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP};
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_state::is_valid_block;
 
@@ -39,7 +39,7 @@ fn is_valid_key_metadata(group: &[u8], value: &[u8]) -> bool {
             floor.generation.get_final_date() <= MAX_RESTORED_GENERATION.into()
         }),
         SEEN_GENERATION_GROUP => decode::<u32>(value).is_ok(),
-        OLD_CREATION_GROUP | RESTORE_TIME_GROUP => decode::<u64>(value).is_ok(),
+        OLD_CREATION_GROUP | RESTORE_TIME_GROUP | SOURCE_END_GROUP => decode::<u64>(value).is_ok(),
         OLD_IMPORT_GROUP => decode::<ClockPair>(value).is_ok(),
         OLD_HISTORY_GROUP => decode::<OldHistory>(value).is_ok(),
         _ => true,

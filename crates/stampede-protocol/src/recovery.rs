@@ -20,6 +20,11 @@ use crate::membership::{Configuration, Member};
 pub const VERSION_CLOCK_GROUP: &[u8] = b"version clock";
 /// The group of the metadata record in which a restore stores its Unix time in milliseconds.
 pub const RESTORE_TIME_GROUP: &[u8] = b"restore time";
+/// The group of the metadata record that bounds the time of the UUID keys that a source of the cluster may have
+/// committed, in Unix milliseconds (R67). A backup and a standby copy it.
+pub const SOURCE_END_GROUP: &[u8] = b"source end";
+/// The bound while such a source may still commit.
+pub const UNKNOWN_SOURCE_END_MS: u64 = u64::MAX;
 
 /// What the last restore or promotion has recorded in a partition. Without one, all fields are empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -42,15 +47,24 @@ impl RestoreMetadata {
         }
     }
 
-    /// Returns the group and the value of each metadata record.
-    pub fn encode_records(&self) -> [(&'static [u8], Vec<u8>); 3] {
-        let mut records = [SOURCE_CLUSTERS_GROUP, VERSION_CLOCK_GROUP, RESTORE_TIME_GROUP]
-            .map(|group| (group, Vec::new()));
-        encode(&mut records[0].1, &self.source_clusters);
-        encode(&mut records[1].1, &self.version_clock_offset);
-        encode(&mut records[2].1, &self.unix_ms);
+    /// Returns the group and the value of each metadata record of a partition that continues its source.
+    pub fn encode_records(&self, is_source_fenced: bool) -> Vec<(&'static [u8], Vec<u8>)> {
+        let mut records = vec![
+            encode_record(SOURCE_CLUSTERS_GROUP, &self.source_clusters),
+            encode_record(VERSION_CLOCK_GROUP, &self.version_clock_offset),
+            encode_record(RESTORE_TIME_GROUP, &self.unix_ms),
+        ];
+        if !is_source_fenced {
+            records.push(encode_record(SOURCE_END_GROUP, &UNKNOWN_SOURCE_END_MS));
+        }
         records
     }
+}
+
+fn encode_record(group: &'static [u8], value: &impl Serialize) -> (&'static [u8], Vec<u8>) {
+    let mut bytes = Vec::new();
+    encode(&mut bytes, value);
+    (group, bytes)
 }
 
 /// A request to one replica. Each is answered with the resulting [`ReplicaStatus`].

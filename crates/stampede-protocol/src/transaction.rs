@@ -95,6 +95,9 @@ pub enum TransactionRequest<'a> {
     /// An encoded [`StandbyRequest`](crate::standby::StandbyRequest). Answered by
     /// [`TransactionResponse::Committed`], whose results are an encoded [`RoleReport`](crate::standby::RoleReport).
     Standby(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// States that no source of the cluster commits after this Unix time in ms (R67). Answered by
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether that is new.
+    RetireSource(u64),
 }
 
 /// A transaction to run.

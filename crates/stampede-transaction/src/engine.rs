@@ -245,6 +245,12 @@ impl Engine {
                 bulk_requests::hold_value(context, caller, ());
                 Ok(())
             }
+            TransactionRequest::RetireSource(unix_ms) => {
+                let has_changed = keys::retire_source(context, unix_ms);
+                context.finish_entry();
+                bulk_requests::hold_value(context, caller, has_changed);
+                Ok(())
+            }
             TransactionRequest::GetUnixTime => {
                 bulk_requests::hold_value(context, caller, context.messenger.turn.unix_time);
                 Ok(())

@@ -227,7 +227,7 @@ fn prepare_opening(
     let promotion =
         Promotion { source: standby.claim.source, cut, is_lossless, is_complete: false };
     put_metadata(to_key(ROLE_GROUP), &encode_role(&Role::Promoted(promotion)));
-    for (group, value) in metadata.encode_records() {
+    for (group, value) in metadata.encode_records(is_lossless) {
         put_metadata(to_key(group), &value);
     }
     if is_lossless {

@@ -215,6 +215,7 @@ impl Principal {
             RecordKeyLoss | RecordImport | RaiseKeyFloor(_) => {
                 self.authorize_command(Capability::Import, "expiring idempotency keys")
             }
+            RetireSource(_) => self.authorize_command(Capability::Admin, "retire-source"),
             SetAwaitingRestore { .. } => self.authorize_command(Capability::Admin, "restore"),
             Standby(bytes) => match crate::frame::decode(bytes) {
                 Ok(StandbyRequest::Claim(_)) => {

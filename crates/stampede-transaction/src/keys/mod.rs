@@ -19,7 +19,7 @@ use stampede_protocol::id::ClientGeneration;
 use stampede_protocol::idempotency::{GeneratedKey, KeyDate, is_failure, is_key_group};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::iterate_keys;
-use stampede_protocol::recovery::RESTORE_TIME_GROUP;
+use stampede_protocol::recovery::{RESTORE_TIME_GROUP, SOURCE_END_GROUP, UNKNOWN_SOURCE_END_MS};
 use stampede_protocol::{RowRef, quote_bytes};
 use stampede_state::PackedKey;
 use stampede_store::Key;
@@ -311,6 +311,24 @@ pub(crate) fn raise_floor(context: &mut Context, unix_ms: u64) {
     floor.uuid.raise_date(unix_ms.min(max_ms));
     floor.provisional_unix_ms = 0;
     raise_clock_floors(context, 0);
+}
+
+/// Returns a Unix time above that of each UUID that a source of the cluster may have committed (R67).
+fn read_source_end_ms(context: &Context) -> u64 {
+    read_metadata(context.primary.get_state(), SOURCE_END_GROUP).unwrap_or_default()
+}
+
+/// Adds to the open entry that no source has committed since `unix_ms`. Returns whether that is new.
+pub(crate) fn retire_source(context: &mut Context, unix_ms: u64) -> bool {
+    if read_source_end_ms(context) != UNKNOWN_SOURCE_END_MS {
+        return false;
+    }
+    // The source may be of release 0.1.
+    let end_ms =
+        unix_ms.min(get_unix_ms(context) + DEFAULT_RETENTION_MS) + OLD_MAX_CLOCK_SKEW_MS + 1;
+    write_metadata(&mut context.primary, SOURCE_END_GROUP, &end_ms);
+    raise_clock_floors(context, 0);
+    true
 }
 
 fn raise_clock_floors(context: &mut Context, provisional_unix_ms: u64) {

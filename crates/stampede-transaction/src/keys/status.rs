@@ -14,6 +14,7 @@ use stampede_protocol::idempotency::{
 use stampede_protocol::limits::{MAX_KEY_BYTES, MAX_TTL_MS};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::principal::Principal;
+use stampede_protocol::recovery::UNKNOWN_SOURCE_END_MS;
 use stampede_protocol::result::read_get_result;
 use stampede_protocol::transaction::TransactionResponse;
 use stampede_protocol::{Operation, Row, RowRef, Transaction, ValueRef, quote_bytes};
@@ -22,8 +23,8 @@ use stampede_store::{Key, Record};
 
 use super::{
     DEFAULT_RETENTION_MS, ScaledDate, get_name, get_unix_ms, is_expired, is_of_other_cluster,
-    parse_date, read_old_history, record_generation_skip, require_generation, select_floor,
-    write_floor,
+    parse_date, read_old_history, read_source_end_ms, record_generation_skip, require_generation,
+    select_floor, write_floor,
 };
 use crate::bulk_requests::hold_value;
 use crate::caller::Caller;
@@ -297,7 +298,8 @@ fn get_uuid_start_ms(context: &Context, key: Key, is_from_request: bool) -> u64 
     let retained_ms =
         floor.creation.unix_ms.min(get_unix_ms(context).saturating_sub(DEFAULT_RETENTION_MS));
     let gap_end_ms = floor.compute_old_uuid_end_ms(get_old_gap_end_ms(context, Some(key)));
-    retained_ms.max(gap_end_ms).max(if is_from_request { 0 } else { floor.history_start.unix_ms })
+    let history_start_ms = floor.history_start.unix_ms.max(read_source_end_ms(context));
+    retained_ms.max(gap_end_ms).max(if is_from_request { 0 } else { history_start_ms })
 }
 
 /// Returns the period within which a commit under the undated `key` would be known, on a client's clock.
@@ -321,7 +323,11 @@ fn get_time_since_loss(context: &Context) -> Option<Duration> {
     Some(Duration::from_millis(context.get_clock_ms().saturating_sub(start_ms)))
 }
 
+/// Returns the period within which no request can have gone to an earlier cluster.
 fn get_history_age(context: &Context) -> Duration {
+    if read_source_end_ms(context) == UNKNOWN_SOURCE_END_MS {
+        return Duration::ZERO;
+    }
     let start = context.service.key_floor.history_start;
     // The partition's clock omits downtime, and bounds the effect of a wall clock that is behind.
     let clock_age_ms = context.get_clock_ms().saturating_sub(start.clock_ms);

@@ -90,6 +90,11 @@ pub enum Command {
     ///
     /// The process stores nothing, so it may be killed and started again anywhere.
     Standby(Box<standby::Arguments>),
+    /// States that the source of a restore or a promotion will never commit again.
+    ///
+    /// Run it on the new cluster, once the source is destroyed or fenced for good. Until then the source could
+    /// commit any UUID or undated idempotency key, so a status query reports an absent one as `expired`, not `aborted`.
+    RetireSource(backup::retire_source::Arguments),
     /// Shows the partitions that have lost their quorum, and with a flag forces them to continue.
     Recover(backup::recover::Arguments),
 }
@@ -127,6 +132,7 @@ impl Command {
             Self::Backup(arguments) => block_on(backup::create::run(arguments)),
             Self::Restore(arguments) => block_on(backup::restore::run(arguments)),
             Self::Standby(arguments) => block_on(standby::run(*arguments)),
+            Self::RetireSource(arguments) => block_on(backup::retire_source::run(arguments)),
             Self::Recover(arguments) => block_on(backup::recover::run(arguments)),
             Self::Import(arguments) => block_on(data::import::run(arguments)),
         }

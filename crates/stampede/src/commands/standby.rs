@@ -1,5 +1,6 @@
 //! `stampede standby`.
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -15,6 +16,7 @@ use stampede_server::ShutdownSignals;
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 
+use super::backup::retire_source::RETIREMENT_NOTE;
 use super::server::logging::{LogFormat, install_logger};
 use crate::cluster_arguments::{ClusterArguments, parse_entry};
 use crate::output::{print_json, print_line};
@@ -161,6 +163,9 @@ async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> 
 
 fn print_promotion(promotion: Promotion, is_json: bool) -> anyhow::Result<()> {
     let Promotion { source, cut, is_lossless, .. } = promotion;
+    if !is_lossless {
+        _ = writeln!(io::stderr(), "{RETIREMENT_NOTE}");
+    }
     if is_json {
         return print_json(&json!({
             "source": source.to_string(),

@@ -40,7 +40,16 @@ async fn commit_after_a_backup_is_never_reported_as_aborted_by_the_restored_clus
 
     let target = TestCluster::start().await;
     run_on_cluster(&target, &["restore", "--input", &path]).await;
-    assert_only_later_keys_are_aborted(&target.connect().await, sent_at).await;
+    // The source still runs.
+    let (target_client, later_sent_at) = (target.connect().await, Some(Instant::now()));
+    for key in [IdempotencyKey::generate_name(), "later".to_owned()] {
+        client.execute_with(&create_increment("charged"), &create_options(&*key)).await.unwrap();
+        let status = get_status(&target_client, key, later_sent_at).await;
+        assert!(matches!(status, Status::Expired { .. }), "{status:?}");
+    }
+    drop(source);
+    assert_eq!(run_on_cluster(&target, &["retire-source"]).await.trim(), "retired the source");
+    assert_only_later_keys_are_aborted(&target_client, sent_at).await;
 }
 
 #[tokio::test]

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use stampede_backup::retire_source;
 use stampede_backup::standby::{StandbyError, set_fenced};
 use stampede_client::{IdempotencyKey, Status, StatusQuery, TransactionOptions};
 use stampede_protocol::client::{Request, RequestBody};
@@ -19,6 +20,7 @@ use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{StandbyDriver, start_promotion, start_switchover};
 use stampede_sim::{Body, Message, Options, Simulation, Verdict, run_standby};
 
+use crate::outcomes::dated_keys::{create_uuid_key, execute_deposit, generate_scoped_key};
 use crate::support::*;
 
 /// A source, its standby and the process between them.
@@ -249,7 +251,7 @@ fn key_that_the_standby_has_missed_is_expired() {
     let commit_with_keys = |simulation: &mut Simulation| {
         let unix_ms = simulation.get_wall_clock_us() / 1000;
         let uuid = format!("{:08x}-{:04x}-7000-8000-000000000000", unix_ms >> 16, unix_ms as u16);
-        let generated = crate::outcomes::dated_keys::generate_scoped_key(simulation, b"scope");
+        let generated = generate_scoped_key(simulation, b"scope");
         [IdempotencyKey::new(uuid).with_scope("scope"), generated].map(|key| {
             let (transfer, options) = (
                 create_transfer(simulation),
@@ -276,6 +278,80 @@ fn key_that_the_standby_has_missed_is_expired() {
     for query in lost_queries {
         let status = pair.standby.query_status(1, &query);
         assert!(matches!(status, Ok(Status::Expired { .. })), "{query:?} has {status:?}");
+    }
+}
+
+/// Returns a new UUID key and the undated key `name`.
+fn create_chosen_keys(simulation: &mut Simulation, name: &str) -> [IdempotencyKey; 2] {
+    [create_uuid_key(simulation), IdempotencyKey::new(name).with_scope(simulation.find_key(HOME))]
+}
+
+/// Returns whether each of `keys`, first sent `age_ms` ago, is `aborted` and not `expired`.
+fn query_aborted(simulation: &mut Simulation, keys: [IdempotencyKey; 2], age_ms: u64) -> [bool; 2] {
+    keys.map(|key| {
+        let query = StatusQuery::Key { key, age: Some(to_millis(age_ms)) };
+        match simulation.query_status(1, &query).unwrap() {
+            Status::Committed => panic!("{query:?} is committed"),
+            status => matches!(status, Status::Aborted { .. }),
+        }
+    })
+}
+
+fn run_retirement(simulation: &mut Simulation) -> bool {
+    let ticket = simulation.start_client_call(0, async |client| retire_source(&client).await);
+    simulation.wait_for_client_call(ticket).unwrap()
+}
+
+#[test]
+fn chosen_key_is_aborted_only_after_the_retirement_of_an_unfenced_source() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    pair.kill_process();
+    pair.promote_standby();
+    pair.standby.restart_client(1, 0);
+    pair.run_for(70_000);
+    let commit_at_source = |pair: &mut ClusterPair, name| {
+        let keys = create_chosen_keys(&mut pair.source, name);
+        keys.iter().for_each(|key| assert_eq!(execute_deposit(&mut pair.source, key), Ok(false)));
+        pair.run_for(100);
+        keys
+    };
+    let keys = commit_at_source(&mut pair, "first");
+    assert_eq!(query_aborted(&mut pair.standby, keys.clone(), 1000), [false; 2]);
+    // A generated key names its cluster, and a chosen key still executes.
+    let query =
+        StatusQuery::Key { key: generate_scoped_key(&mut pair.standby, b"scope"), age: None };
+    assert!(matches!(pair.standby.query_status(1, &query), Ok(Status::Aborted { .. })));
+    for key in create_chosen_keys(&mut pair.standby, "own") {
+        assert_eq!(execute_deposit(&mut pair.standby, &key), Ok(false));
+    }
+
+    let last_keys = commit_at_source(&mut pair, "last");
+    assert_eq!([(); 2].map(|()| run_retirement(&mut pair.standby)), [true, false]);
+    pair.standby.kill_server(pair.standby.get_members(HOME)[0]);
+    pair.run_for(70_000);
+    for keys in [keys, last_keys] {
+        assert_eq!(query_aborted(&mut pair.standby, keys, 70_100), [false; 2]);
+    }
+    let keys = create_chosen_keys(&mut pair.standby, "new");
+    assert_eq!(query_aborted(&mut pair.standby, keys, 1000), [true; 2]);
+}
+
+#[test]
+fn switchover_needs_no_retirement_unless_its_source_did() {
+    for is_source_promoted in [false, true] {
+        let mut pair = ClusterPair::new();
+        if is_source_promoted {
+            pair.kill_process();
+            pair.promote_standby();
+            pair = ClusterPair::from_clusters(pair.standby, create_cluster(Options::new(3, 4)));
+        }
+        assert!(pair.switch_over().unwrap().is_lossless);
+        pair.standby.restart_client(1, 0);
+        pair.standby.run_for(to_millis(2000));
+        let keys = create_chosen_keys(&mut pair.standby, "new");
+        assert_eq!(query_aborted(&mut pair.standby, keys, 1000), [!is_source_promoted; 2]);
+        assert_eq!(run_retirement(&mut pair.standby), is_source_promoted);
     }
 }
 

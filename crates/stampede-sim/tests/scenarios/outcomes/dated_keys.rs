@@ -54,7 +54,7 @@ fn format_uuid(simulation: &Simulation, offset_us: i64) -> String {
 }
 
 /// Returns a UUID of version 7 in `HOME`.
-fn create_uuid_key(simulation: &mut Simulation) -> IdempotencyKey {
+pub fn create_uuid_key(simulation: &mut Simulation) -> IdempotencyKey {
     simulation.run_for(Duration::from_micros(1));
     IdempotencyKey::new(format_uuid(simulation, 0)).with_scope(simulation.find_key(HOME))
 }
@@ -72,7 +72,10 @@ fn execute_with_key(
     result.map(|commit| commit.is_replay).map_err(|failure| failure.error.code)
 }
 
-fn execute_deposit(simulation: &mut Simulation, key: &IdempotencyKey) -> Result<bool, ErrorCode> {
+pub fn execute_deposit(
+    simulation: &mut Simulation,
+    key: &IdempotencyKey,
+) -> Result<bool, ErrorCode> {
     execute_with_key(simulation, &create_deposit(simulation, &[HOME]), key)
 }
 

@@ -7,6 +7,7 @@ mod follow;
 mod output_file;
 pub mod recover;
 pub mod restore;
+pub mod retire_source;
 
 use std::fs::File;
 use std::io::{self, Write};

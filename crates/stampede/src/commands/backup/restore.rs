@@ -10,6 +10,7 @@ use stampede_backup::continuous::{Location, format_time, parse_time};
 use stampede_backup::restore_backup;
 use stampede_protocol::time::CommitTimestamp;
 
+use super::retire_source::RETIREMENT_NOTE;
 use super::{create_progress_reporter, open_backup};
 use crate::cluster_arguments::ClusterArguments;
 use crate::output::{print_json, print_line};
@@ -60,6 +61,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ("restored", result.with_context(|| format!("cannot restore {path}"))?)
     };
     drop(report);
+    if !arguments.verify_only {
+        _ = writeln!(io::stderr(), "{RETIREMENT_NOTE}");
+    }
 
     let info = backup.get_info();
     let partition_count = info.cluster.partition_count;
