@@ -123,10 +123,14 @@ pub fn choose_first_index(
     unix_time: Duration,
     rng: &mut impl Rng,
 ) -> LogIndex {
-    // After a recent skip the log is ahead of the clock, and the age of the backup gives the order.
+    // A version clock orders the restores of all backups of its cluster. If the log has none, or is ahead of it,
+    // the age of the backup orders the restores of this one.
+    let is_below_clock = version_clock_offset != 0
+        && known_index <= read_version_clock(version_clock_offset, backup_time);
     let age_us =
         to_clock_us(unix_time + MAX_BACKUP_CLOCK_SKEW).wrapping_sub(to_clock_us(backup_time));
-    let base_index = known_index.saturating_add(age_us % MAX_BACKUP_AGE_US);
+    let base_index =
+        known_index.saturating_add(if is_below_clock { 0 } else { age_us % MAX_BACKUP_AGE_US });
     let skipped_count = RESTORE_SKIPPED_COUNT + rng.random_range(0..MAX_CLOCK_JITTER_US);
     base_index
         .max(read_version_clock(version_clock_offset, unix_time))
@@ -261,6 +265,17 @@ mod tests {
                     > choose_at(known_index, NOW_US) + 700_000
             );
         }
+    }
+
+    #[test]
+    fn restore_of_a_newer_backup_continues_above_an_earlier_restore_of_an_older_one() {
+        let (first_index, rng) = (choose_at(50, NOW_US), &mut SmallRng::seed_from_u64(1));
+        let offset = compute_version_clock_offset(first_index, BACKUP_TIME);
+        let [old_time, new_time] = [1, 2].map(|hours| BACKUP_TIME + Duration::from_hours(hours));
+        let earlier_index = choose_first_index(first_index + 1000, offset, old_time, new_time, rng);
+        let unix_time = new_time + DATA_LOSS_INTERVAL;
+        let index = choose_first_index(first_index + 2000, offset, new_time, unix_time, rng);
+        assert!(index >= earlier_index + MIN_DATA_LOSS_INDEX_GAP, "{earlier_index}, {index}");
     }
 
     #[test]

@@ -195,20 +195,19 @@ impl FeedCursor {
         }
     }
 
-    /// No change has a position above `end` yet. A receipt may date from before a restore, so it acknowledges
-    /// losses only if it follows `recovery_index`, the last restore or forced recovery.
+    /// No change has a position above `end` yet. Ignores a receipt that was not issued since `recovery_index`,
+    /// the last restore or forced recovery: its position may lie in another continuation of this log (R68).
     pub fn apply_receipt(
         &mut self,
         receipt: Receipt,
         end: ChangePosition,
         recovery_index: LogIndex,
     ) {
+        let lost_count = receipt.total_lost_count.checked_sub(recovery_index);
+        let Some(lost_count) = lost_count.filter(|&count| count <= self.lost_count) else { return };
         if (self.acknowledged_position..=end).contains(&receipt.position) {
             self.acknowledged_position = receipt.position;
         }
-        let lost_count = (receipt.total_lost_count.checked_sub(recovery_index))
-            .filter(|&count| count <= self.lost_count)
-            .unwrap_or(0);
         self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
     }
 

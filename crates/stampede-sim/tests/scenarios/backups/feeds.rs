@@ -7,6 +7,7 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::feed::{ChangePage, ChangePosition, FeedRequest, ReadOptions};
 use stampede_protocol::frame::decode;
 use stampede_protocol::id::{PartitionId, TransactionId};
+use stampede_protocol::time::Timestamp;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{
     FeedContent, RestoreStream, call_feed, create_feed, drain_feed, is_feed_suspended, resume_feed,
@@ -190,6 +191,37 @@ fn receipt_from_the_source_acknowledges_no_loss_of_the_restored_feed() {
         assert_eq!(content.positions.len() as u64 + content.lost_count, 300);
         receipt = Some(page.receipt);
     }
+}
+
+#[test]
+fn receipt_from_another_restore_of_the_backup_acknowledges_no_change() {
+    let mut source = create_source_cluster(1);
+    create_feed(&mut source, "deposits", &[TABLE], u64::MAX);
+    let (backup, _) = capture_backup_of(&mut source, 1);
+    let [mut first, mut second] = [2, 3].map(|seed| {
+        let mut target = create_cluster(Options::new(seed, 3));
+        // Both restores then choose their first index in the same era.
+        target.run_for(to_millis(5000) - (target.get_time() - Timestamp(0)));
+        let image = &backup.images[usize::from(HOME.0)];
+        assert!(send_image(&mut target, RestoreStream { image, stream_id: 1 }, |_| ()));
+        resume_feed(&mut target, HOME, "deposits");
+        drain_feed(&mut target, HOME, "deposits");
+        target
+    });
+    let exchange_receipt = |simulation: &mut Simulation, receipt| {
+        simulation.execute(1, &create_deposit(simulation, &[HOME])).unwrap();
+        simulation.run_for(to_millis(1000));
+        let (name, options) = ("deposits".to_owned(), ReadOptions::default());
+        let request = FeedRequest::Advance { name, receipt, needs_page: true, options };
+        decode::<ChangePage>(&call_feed(simulation, HOME, &request)).unwrap().receipt
+    };
+    exchange_receipt(&mut second, None);
+    first.run_for(to_millis(500));
+    let foreign_receipt = exchange_receipt(&mut first, None);
+    let own_receipt = exchange_receipt(&mut second, Some(foreign_receipt));
+    let eras = [foreign_receipt, own_receipt].map(|receipt| receipt.position.to_number() >> 96);
+    assert_eq!(eras[0], eras[1]);
+    assert_eq!(drain_feed(&mut second, HOME, "deposits").positions.len(), 2);
 }
 
 #[test]
