@@ -89,12 +89,26 @@ pub(crate) async fn call_primaries(
         .await
 }
 
-/// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects. The
-/// UUIDs of the last [`MAX_KEY_CLOCK_SKEW`] stay above the floor, because their requests may be under way.
-pub async fn record_import(client: &Client) -> Result<(), BackupError> {
-    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
-    raise_key_floors(client, partitions.collect(), |time| time.saturating_sub(MAX_KEY_CLOCK_SKEW))
+/// Sends `request` to the primary of each of `partitions`, and returns whether any answers `true`.
+async fn query_any_primary(
+    client: &Client,
+    partitions: impl Iterator<Item = PartitionId>,
+    request: TransactionRequest<'_>,
+) -> Result<bool, BackupError> {
+    stream::iter(partitions)
+        .map(|partition| query_primary::<bool>(client, partition, request))
+        .buffer_unordered(REQUEST_CONCURRENCY)
+        .try_fold(false, |is_any_true, is_true| async move { Ok(is_any_true || is_true) })
         .await
+}
+
+/// Expires the earlier idempotency keys that name no cluster, because imported rows may be their effects. The
+/// floor of UUIDs is `lead` minus [`MAX_KEY_CLOCK_SKEW`] ahead of the present, so a `lead` of zero spares the
+/// requests that are under way. Returns whether the cluster has rows.
+pub async fn record_import(client: &Client, lead: Duration) -> Result<bool, BackupError> {
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    let compute_floor = |time: Duration| (time + lead).saturating_sub(MAX_KEY_CLOCK_SKEW);
+    raise_key_floors(client, partitions.collect(), compute_floor).await
 }
 
 /// Makes `partitions` expire every idempotency key so far that names no lineage. Returns once a new UUID is above
@@ -113,19 +127,17 @@ pub async fn record_key_loss(
 pub async fn retire_source(client: &Client) -> Result<bool, BackupError> {
     let request =
         TransactionRequest::RetireSource(fetch_median_time(client).await?.as_millis() as u64);
-    stream::iter(0..client.get_partition_count().await?)
-        .map(|partition| query_primary::<bool>(client, PartitionId(partition), request))
-        .buffer_unordered(REQUEST_CONCURRENCY)
-        .try_fold(false, |has_changed, is_new| async move { Ok(has_changed || is_new) })
-        .await
+    let partitions = (0..client.get_partition_count().await?).map(PartitionId);
+    query_any_primary(client, partitions, request).await
 }
 
 /// `compute_floor` gets the median of the primaries' clocks, so that one wrong clock does not change the floor.
+/// Returns whether any of `partitions` has rows.
 async fn raise_key_floors(
     client: &Client,
     partitions: Vec<PartitionId>,
-    compute_floor: fn(Duration) -> Duration,
-) -> Result<(), BackupError> {
+    compute_floor: impl FnOnce(Duration) -> Duration,
+) -> Result<bool, BackupError> {
     let routing = client.get_routing().await?;
     let get_primary = |partition| routing.get_route(partition).and_then(|route| route.primary);
     let samples = BTreeMap::from_iter(
@@ -140,7 +152,7 @@ async fn raise_key_floors(
     }
     times.sort_unstable();
     let floor_ms = compute_floor(times[times.len() / 2]).as_millis() as u64 + 1;
-    call_primaries(client, partitions.into_iter(), TransactionRequest::RaiseKeyFloor(floor_ms))
+    query_any_primary(client, partitions.into_iter(), TransactionRequest::RaiseKeyFloor(floor_ms))
         .await
 }
 

@@ -12,13 +12,15 @@ pub struct JsonLinesReader<R> {
     input: BufReader<R>,
     buffer: Vec<u8>,
     line: u64,
+    /// `None` before the first row.
+    is_export: Option<bool>,
 }
 
 impl<R: Read> JsonLinesReader<R> {
     /// Creates a reader of UTF-8 text.
     pub fn new(input: R) -> Self {
         let input = BufReader::with_capacity(READ_BUFFER_BYTES, input);
-        Self { input, buffer: Vec::new(), line: 0 }
+        Self { input, buffer: Vec::new(), line: 0, is_export: None }
     }
 
     fn parse_line(&mut self, put: &mut Transaction) -> Result<(), ImportError> {
@@ -33,6 +35,7 @@ impl<R: Read> JsonLinesReader<R> {
             }
             ImportError::at_line(self.line, message)
         })?;
+        self.is_export.get_or_insert_with(|| has_export_form(text));
         put.clear();
         let mut builder = put.put((&*parsed.table, &parsed.key, &parsed.sort_key), &parsed.row.0);
         if let Some(ttl_ms) = parsed.ttl_ms {
@@ -69,4 +72,17 @@ impl<R: Read> RowReader for JsonLinesReader<R> {
             }
         }
     }
+
+    fn is_export(&self) -> bool {
+        self.is_export == Some(true)
+    }
+}
+
+/// Returns whether the valid `line` has `table`, `key`, `sort_key` and `row` in that order, without spaces.
+fn has_export_form(line: &[u8]) -> bool {
+    let remainder = str::from_utf8(line).ok().and_then(|line| line.strip_prefix(r#"{"table":"#));
+    [r#","key":"#, r#","sort_key":"#, r#","row":"#]
+        .into_iter()
+        .fold(remainder, |text, field| Some(text?.split_once(field)?.1))
+        .is_some()
 }

@@ -1,12 +1,13 @@
 //! The replicated limit of the idempotency keys that a partition knows (R33).
 
 use serde::{Deserialize, Serialize};
+use stampede_protocol::idempotency::OLD_MAX_KEY_CLOCK_SKEW;
 use stampede_store::prefetch::prefetch_value;
 
 /// The group of the metadata record that holds the [`KeyFloor`].
 pub const KEY_FLOOR_GROUP: &[u8] = b"key_floor";
 /// How far release 0.1 let the time of a UUID be ahead.
-pub const OLD_MAX_CLOCK_SKEW_MS: u64 = 60_000;
+pub const OLD_MAX_CLOCK_SKEW_MS: u64 = OLD_MAX_KEY_CLOCK_SKEW.as_millis() as u64;
 
 /// One bound for each way in which a key states its age. Each change must join the entry that causes it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

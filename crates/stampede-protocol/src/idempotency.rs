@@ -28,6 +28,8 @@ pub const TABLES_FIELD: &str = "tables";
 pub const ERROR_FIELD: &str = "error";
 /// How far the time of a UUID may be ahead of the server that executes its key.
 pub const MAX_KEY_CLOCK_SKEW: Duration = Duration::from_millis(500);
+/// The same limit in release 0.1.
+pub const OLD_MAX_KEY_CLOCK_SKEW: Duration = Duration::from_secs(60);
 /// How long a key is kept unless its request says otherwise.
 pub const DEFAULT_KEY_RETENTION: Duration = Duration::from_secs(24 * 3600);
 /// How long an expired key stays known, for a request or status query that was sent in time but delayed.

@@ -83,7 +83,7 @@ pub enum TransactionRequest<'a> {
     /// [`KeyStatus`](crate::idempotency::KeyStatus).
     SettleKey(#[serde(borrow)] SettleKey<'a>),
     /// Expires the absent UUIDs from before this Unix time in ms, and the undated keys so far (R33). Answered by
-    /// [`TransactionResponse::Committed`].
+    /// [`TransactionResponse::Committed`], whose results are an encoded `bool`: whether the partition has rows.
     RaiseKeyFloor(u64),
     /// Answered by [`TransactionResponse::Committed`], whose results are the primary's encoded wall clock.
     GetUnixTime,

@@ -242,7 +242,8 @@ impl Engine {
             TransactionRequest::RaiseKeyFloor(unix_ms) => {
                 keys::raise_floor(context, unix_ms);
                 context.finish_entry();
-                bulk_requests::hold_value(context, caller, ());
+                let has_rows = context.primary.get_state().has_user_rows();
+                bulk_requests::hold_value(context, caller, has_rows);
                 Ok(())
             }
             TransactionRequest::RetireSource(unix_ms) => {

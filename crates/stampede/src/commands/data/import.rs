@@ -1,30 +1,31 @@
 //! `stampede import`.
 
 mod deferred_rows;
+mod key_expiry;
 mod pipe_copy;
 mod write_mode;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::sync::{Arc, OnceLock};
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail};
 use clap::{Args, ValueEnum};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::json;
-use stampede_backup::{BackupError, record_import};
-use stampede_client::{BATCH_TIMEOUT, Client, Error, ErrorCode, Loader, Transaction};
+use stampede_client::{Client, Error, ErrorCode, Loader, Transaction};
 use stampede_import::{
     ColumnType, CsvOptions, CsvReader, CsvSchema, DecimalSeparator, Encoding, ImportError,
     JsonLinesReader, KeyCounter, KeyCounts, Repetition, RowReader, decode_text,
 };
-use stampede_protocol::idempotency::MAX_KEY_CLOCK_SKEW;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{block_in_place, spawn_blocking};
 
 use self::deferred_rows::DeferredRows;
+use self::key_expiry::KeyExpiry;
 use self::pipe_copy::PipeCopy;
 use self::write_mode::{WriteMode, check_no_field_is_removed};
 use super::open_input;
@@ -36,7 +37,6 @@ use crate::output::{create_progress_bar, print_json, print_line};
 /// Rows pass from the parsing thread to the loader in chunks of this size.
 const CHUNK_BYTES: usize = 64 << 10;
 const QUEUED_CHUNK_COUNT: usize = 64;
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 const KEY_FILE_ERROR: &str = "cannot keep the keys in a temporary file in TMPDIR";
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -196,6 +196,9 @@ async fn load_rows(
     let (sender, mut chunks) = mpsc::channel(QUEUED_CHUNK_COUNT);
     let bar = create_progress_bar("importing", source.length);
     let parser_bar = bar.clone();
+    let (is_export, modification_time) = (Arc::clone(&source.is_export), source.modification_time);
+    let start_expiry =
+        || KeyExpiry::start(client, is_export.get() == Some(&true), modification_time);
     let parser = spawn_blocking(move || {
         let (mut chunk, mut deferred_rows) = (Transaction::new(), DeferredRows::default());
         let result = source.read_rows(&parser_bar, key_counter, |put| {
@@ -206,12 +209,10 @@ async fn load_rows(
         _ = sender.blocking_send(chunk);
         (result, deferred_rows, source)
     });
-    let mut has_raised_floor = false;
+    let mut expiry = None;
     while let Some(chunk) = chunks.recv().await {
-        // An interrupted import leaves rows too.
-        if expires_keys && !has_raised_floor && chunk.get_operation_count() > 0 {
-            raise_key_floor(client, Duration::ZERO).await?;
-            has_raised_floor = true;
+        if expires_keys && expiry.is_none() && chunk.get_operation_count() > 0 {
+            expiry = Some(start_expiry().await?);
         }
         loader.add(&mode.create_writes(&chunk)).await?;
         bar.set_message(format!("{} records", HumanCount(loader.get_committed_count())));
@@ -219,36 +220,17 @@ async fn load_rows(
     let (result, deferred_rows, source) = parser.await?;
     loader.finish().await?;
     if result.is_ok() && !deferred_rows.is_empty() {
-        if expires_keys && !std::mem::replace(&mut has_raised_floor, true) {
-            raise_key_floor(client, Duration::ZERO).await?;
+        if expires_keys && expiry.is_none() {
+            expiry = Some(start_expiry().await?);
         }
         deferred_rows.write_rows(source, mode, loader).await?;
     }
-    // The key of a row can be ahead of the clock, and the floor stays behind it.
-    let input_is_old = tokio::time::sleep(2 * MAX_KEY_CLOCK_SKEW);
+    let end_time = Instant::now();
     loader.finish().await?;
-    if has_raised_floor {
-        input_is_old.await;
-        raise_key_floor(client, BATCH_TIMEOUT).await?;
+    if let Some(expiry) = expiry {
+        expiry.finish(client, end_time).await?;
     }
     result
-}
-
-/// Waits for an unavailable partition for `retry_period`.
-async fn raise_key_floor(client: &Client, retry_period: Duration) -> anyhow::Result<()> {
-    let deadline = Instant::now() + retry_period;
-    while let Err(error) = record_import(client).await {
-        let is_retryable =
-            matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
-        if !is_retryable || Instant::now() >= deadline {
-            client.check_server_release("an import").await?;
-            let error = anyhow::Error::new(error);
-            let hint = "without --keep-keys, an import needs every partition; repeat it when all are available";
-            return Err(if is_retryable { error.context(hint) } else { error });
-        }
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
-    Ok(())
 }
 
 impl Arguments {
@@ -309,6 +291,10 @@ struct RowSource {
     pipe_copy: Option<PipeCopy>,
     /// `None` for input that can be read only once.
     length: Option<u64>,
+    /// `None` for a pipe.
+    modification_time: Option<SystemTime>,
+    /// [`RowReader::is_export`], once a row has been read.
+    is_export: Arc<OnceLock<bool>>,
     encoding: Option<&'static Encoding>,
     /// `None` for JSON Lines.
     schema: Option<CsvSchema>,
@@ -319,12 +305,14 @@ impl RowSource {
     fn open(arguments: &Arguments) -> anyhow::Result<Self> {
         let path = arguments.file.clone();
         let metadata = path.metadata().ok().filter(|metadata| metadata.is_file() && path != *"-");
-        let length = metadata.map(|metadata| metadata.len());
+        let length = metadata.as_ref().map(|metadata| metadata.len());
         let mut source = Self {
             path,
             spool_file: None,
             pipe_copy: None,
             length,
+            modification_time: metadata.and_then(|metadata| metadata.modified().ok()),
+            is_export: Arc::default(),
             encoding: arguments.encoding,
             schema: None,
         };
@@ -390,9 +378,11 @@ impl RowSource {
             None => Box::new(JsonLinesReader::new(input)),
         };
         let mut put = Transaction::new();
-        while let Some(line) = reader.read_row(&mut put).map_err(convert_error)?
-            && consume(&put)
-        {
+        while let Some(line) = reader.read_row(&mut put).map_err(convert_error)? {
+            self.is_export.get_or_init(|| reader.is_export());
+            if !consume(&put) {
+                break;
+            }
             if let Some((counter, operation)) = key_counter.as_mut().zip(put.iterate().next()) {
                 counter.add_row(&operation, line).context(KEY_FILE_ERROR)?;
             }

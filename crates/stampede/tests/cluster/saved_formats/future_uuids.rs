@@ -1,17 +1,22 @@
 //! Release 0.1 committed UUID keys that were dated up to a minute ahead.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::fs::File;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use stampede_client::{ErrorCode, TransactionOptions};
 
 use super::FIXTURE_DIRECTORY;
 use crate::harness::{TestCluster, create_increment, run_on_cluster};
 
+fn format_uuid(time: SystemTime) -> String {
+    let date_ms = time.duration_since(UNIX_EPOCH).unwrap().as_millis();
+    format!("{:08x}-{:04x}-7000-8000-000000000000", date_ms >> 16, date_ms & 0xffff)
+}
+
 #[tokio::test]
 async fn restore_of_an_earlier_release_refuses_the_uuids_that_its_source_may_have_committed() {
     let cluster = TestCluster::start_with(|options| options.partition_count = 8).await;
-    let date_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(60)).as_millis();
-    let uuid = format!("{:08x}-{:04x}-7000-8000-000000000000", date_ms >> 16, date_ms & 0xffff);
+    let uuid = format_uuid(SystemTime::now() + Duration::from_secs(60));
     let path = format!("{FIXTURE_DIRECTORY}/format-5/backup");
     run_on_cluster(&cluster, &["restore", "--input", &path]).await;
 
@@ -21,4 +26,33 @@ async fn restore_of_an_earlier_release_refuses_the_uuids_that_its_source_may_hav
     assert_eq!(failure.error.code, ErrorCode::KeyExpired, "{failure}");
     let generated_key = client.generate_key("ada").await.unwrap();
     client.execute_with(&increment, &options.with_idempotency_key(generated_key)).await.unwrap();
+}
+
+#[tokio::test]
+async fn export_in_an_empty_cluster_expires_the_uuids_of_the_minute_after_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("rows.jsonl").display().to_string();
+    std::fs::copy(format!("{FIXTURE_DIRECTORY}/format-1/rows.jsonl"), &path).unwrap();
+    let increment = create_increment("charged");
+    for (age_s, has_rows) in [(0, false), (61, false), (0, true)] {
+        let cluster = TestCluster::start().await;
+        let client = cluster.connect().await;
+        if has_rows {
+            client.execute(&increment).await.unwrap();
+        }
+        let export_time = SystemTime::now() - Duration::from_secs(age_s);
+        File::open(&path).unwrap().set_modified(export_time).unwrap();
+        run_on_cluster(&cluster, &["import", &path]).await;
+
+        let is_expired = age_s == 0 && !has_rows;
+        let key_time =
+            if is_expired { export_time + Duration::from_secs(60) } else { SystemTime::now() };
+        let options = TransactionOptions::default().with_idempotency_key(format_uuid(key_time));
+        let failure = client.execute_with(&increment, &options).await.err();
+        assert_eq!(
+            failure.map(|failure| failure.error.code),
+            is_expired.then_some(ErrorCode::KeyExpired),
+            "age_s {age_s}, has_rows {has_rows}"
+        );
+    }
 }

@@ -1,0 +1,81 @@
+//! Expires the idempotency keys whose effects the imported rows may be (R33).
+
+use std::time::{Duration, Instant, SystemTime};
+
+use stampede_backup::{BackupError, record_import};
+use stampede_client::{BATCH_TIMEOUT, Client};
+use stampede_protocol::idempotency::{MAX_KEY_CLOCK_SKEW, OLD_MAX_KEY_CLOCK_SKEW};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// An import that has raised the key floors before its first row, because an interrupted one leaves rows too.
+pub(super) struct KeyExpiry {
+    /// When the input was last written. `None` for a pipe.
+    modification_time: Option<SystemTime>,
+    /// Whether an export fills a cluster without rows. It names no release, so its source may have committed
+    /// UUIDs that were [`OLD_MAX_KEY_CLOCK_SKEW`] ahead. A floor that high would stop a cluster that is in use.
+    is_migration: bool,
+}
+
+impl KeyExpiry {
+    /// Must precede the first row.
+    pub async fn start(
+        client: &Client,
+        is_export: bool,
+        modification_time: Option<SystemTime>,
+    ) -> anyhow::Result<Self> {
+        let has_rows = raise_key_floors(client, Duration::ZERO, Duration::ZERO).await?;
+        let expiry = Self { modification_time, is_migration: is_export && !has_rows };
+        if !expiry.compute_lead().is_zero() {
+            raise_key_floors(client, expiry.compute_lead(), Duration::ZERO).await?;
+        }
+        Ok(expiry)
+    }
+
+    /// Must follow the last row. The input has ended at `end_time`.
+    pub async fn finish(self, client: &Client, end_time: Instant) -> anyhow::Result<()> {
+        // The key of a row can be ahead of the clock, and the floor stays behind it.
+        tokio::time::sleep_until((end_time + 2 * MAX_KEY_CLOCK_SKEW).into()).await;
+        let lead = self.compute_lead();
+        raise_key_floors(client, lead, BATCH_TIMEOUT).await?;
+        if !lead.is_zero() {
+            eprintln!(
+                "note: the export is under a minute old, so UUID idempotency keys that are created within the \
+                 next {} s are expired; generated keys are not",
+                lead.as_secs() + 1
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the argument of [`record_import`].
+    fn compute_lead(&self) -> Duration {
+        let age = self.modification_time.and_then(|time| time.elapsed().ok()).unwrap_or_default();
+        let lead = (OLD_MAX_KEY_CLOCK_SKEW + MAX_KEY_CLOCK_SKEW).saturating_sub(age);
+        if self.is_migration { lead } else { Duration::ZERO }
+    }
+}
+
+/// Like [`record_import`], but waits for an unavailable partition for `retry_period`.
+async fn raise_key_floors(
+    client: &Client,
+    lead: Duration,
+    retry_period: Duration,
+) -> anyhow::Result<bool> {
+    let deadline = Instant::now() + retry_period;
+    loop {
+        let error = match record_import(client, lead).await {
+            Ok(has_rows) => return Ok(has_rows),
+            Err(error) => error,
+        };
+        let is_retryable =
+            matches!(&error, BackupError::Partition { source, .. } if source.code.is_retryable());
+        if !is_retryable || Instant::now() >= deadline {
+            client.check_server_release("an import").await?;
+            let error = anyhow::Error::new(error);
+            let hint = "without --keep-keys, an import needs every partition; repeat it when all are available";
+            return Err(if is_retryable { error.context(hint) } else { error });
+        }
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
