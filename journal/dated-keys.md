@@ -20,7 +20,7 @@ A UUID may be 0.5 s ahead. The floor after a loss must pass every accepted date,
 A UUID up to a minute ahead gets a retryable refusal instead. For the same reason an import waits a second and then sets the floor in the past, above which the requests under way remain.
 
 The source of an earlier release's backup did accept that minute: 5 of 5 keys that were dated 20 s ahead executed again after a restore. So a restored image without a floor gets one a minute after the restore.
-The time is in the image, because a later request would miss an interrupted command. An export names no release, and refusing UUIDs for a minute after every import costs too much, so that case is a known issue.
+The time is in the image, because a later request would miss an interrupted command. An export names no release, so an import [needs another rule](keys-of-an-earlier-cluster.md#an-export-of-010).
 
 ## Deadlines
 

@@ -21,7 +21,7 @@ These were compared on paper. Only the last was built.
   indexes are those of the own log. Those that outlast a step become metadata records.
 - **Settlement** reuses that of a backup, on an excerpt with only the rows of the pending intents.
 - **Opening.** A restore installs an image, which the other copies must fetch. A promotion instead skips indexes with the barrier of an election, as a forced recovery does.
-  It dates its version clock 5 s back instead of waiting for the next era. So a restore of the same restored source that became visible within those 5 s can share its era.
+  It dates its version clock 5 s back instead of waiting for the next era. So a restore of the same restored source that became visible within those 5 s can share its era, which [no longer matters to a cursor](keys-of-an-earlier-cluster.md#a-cursor-of-another-continuation).
 - **No reads.** Partitions apply a cut at different instants, and late commits only at the promotion.
 - **A client could return.** It accepted any cluster that descends from one that it had known, which the cluster that it had left may do too. It now refuses every earlier id.
 
