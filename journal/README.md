@@ -26,6 +26,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [strict-reads-at-cuts](strict-reads-at-cuts.md) | Strict reads of contended rows share one closed timestamp per period, and take no locks |
 | [stale-reads](stale-reads.md) | A backup answers a read of one partition, and keeps a history only of the busy rows that are read |
 | [dated-keys](dated-keys.md) | A key holds its cluster, time and scope, and the server decides by one floor. With absolute deadlines, that ended seven wrong answers |
+| [keys-of-an-earlier-cluster](keys-of-an-earlier-cluster.md) | A restored cluster says `aborted` for a chosen key only once its source is retired, and a feed receipt names its log |
 | [row-lifetimes](row-lifetimes.md) | A partition's clock survives failovers without a wall clock |
 
 ## Replication and placement
