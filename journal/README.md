@@ -13,6 +13,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [commit-by-votes](commit-by-votes.md) | Three hops. The prototype has a 30 to 55% lower median, but no failure handling |
 | [cost-of-a-checkout](cost-of-a-checkout.md) | Cheaper keys and conditions saved 16% of a checkout. One sync, later commits and another home did not pay |
 | [holds](holds.md) | `first_of`, placeholders, `on_expire` and ordered failures: a hold of 20 items is one request, at 3.1 times the instructions of a plain checkout |
+| [cost-of-a-hold](cost-of-a-hold.md) | A commit reuses the writes of its vote: 14% fewer instructions and 8% less time. A hold still costs about 2.6 plain checkouts |
 | [data-model](data-model.md) | Operations and rows are encoded once and read in place |
 | [templates-and-folding](templates-and-folding.md) | Prepared templates would save under 3% of the state machines' time, and folded additions under 4%. Cheaper feeds gave one hot row 8% more checkouts |
 | [hot-rows](hot-rows.md) | Escrow and wait queues. The queues alone took the simulated checkout p99 on skewed rows from 1,015 to 13 ms |
