@@ -1,5 +1,6 @@
 //! Starts, probes, faults and stops the processes of a local cluster.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -31,6 +32,8 @@ const LOG_TAIL_LINE_COUNT: usize = 10;
 pub struct LocalCluster {
     layout: Layout,
     processes: Vec<ServerProcess>,
+    /// The processes of [`Self::prepare_restart`], by server index.
+    prepared_processes: BTreeMap<usize, ServerProcess>,
     credentials: Option<Credentials>,
     /// The listeners of the relay, which stop when this set is dropped.
     relay_tasks: JoinSet<io::Result<()>>,
@@ -69,6 +72,7 @@ impl LocalCluster {
         let mut cluster = Self {
             layout,
             processes: Vec::new(),
+            prepared_processes: BTreeMap::new(),
             credentials,
             relay_tasks: JoinSet::new(),
             _lock: lock,
@@ -268,8 +272,20 @@ impl LocalCluster {
     /// Starts a server again, after killing it if it runs. Does not wait until it is ready.
     pub fn restart_server(&mut self, index: usize) -> Result<(), LocalError> {
         self.kill_server(index);
-        self.processes[index] = ServerProcess::spawn(&self.layout.servers[index])?;
+        self.processes[index] = match self.prepared_processes.remove(&index) {
+            Some(process) => process,
+            None => ServerProcess::spawn(&self.layout.servers[index])?,
+        };
+        self.processes[index].run_command();
         self.layout.servers[index].pid = self.processes[index].get_pid();
+        Ok(())
+    }
+
+    /// Creates the process for the next [`Self::restart_server`], with the current command. A fork stalls all
+    /// threads of a large parent, so a load generator calls this before it measures.
+    pub fn prepare_restart(&mut self, index: usize) -> Result<(), LocalError> {
+        self.prepared_processes
+            .insert(index, ServerProcess::spawn_waiting(&self.layout.servers[index])?);
         Ok(())
     }
 

@@ -28,11 +28,31 @@ impl ServerProcess {
         Self::spawn_command(command, &server.get_log_path())
     }
 
+    /// Like [`Self::spawn`], but the process runs `server.command` only after [`Self::run_command`].
+    pub fn spawn_waiting(server: &LocalServer) -> Result<Self, LocalError> {
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", r#"read -r _; exec "$@""#, "sh"])
+            .args(&server.command)
+            .stdin(Stdio::piped());
+        Self::spawn_with_input(command, &server.get_log_path())
+    }
+
+    /// Ends the wait of [`Self::spawn_waiting`].
+    pub fn run_command(&mut self) {
+        self.child.stdin = None;
+    }
+
     /// Runs `command` with its standard error appended to `log_path`.
     pub fn spawn_command(mut command: Command, log_path: &Path) -> Result<Self, LocalError> {
+        command.stdin(Stdio::null());
+        Self::spawn_with_input(command, log_path)
+    }
+
+    fn spawn_with_input(mut command: Command, log_path: &Path) -> Result<Self, LocalError> {
         let log = File::options().create(true).append(true).open(log_path);
         let program = PathBuf::from(command.get_program());
-        command.stdin(Stdio::null()).stdout(Stdio::null());
+        command.stdout(Stdio::null());
         // In its own process group the server does not receive the terminal's interrupt as well as
         // the parent's termination signal, which would end its graceful stop early.
         command.stderr(log.map_err(attribute_to(log_path))?).process_group(0);

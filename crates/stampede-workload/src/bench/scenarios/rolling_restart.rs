@@ -17,7 +17,9 @@ pub(super) async fn run_rolling_restart(
     bench: &mut Bench<'_>,
     rate: u64,
 ) -> Result<RunResult, BenchError> {
-    let server_count = bench.deployment.get_local_cluster()?.get_servers().len();
+    let cluster = bench.deployment.get_local_cluster()?;
+    let server_count = cluster.get_servers().len();
+    (0..server_count).try_for_each(|index| cluster.prepare_restart(index))?;
     let data_set = bench.create_data_set("sale");
     bench.load_rows(&data_set).await?;
     let workloads = bench.prepare_workloads(&data_set, bench.create_mix(&data_set));
