@@ -22,14 +22,15 @@ from sale_benchmark import (
 )
 
 BACKUP_CPU_COUNT = 4
+WARM_UP_S = 4
 
 
 def measure_backup(output_directory: str, duration_s: float, arguments: list[str]) -> None:
     """Run the benchmark twice, and verify the backup of the second run."""
     benchmark_cpus, backup_cpus = split_cpus(BACKUP_CPU_COUNT)
-    with start_benchmark(benchmark_cpus, duration_s, arguments) as benchmark:
+    with start_benchmark(benchmark_cpus, WARM_UP_S, duration_s, arguments) as benchmark:
         baseline = benchmark.wait_for_report()
-    with start_benchmark(benchmark_cpus, duration_s, arguments) as benchmark:
+    with start_benchmark(benchmark_cpus, WARM_UP_S, duration_s, arguments) as benchmark:
         command = [EXECUTABLE, "backup", "--follow", "--output", output_directory]
         command += ["--metrics-address", "127.0.0.1:0"]
         command += benchmark.wait_for_cluster().build_arguments()

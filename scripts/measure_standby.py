@@ -123,7 +123,9 @@ def measure_standby(directory: str, options: argparse.Namespace, arguments: list
         readers = itertools.cycle([create_metrics_reader(url, standby) for url in urls])
 
         benchmark = stack.enter_context(
-            start_benchmark(benchmark_cpus, options.duration, size_arguments + arguments)
+            start_benchmark(
+                benchmark_cpus, options.warm_up, options.duration, size_arguments + arguments
+            )
         )
         source, round_trip_s = benchmark.wait_for_cluster(), options.round_trip_ms / 1000
         with start_follower(follower_cpus, source, standby, round_trip_s) as follower:
@@ -153,6 +155,7 @@ def measure_standby(directory: str, options: argparse.Namespace, arguments: list
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--duration", type=float, default=10, help="the measured seconds")
+    parser.add_argument("--warm-up", type=float, default=15, help="seconds for the first copy")
     parser.add_argument("--workers", type=int, default=2, help="of each server of both clusters")
     parser.add_argument("--round-trip-ms", type=float, default=80, help="between the regions")
     with tempfile.TemporaryDirectory() as standby_directory:

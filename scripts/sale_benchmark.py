@@ -18,7 +18,6 @@ EXECUTABLE = os.environ.get(
     "STAMPEDE_BINARY", str(Path(__file__).parent.parent / "target/release/stampede")
 )
 SAMPLE_INTERVAL_S = 0.05
-WARM_UP_S = 4
 
 
 @dataclass(frozen=True)
@@ -109,6 +108,7 @@ class SaleBenchmark:
     """A running benchmark with its own cluster."""
 
     process: subprocess.Popen[str]
+    warm_up_s: float
     duration_s: float
 
     def wait_for_cluster(self) -> Cluster:
@@ -125,7 +125,7 @@ class SaleBenchmark:
         """Wait until the data set is loaded and the warm-up has ended."""
         for line in self.process.stderr:
             if line.startswith("loaded the data set"):
-                return time.sleep(WARM_UP_S)
+                return time.sleep(self.warm_up_s)
             print(line, end="", file=sys.stderr)
         sys.exit("the benchmark exited before its data set was loaded")
 
@@ -156,10 +156,10 @@ class SaleBenchmark:
 
 @contextlib.contextmanager
 def start_benchmark(
-    cpus: Sequence[int], duration_s: float, arguments: Sequence[str]
+    cpus: Sequence[int], warm_up_s: float, duration_s: float, arguments: Sequence[str]
 ) -> Iterator[SaleBenchmark]:
     """Run the benchmark with `arguments`. It pins its servers and generator apart within `cpus`."""
     command = [EXECUTABLE, "bench", "production-sale", "--json", *arguments]
-    command += ["--duration", str(duration_s), "--warm-up", str(WARM_UP_S)]
+    command += ["--duration", str(duration_s), "--warm-up", str(warm_up_s)]
     with start_process(cpus, *command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
-        yield SaleBenchmark(process, duration_s)
+        yield SaleBenchmark(process, warm_up_s, duration_s)

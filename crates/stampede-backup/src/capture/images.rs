@@ -21,7 +21,8 @@ use crate::error::create_unavailable_error;
 const MAX_PASS_COUNT: usize = 8;
 /// The same while passes are so short that their round trips would limit the capture.
 const MAX_SHORT_PASS_COUNT: usize = 64;
-const SHORT_PASS_BYTES: u64 = 64 << 10;
+/// Passes count as short while that many of them together stay below this size.
+const SHORT_PASSES_BYTES: u64 = 16 << 20;
 /// The received size after which a stream's window is opened again.
 const ACKNOWLEDGEMENT_BYTES: u64 = 128 << 10;
 /// Well below the time after which a server drops a silent stream.
@@ -59,7 +60,7 @@ struct Stream {
 struct Source {
     queued_partitions: VecDeque<PartitionId>,
     pass_count: usize,
-    /// The passes that it may run beyond [`MAX_PASS_COUNT`]. Each short pass adds one, and any other resets it.
+    /// The passes that it may run beyond [`MAX_PASS_COUNT`]. Each finished pass adds one, and a long one lowers it.
     extra_pass_count: usize,
 }
 
@@ -178,9 +179,9 @@ impl ImageStreams {
                 source.pass_count -= 1;
                 source.extra_pass_count += 1;
             }
-            if message.offset > SHORT_PASS_BYTES {
-                source.extra_pass_count = 0;
-            }
+            let max_pass_count = (SHORT_PASSES_BYTES / message.offset.max(1)) as usize;
+            source.extra_pass_count =
+                source.extra_pass_count.min(max_pass_count.saturating_sub(MAX_PASS_COUNT));
             self.start_streams(server);
         }
         true
