@@ -9,6 +9,10 @@ use crate::log_read::{Cut, PartitionPosition};
 use crate::recovery::RestoreMetadata;
 use crate::time::CommitTimestamp;
 
+/// The message with which a standby refuses a transaction.
+pub const STANDBY_REFUSAL_MESSAGE: &str =
+    "the cluster is a standby, and refuses reads and writes until `stampede standby promote`";
+
 /// A request to the primary of one partition. Each can be repeated, and is answered with a [`RoleReport`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StandbyRequest<'a> {

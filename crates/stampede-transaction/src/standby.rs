@@ -10,8 +10,8 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::RestoreMetadata;
 use stampede_protocol::standby::{
-    Claim, Opening, PassiveRole, Promotion, Role, RoleReport, Stage, StandbyPhase, StandbyRequest,
-    StandbyState,
+    Claim, Opening, PassiveRole, Promotion, Role, RoleReport, STANDBY_REFUSAL_MESSAGE, Stage,
+    StandbyPhase, StandbyRequest, StandbyState,
 };
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_replication::MAX_FIRST_INDEX;
@@ -56,9 +56,7 @@ pub(crate) fn check_passive_request(
 #[cold]
 pub(crate) fn create_role_error(role: PassiveRole) -> Error {
     let message = match role {
-        PassiveRole::Standby => {
-            "the cluster is a standby, and refuses reads and writes until `stampede standby promote`"
-        }
+        PassiveRole::Standby => STANDBY_REFUSAL_MESSAGE,
         PassiveRole::Fenced => {
             "the cluster is fenced for a switchover to its standby, and refuses reads and writes"
         }

@@ -15,6 +15,7 @@ use stampede_protocol::frame::{Frame, FrameError};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_FRAME_BYTES;
 use stampede_protocol::operation::iterate_operations;
+use stampede_protocol::standby::STANDBY_REFUSAL_MESSAGE;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{DeclineReason, TransactionResponse};
 
@@ -116,6 +117,10 @@ impl<C> Executor<C> {
             (_, ResponseBody::Refused(error)) => {
                 if error.code == ErrorCode::Unavailable {
                     self.router.verify_primary(frame.partition, link, self.now);
+                    // The promotion will expire every key of the current generation.
+                    if error.message == STANDBY_REFUSAL_MESSAGE {
+                        self.router.invalidate_generation();
+                    }
                 } else if error.code == ErrorCode::Timeout {
                     self.router.links.renew_clock_reading(link, self.now);
                 } else if error.code == ErrorCode::Overloaded {

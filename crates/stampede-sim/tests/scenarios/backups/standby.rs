@@ -390,3 +390,14 @@ fn switchover_without_a_following_process_leaves_the_source_serving() {
     let duration = pair.standby.get_time() - start_time;
     assert!(duration < to_millis(2500), "the promotion took {duration:?}");
 }
+
+#[test]
+fn client_that_the_standby_has_refused_generates_valid_keys_after_the_promotion() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    pair.kill_process();
+    assert_refused(&mut pair.standby, "is a standby");
+    pair.promote_standby();
+    let key = generate_scoped_key(&mut pair.standby, b"scope");
+    assert_eq!(execute_deposit(&mut pair.standby, &key), Ok(false));
+}
