@@ -40,7 +40,10 @@ But a consumer can visit two continuations in any order, so no order of eras is 
 In the test, a cursor of one restore skipped an unread change of another.
 
 A receipt already held the index of the last restore or forced recovery, but only for its count of losses. It now guards the position too (R68). Two commands draw the same index with a
-probability of at most 2^-18, if their clocks agree to 0.26 s. The cost is that the page before a switchover or `recover --trust-disks` can be delivered again, which consumers must already allow.
+probability of at most 2^-18, if their clocks agree to 0.26 s.
+
+The first version ignored every receipt with another index. `backup_of_format_3_is_restored_whole` failed, because the source's cursor no longer acknowledged its page. Such a receipt now counts if the
+backlog holds its very change, which proves a common history up to there. A cursor from after the cut therefore gets the restored changes again, with their positions.
 
 Reading that code showed a second bug. For 30 days after a restore, the age of a backup outweighed the version clock. So restoring an hour-old backup and then a current one gave the second cluster
 versions and positions that were 3.6 billion indexes lower. The age now counts only for a log without a version clock, or ahead of it.

@@ -195,20 +195,40 @@ impl FeedCursor {
         }
     }
 
-    /// No change has a position above `end` yet. Ignores a receipt that was not issued since `recovery_index`,
-    /// the last restore or forced recovery: its position may lie in another continuation of this log (R68).
+    /// No change has a position above `end` yet. A receipt that was not issued since `recovery_index`, the last
+    /// restore or forced recovery, may be of another continuation of this log. It acknowledges no loss, and only a
+    /// change that the backlog holds (R68).
     pub fn apply_receipt(
         &mut self,
+        state: &PartitionState,
+        queue_ends: &[QueuePoint],
         receipt: Receipt,
         end: ChangePosition,
         recovery_index: LogIndex,
     ) {
-        let lost_count = receipt.total_lost_count.checked_sub(recovery_index);
-        let Some(lost_count) = lost_count.filter(|&count| count <= self.lost_count) else { return };
-        if (self.acknowledged_position..=end).contains(&receipt.position) {
+        let lost_count = (receipt.total_lost_count.checked_sub(recovery_index))
+            .filter(|&count| count <= self.lost_count);
+        if (self.acknowledged_position..=end).contains(&receipt.position)
+            && (lost_count.is_some() || self.has_change(state, queue_ends, receipt.position))
+        {
             self.acknowledged_position = receipt.position;
         }
-        self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count);
+        self.acknowledged_lost_count = self.acknowledged_lost_count.max(lost_count.unwrap_or(0));
+    }
+
+    /// Returns whether the start of a backlog, as far as one request reads it, has a change at `position`.
+    #[cold]
+    fn has_change(
+        &self,
+        state: &PartitionState,
+        queue_ends: &[QueuePoint],
+        position: ChangePosition,
+    ) -> bool {
+        self.iterate_backlogs(state, queue_ends).any(|records| {
+            let mut limit = StepLimit::REQUEST;
+            (records.take_while_inclusive(|record| limit.charge_record(record.body.len() as u64)))
+                .any(|record| (record.position..=record.get_last_position()).contains(&position))
+        })
     }
 
     /// Moves `points` over some records whose changes are all acknowledged. Returns whether none is left.

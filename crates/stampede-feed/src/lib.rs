@@ -177,7 +177,8 @@ impl Feeds {
                         context.data_loss_index,
                         context.latest_timestamp,
                     );
-                    cursor.apply_receipt(receipt, end, context.recovery_index);
+                    let state = primary.get_state();
+                    cursor.apply_receipt(state, &queue_ends, receipt, end, context.recovery_index);
                     for (&point, &end) in cursor.points.iter().zip(&queue_ends) {
                         prefetch_records(primary.get_state(), point, end);
                     }
