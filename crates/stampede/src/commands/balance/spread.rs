@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -103,24 +103,26 @@ pub(super) async fn spread_keys(arguments: Arguments) -> anyhow::Result<()> {
     ))
 }
 
-/// Passes each line of `path` that is not empty to `add_key`.
+/// Passes each line of `path` that is not empty to `add_key`. A line ends with LF, CR or both.
 fn read_keys(path: &Path, mut add_key: impl FnMut(&[u8])) -> anyhow::Result<()> {
     let input: Box<dyn Read> =
         if path == Path::new("-") { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let (mut reader, mut line) = (BufReader::new(decode_text(input, None)), Vec::new());
-    let max_line_bytes = (MAX_KEY_BYTES + "\r\n".len()) as u64;
-    for line_number in 1_u64.. {
-        line.clear();
-        if (&mut reader).take(max_line_bytes).read_until(b'\n', &mut line)? == 0 {
-            break;
-        }
-        for key in line.split(|byte| b"\r\n".contains(byte)).filter(|key| !key.is_empty()) {
-            if key.len() > MAX_KEY_BYTES {
-                let message = format!("line {line_number} is longer than {MAX_KEY_BYTES} bytes");
-                return Err(Error::new(ErrorCode::LimitExceeded, message).into());
+    let (mut key, mut line_number, mut previous_byte) = (Vec::new(), 1_u64, 0);
+    for byte in BufReader::new(decode_text(input, None).chain(&b"\n"[..])).bytes() {
+        let byte = byte?;
+        if b"\r\n".contains(&byte) {
+            line_number += u64::from([previous_byte, byte] != *b"\r\n");
+            if !key.is_empty() {
+                add_key(&key);
+                key.clear();
             }
-            add_key(key);
+        } else if key.len() < MAX_KEY_BYTES {
+            key.push(byte);
+        } else {
+            let message = format!("line {line_number} is longer than {MAX_KEY_BYTES} bytes");
+            return Err(Error::new(ErrorCode::LimitExceeded, message).into());
         }
+        previous_byte = byte;
     }
     Ok(())
 }

@@ -43,10 +43,17 @@ async fn keys_of_one_server_are_spread_over_all_and_pinned() {
     assert_eq!(fetch_primaries().await, [1, 2, 3].map(|id| (ServerId(id), true)).into());
     assert_eq!(spread_keys("--dry-run").await["skipped_partitions"], json!(partitions));
 
+    // The file is longer than the longest key, and no line ends with a line feed.
+    std::fs::write(path, format!("{}\r{}\r", keys[0], keys[1]).repeat(1000)).unwrap();
+    let plan = spread_keys("--dry-run").await;
+    assert_eq!((&plan["key_count"], &plan["partitions"]), (&json!(2001), &json!(partitions)));
+
     let arguments = add_cluster_flag(&cluster, &format!("balance spread --file {path}"));
-    for (text, expected) in
-        [("\n".to_owned(), "holds no key"), ("x".repeat(5000), "line 1 is longer")]
-    {
+    for (text, expected) in [
+        ("\n".to_owned(), "holds no key"),
+        ("x".repeat(5000), "line 1 is longer"),
+        (format!("a\r\nb\rc\n{}", "x".repeat(1025)), "line 4 is longer"),
+    ] {
         std::fs::write(path, text).unwrap();
         assert_command_fails(&arguments, expected).await;
     }
