@@ -60,12 +60,17 @@ pub struct ResponseCoalescer {
 }
 
 impl ResponseCoalescer {
+    /// Returns whether the responses to new requests may wait.
+    pub fn is_active(&self) -> bool {
+        !self.max_age.is_zero()
+    }
+
     /// Records one read of a client connection, which has yielded the whole `frames`.
     #[inline]
     pub fn record_read(&mut self, connection_id: u32, frames: &[u8], arrival_time: Timestamp) {
         self.read_bits[connection_id as usize / 64 % self.read_bits.len()] |=
             1 << (connection_id % 64);
-        if !self.max_age.is_zero() && frames.len() <= MAX_COALESCED_BYTES {
+        if self.is_active() && frames.len() <= MAX_COALESCED_BYTES {
             for request_id in iterate_frames(frames).filter_map(find_deferrable_request_id) {
                 self.record_request(connection_id, request_id, arrival_time);
             }

@@ -14,6 +14,7 @@ pub(crate) mod proxy;
 pub(crate) mod reachability;
 mod socket;
 mod stream;
+mod tcp;
 mod tls;
 
 use stampede_protocol::handshake::ServerIdentity;

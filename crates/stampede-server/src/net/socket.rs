@@ -1,10 +1,11 @@
 //! What carries the bytes of a [`Stream`](super::Stream): a TCP socket, or a channel of a proxy's.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Write};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use mio::net::TcpStream;
 use stampede_protocol::channel::{ChannelId, Multiplexer};
+
+use super::tcp::TcpSocket;
 
 /// The channels of one connection from `stampede proxy`, each owned by the id of a connection of the
 /// same worker. The lock is never contended.
@@ -19,7 +20,7 @@ impl SharedMultiplexer {
 
 /// A non-blocking byte stream.
 pub(super) enum Socket {
-    Tcp(TcpStream),
+    Tcp(TcpSocket),
     Channel(SharedMultiplexer, ChannelId),
 }
 
@@ -48,17 +49,14 @@ impl Socket {
     /// Writes once, and returns how much of `bytes` was accepted.
     pub fn write_once(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match self {
-            Self::Tcp(socket) => match socket.write(bytes) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-                result => result,
-            },
+            Self::Tcp(socket) => socket.write(bytes),
             Self::Channel(multiplexer, id) => Ok(multiplexer.lock().send_data(*id, bytes)),
         }
     }
 
     pub fn count_unread_bytes(&self) -> io::Result<u64> {
         match self {
-            Self::Tcp(socket) => Ok(rustix::io::ioctl_fionread(socket)?),
+            Self::Tcp(socket) => socket.count_unread_bytes(),
             Self::Channel(..) => Ok(self.count_buffered_bytes() as u64),
         }
     }

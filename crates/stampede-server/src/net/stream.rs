@@ -11,6 +11,7 @@ use stampede_protocol::channel::ChannelId;
 use stampede_protocol::frame::FrameError;
 
 use super::socket::{SharedMultiplexer, Socket};
+use super::tcp::TcpSocket;
 use super::tls::{HEADROOM_BYTES, RecordLayer};
 
 /// An empty buffer above this capacity is freed.
@@ -50,7 +51,7 @@ pub(crate) struct Stream {
 impl Stream {
     /// Wraps a non-blocking `socket`.
     pub fn new(socket: std::net::TcpStream) -> Self {
-        Self::from_socket(Socket::Tcp(TcpStream::from_std(socket)))
+        Self::from_socket(Socket::Tcp(TcpSocket::new(TcpStream::from_std(socket))))
     }
 
     /// Wraps the channel `id` of `multiplexer`.
@@ -80,7 +81,14 @@ impl Stream {
 
     /// Returns `None` for a channel.
     pub fn get_socket(&mut self) -> Option<&mut TcpStream> {
-        if let Socket::Tcp(socket) = &mut self.socket { Some(socket) } else { None }
+        if let Socket::Tcp(socket) = &mut self.socket { Some(&mut socket.stream) } else { None }
+    }
+
+    /// Sets whether small input leaves its acknowledgement to the next write.
+    pub fn defer_acknowledgements(&mut self, is_enabled: bool) {
+        if let Socket::Tcp(socket) = &mut self.socket {
+            socket.defers_acknowledgements = is_enabled;
+        }
     }
 
     /// Returns the number of bytes that wait in the socket.

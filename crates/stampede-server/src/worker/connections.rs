@@ -138,6 +138,8 @@ pub(super) struct Connections {
     pub congestion_changes: Vec<(ClientHandle, bool)>,
     /// The clients that read their output, but so slowly that their requests are not read.
     pub slow_readers: Vec<ClientHandle>,
+    /// Whether responses currently wait for the next one on their connection.
+    pub is_coalescing: bool,
     pub counters: IoCounters,
 }
 
@@ -153,6 +155,7 @@ impl Connections {
             buffer_budget,
             congestion_changes: Vec::new(),
             slow_readers: Vec::new(),
+            is_coalescing: false,
             counters: IoCounters::default(),
         }
     }
@@ -256,6 +259,9 @@ impl Connections {
         }
         let (origin, is_rejected) = (connection.origin, connection.rejected_at.is_some());
         let queue_delay = connection.backlog.get_delay(now);
+        connection
+            .stream
+            .defer_acknowledgements(self.is_coalescing && matches!(queue, ReadQueue::Clients));
         let received = connection.stream.receive(&mut self.buffers, max_bytes, |input| {
             if is_rejected { Ok(input.len()) } else { consume(origin, queue_delay, input) }
         });

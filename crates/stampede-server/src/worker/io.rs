@@ -77,6 +77,8 @@ impl WorkerIo {
         self.network.start_dials(core);
         self.network.connections.counters.turn_count += 1;
         self.network.connections.counters.network_delay = core.get_network_delay();
+        self.network.connections.is_coalescing =
+            core.get_environment().outbox.coalescer.is_active();
         self.disk.start_sync();
         self.stored_bytes.update_count(core, &self.state, self.state.read_clock());
     }
