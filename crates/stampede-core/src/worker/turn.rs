@@ -41,6 +41,10 @@ pub trait TurnIo {
     /// Passes what each peer has sent to [`Worker::handle_frames`].
     fn receive_from_peers(&mut self, worker: &mut Worker);
 
+    /// Like [`Self::receive_from_peers`], for what has arrived during the turn. A driver whose turns take
+    /// no time has none.
+    fn receive_late_peer_input(&mut self, _: &mut Worker) {}
+
     /// Returns the number of client connections that have input.
     fn count_readable_clients(&self) -> usize;
 
@@ -72,8 +76,9 @@ impl Worker {
         self.transmit_local_frames(io);
         self.execute_received_frames();
         self.transmit_local_frames(io);
-        // Other workers have run meanwhile, and their output would otherwise wait for a whole turn.
+        // Other workers and peers have run meanwhile, and their output would otherwise wait for a whole turn.
         io.receive_local_input(self);
+        io.receive_late_peer_input(self);
         self.admit_forwarded_requests();
         self.handle_inbox();
         let timer_deadline = self.expire_timers();

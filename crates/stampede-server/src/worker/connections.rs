@@ -33,6 +33,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const HARD_BUDGET_FACTOR: usize = 4;
 /// How long the input after an invalid frame is discarded, so that no reset overtakes the error.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer whose last input is newer than this has probably sent more.
+const ACTIVE_PEER_TIMEOUT: Duration = Duration::from_millis(3);
 
 /// A connection that has ended.
 pub(super) struct ClosedConnection {
@@ -130,6 +132,8 @@ pub(super) struct Connections {
     buffers: StreamBuffers,
     /// The readable connections, indexed by [`ReadQueue`]. An entry may name a closed connection.
     queues: [VecDeque<ConnectionId>; 3],
+    /// The peers that have sent input recently. An entry may name a closed connection.
+    active_peer_ids: Vec<ConnectionId>,
     /// Connections that were closed since the last call of `pop_closed`.
     closed: Vec<ClosedConnection>,
     /// The memory that the buffers of all clients may hold before stalled ones are closed.
@@ -151,6 +155,7 @@ impl Connections {
             last_id: 0,
             buffers: StreamBuffers::default(),
             queues: Default::default(),
+            active_peer_ids: Vec::new(),
             closed: Vec::new(),
             buffer_budget,
             congestion_changes: Vec::new(),
@@ -230,6 +235,18 @@ impl Connections {
         }
     }
 
+    /// Queues the peers that have just sent input, without waiting for their next events.
+    pub fn queue_active_peers(&mut self, now: Timestamp) {
+        self.active_peer_ids.retain(|id| {
+            let Some(connection) = self.connections.get_mut(id) else { return false };
+            let is_active = now - connection.last_read < ACTIVE_PEER_TIMEOUT;
+            if is_active && !std::mem::replace(&mut connection.is_queued, true) {
+                self.queues[ReadQueue::Peers as usize].push_back(*id);
+            }
+            is_active
+        });
+    }
+
     pub fn count_connections(&self) -> usize {
         self.connections.len()
     }
@@ -283,6 +300,9 @@ impl Connections {
         if connection.stream.get_socket().is_some() {
             self.counters.read_count += 1;
             self.counters.received_bytes += read_bytes as u64;
+        }
+        if matches!(queue, ReadQueue::Peers) && !self.active_peer_ids.contains(&id) {
+            self.active_peer_ids.push(id);
         }
         self.apply_result(id, result);
         read_bytes

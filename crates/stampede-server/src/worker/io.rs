@@ -18,8 +18,10 @@ use crate::disk::StoredBytesCounter;
 use crate::mailbox::Mailbox;
 use crate::state::ServerState;
 
-/// What one turn reads from one peer.
+/// What one read takes from one peer.
 const PEER_READ_BYTES: usize = 1 << 20;
+/// A turn that has run for this long reads its peers again. In a shorter one, most reads would find nothing.
+const MIN_SECOND_READ_DELAY: Duration = Duration::from_micros(60);
 /// What one turn reads from one client.
 const CLIENT_READ_BYTES: usize = 64 << 10;
 /// Bounds a turn even if other workers send as fast as this one handles.
@@ -118,6 +120,12 @@ impl WorkerIo {
         }
     }
 
+    fn read_queued_peers(&mut self, core: &mut Worker) {
+        for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
+            self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
+        }
+    }
+
     /// Reads at most `max_bytes` from the next connection of `queue`. Returns how many it read.
     fn read_connection(&mut self, queue: ReadQueue, max_bytes: usize, core: &mut Worker) -> usize {
         let consume = |origin, delay, input: &[u8]| {
@@ -136,11 +144,19 @@ impl TurnIo for WorkerIo {
     }
 
     fn receive_from_peers(&mut self, core: &mut Worker) {
-        for _ in 0..self.network.connections.get_queue_length(ReadQueue::Peers) {
-            self.read_connection(ReadQueue::Peers, PEER_READ_BYTES, core);
-        }
+        self.read_queued_peers(core);
         let Network { multiplexers, connections, .. } = &mut self.network;
         multiplexers.receive_frames(connections, &self.state, self.now);
+    }
+
+    fn receive_late_peer_input(&mut self, core: &mut Worker) {
+        let now = self.state.read_clock();
+        // A peer that is still queued has used up its share of the turn.
+        let has_backlog = self.network.connections.get_queue_length(ReadQueue::Peers) > 0;
+        if now - self.now >= MIN_SECOND_READ_DELAY && !has_backlog {
+            self.network.connections.queue_active_peers(now);
+            self.read_queued_peers(core);
+        }
     }
 
     fn count_readable_clients(&self) -> usize {
