@@ -1,6 +1,5 @@
 //! The thread that compresses and writes images, so that neither a worker nor a commit waits for that.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use stampede_wal::{FileSystem, SyncReport};
@@ -31,9 +30,6 @@ impl<F: FileSystem> DiskQueue<F> {
             }
             let Some(mut write) = log.writer.poll_image_write() else { continue };
             drop(log);
-            if !self.must_compress_images.load(Ordering::Relaxed) {
-                write.skip_compression();
-            }
             let result = write.write_blocking();
             let has_failed = result.is_err();
             let mut log = self.lock_log();

@@ -108,8 +108,6 @@ pub(crate) struct DiskQueue<F: FileSystem = OsFileSystem> {
     max_stored_bytes: AtomicU64,
     /// The size of the log entries that all workers hold in memory.
     pub retained_bytes: AtomicU64,
-    /// Whether the worker that has last submitted image chunks had CPU time to spare.
-    pub must_compress_images: AtomicBool,
 }
 
 impl<F: FileSystem> DiskQueue<F> {
@@ -132,7 +130,6 @@ impl<F: FileSystem> DiskQueue<F> {
             stored_bytes: AtomicU64::new(0),
             max_stored_bytes: AtomicU64::new(u64::MAX),
             retained_bytes: AtomicU64::new(0),
-            must_compress_images: AtomicBool::new(true),
         }
     }
 

@@ -52,12 +52,8 @@ impl WorkerDisk {
 
     /// Queues the batch of a turn, and starts a sync unless one is in progress.
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
-        let has_spare_time = pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
-        if !batch.image_events.is_empty() {
-            // The image thread shares the workers' cores.
-            self.state.disk.must_compress_images.store(has_spare_time, Ordering::Relaxed);
-        }
-        let must_compress = has_spare_time && batch.records.len() >= MIN_COMPRESSED_BYTES;
+        let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
+            && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
         let encode_batch =
             if must_compress { EncodedBatch::with_compression } else { EncodedBatch::new };
         self.state.disk.submit(self.index, encode_batch(batch));

@@ -43,20 +43,12 @@ pub(crate) fn compute_chunk_bytes<F: FileSystem>(payload_bytes: usize) -> usize 
 }
 
 /// Replaces the content of `blocks` by the chunk with `records`.
-pub(crate) fn encode_chunk<F: FileSystem>(
-    records: &[u8],
-    seed: u64,
-    must_compress: bool,
-    blocks: &mut BlockBuffer,
-) {
+pub(crate) fn encode_chunk<F: FileSystem>(records: &[u8], seed: u64, blocks: &mut BlockBuffer) {
     blocks.set_length(CHUNK_HEADER_BYTES + lz4_flex::block::get_maximum_output_size(records.len()));
     let payload = &mut blocks[CHUNK_HEADER_BYTES..];
-    let payload_bytes = if must_compress {
-        let compressed_bytes = lz4_flex::block::compress_into(records, payload);
-        compressed_bytes.expect("the buffer has the maximum size").min(records.len())
-    } else {
-        records.len()
-    };
+    let compressed_bytes = lz4_flex::block::compress_into(records, payload);
+    let payload_bytes =
+        compressed_bytes.expect("the buffer has the maximum size").min(records.len());
     if payload_bytes == records.len() {
         payload[..payload_bytes].copy_from_slice(records);
     }

@@ -168,13 +168,7 @@ impl<F: FileSystem> ImageStore<F> {
             write_bytes += byte_count;
         }
         let file_system = Arc::clone(&self.file_system);
-        Some(ImageWrite {
-            file_system,
-            chunks,
-            targets,
-            blocks: self.blocks.take()?,
-            must_compress: true,
-        })
+        Some(ImageWrite { file_system, chunks, targets, blocks: self.blocks.take()? })
     }
 
     /// Ends `write`. If it `is_durable`, `report` gets the worker index and the sequence number of each

@@ -23,7 +23,6 @@ pub struct ImageWrite<F> {
     pub(super) chunks: Vec<(u16, ImageChunk)>,
     pub(super) targets: BTreeMap<ImageKey, WriteTarget>,
     pub(super) blocks: BlockBuffer,
-    pub(super) must_compress: bool,
 }
 
 /// The space for the chunks of one image.
@@ -43,11 +42,6 @@ impl<F: FileSystem> ImageWrite<F> {
         self.chunks.iter().map(|(_, chunk)| chunk.records.len() as u64).sum()
     }
 
-    /// Stores the chunks as they are, which saves CPU time and takes more space.
-    pub fn skip_compression(&mut self) {
-        self.must_compress = false;
-    }
-
     /// Performs the write on the calling thread, once.
     pub fn write_blocking(&mut self) -> Result<(), WalError> {
         let mut files = BTreeMap::new();
@@ -55,7 +49,7 @@ impl<F: FileSystem> ImageWrite<F> {
             let target = self.targets.get_mut(&(*worker_index, chunk.image_id));
             let target = target.expect("each chunk has a target");
             let seed = target.first_seed.wrapping_add(target.chunk_lengths.len() as u64);
-            encode_chunk::<F>(&chunk.records, seed, self.must_compress, &mut self.blocks);
+            encode_chunk::<F>(&chunk.records, seed, &mut self.blocks);
             let extents = target.unused.take_prefix(self.blocks.len() as u64);
             target.written.append_extents(extents.iter().copied());
             target.chunk_lengths.push(self.blocks.len() as u64);
