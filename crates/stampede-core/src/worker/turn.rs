@@ -58,6 +58,9 @@ pub trait TurnIo {
     /// Passes the `batch` of `worker` to the write-ahead log.
     fn persist_batch(&mut self, worker: &Worker, batch: DiskBatch);
 
+    /// Follows the first stage, whether or not that has persisted a batch.
+    fn finish_receive_stage(&mut self) {}
+
     /// Sends `output`.
     fn transmit_output(&mut self, output: Output<'_>);
 }
@@ -71,6 +74,7 @@ impl Worker {
         self.follow_cuts();
         // The sync of what the followers have accepted overlaps the rest of the turn.
         self.persist_records(io);
+        io.finish_receive_stage();
         self.transmit_local_frames(io);
         self.admit_client_requests(io);
         self.transmit_local_frames(io);

@@ -25,6 +25,8 @@ pub(super) struct WorkerDisk {
     /// This worker's part of the entries that the server holds in memory.
     retained_bytes: u64,
     ring_error: Option<std::io::Error>,
+    /// Whether the next turn starts the sync of this turn's remaining batches, together with its first one.
+    pub is_sync_deferred: bool,
 }
 
 impl WorkerDisk {
@@ -34,7 +36,7 @@ impl WorkerDisk {
             Ok(ring) => (ring, None),
             Err(error) => (None, Some(error)),
         };
-        Self { index, state, ring, ring_error, retained_bytes: 0 }
+        Self { index, state, ring, ring_error, retained_bytes: 0, is_sync_deferred: false }
     }
 
     /// Blocks until the log is open, and keeps the ring if the log can use it.
@@ -50,7 +52,7 @@ impl WorkerDisk {
         }
     }
 
-    /// Queues the batch of a turn, and starts a sync unless one is in progress.
+    /// Queues the batch of a turn, and calls [`Self::start_sync`].
     pub fn submit_batch(&mut self, batch: DiskBatch, pressure: &Pressure) {
         let must_compress = batch.records.len() >= MIN_COMPRESSED_BYTES
             && pressure.busy_fraction < MAX_COMPRESSING_BUSY_FRACTION;
@@ -60,9 +62,11 @@ impl WorkerDisk {
         self.start_sync();
     }
 
-    /// Syncs the queued batches unless a sync is in progress. Every turn must end with this call.
+    /// Syncs the queued batches unless a sync is in progress or deferred. Every turn must end with this call.
     pub fn start_sync(&mut self) {
-        if let Some(ring) = self.ring.as_mut().filter(|ring| !ring.is_writing()) {
+        if let Some(ring) =
+            self.ring.as_mut().filter(|ring| !ring.is_writing() && !self.is_sync_deferred)
+        {
             ring.start_write(&self.state.disk);
         }
     }

@@ -22,6 +22,9 @@ use crate::state::ServerState;
 const PEER_READ_BYTES: usize = 1 << 20;
 /// A turn that has run for this long reads its peers again. In a shorter one, most reads would find nothing.
 const MIN_SECOND_READ_DELAY: Duration = Duration::from_micros(60);
+/// A turn that has run for this long by then starts no further sync. The next turn would receive appends
+/// just after that sync has begun, and they would wait for a whole one.
+const MIN_SYNC_DEFERRAL_DELAY: Duration = Duration::from_micros(150);
 /// What one turn reads from one client.
 const CLIENT_READ_BYTES: usize = 64 << 10;
 /// Bounds a turn even if other workers send as fast as this one handles.
@@ -143,6 +146,12 @@ impl TurnIo for WorkerIo {
         self.network.report_closed(core);
     }
 
+    fn finish_receive_stage(&mut self) {
+        if std::mem::take(&mut self.disk.is_sync_deferred) {
+            self.disk.start_sync();
+        }
+    }
+
     fn receive_from_peers(&mut self, core: &mut Worker) {
         self.read_queued_peers(core);
         let Network { multiplexers, connections, .. } = &mut self.network;
@@ -151,6 +160,7 @@ impl TurnIo for WorkerIo {
 
     fn receive_late_peer_input(&mut self, core: &mut Worker) {
         let now = self.state.read_clock();
+        self.disk.is_sync_deferred = now - self.now >= MIN_SYNC_DEFERRAL_DELAY;
         // A peer that is still queued has used up its share of the turn.
         let has_backlog = self.network.connections.get_queue_length(ReadQueue::Peers) > 0;
         if now - self.now >= MIN_SECOND_READ_DELAY && !has_backlog {

@@ -207,7 +207,8 @@ impl WorkerLoop {
             self.status_scan.get_or_insert_with(|| self.core.start_status_scan());
         }
         self.advance_status_scan(now);
-        if self.status_scan.is_some() { now } else { deadline.min(self.next_load_period) }
+        let has_work = self.status_scan.is_some() || self.io.disk.is_sync_deferred;
+        if has_work { now } else { deadline.min(self.next_load_period) }
     }
 
     fn finish_load_period(&mut self, now: Timestamp) {
