@@ -20,9 +20,7 @@ use crate::state::ServerState;
 
 /// What one read takes from one peer.
 const PEER_READ_BYTES: usize = 1 << 20;
-/// A turn that has run for this long reads its peers again. In a shorter one, most reads would find nothing.
-const MIN_SECOND_READ_DELAY: Duration = Duration::from_micros(60);
-/// A turn that has run for this long by then starts no further sync. The next turn would receive appends
+/// A turn that has run for this long at its second read starts no further sync. The next turn would receive appends
 /// just after that sync has begun, and they would wait for a whole one.
 const MIN_SYNC_DEFERRAL_DELAY: Duration = Duration::from_micros(150);
 /// What one turn reads from one client.
@@ -159,11 +157,14 @@ impl TurnIo for WorkerIo {
     }
 
     fn receive_late_peer_input(&mut self, core: &mut Worker) {
+        // Only the writes to many clients delay the next turn enough to repay this.
+        if !self.network.connections.is_coalescing {
+            return;
+        }
         let now = self.state.read_clock();
         self.disk.is_sync_deferred = now - self.now >= MIN_SYNC_DEFERRAL_DELAY;
         // A peer that is still queued has used up its share of the turn.
-        let has_backlog = self.network.connections.get_queue_length(ReadQueue::Peers) > 0;
-        if now - self.now >= MIN_SECOND_READ_DELAY && !has_backlog {
+        if self.network.connections.get_queue_length(ReadQueue::Peers) == 0 {
             self.network.connections.queue_active_peers(now);
             self.read_queued_peers(core);
         }
