@@ -8,6 +8,8 @@ use stampede_protocol::time::Timestamp;
 
 /// The shortest sample of the completion rate. A shorter queue delay is no backlog.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest sample of a backlog behind locks. An overload takes two, so one pause of a server starts none.
+const MAX_BACKLOG_SAMPLE_INTERVAL: Duration = Duration::from_millis(300);
 /// The latency of the work that a busy worker has started. Replication and the transactions of other homes
 /// also make a worker busy and slow, and a lower limit would not make it faster.
 const BUSY_LATENCY: Duration = Duration::from_millis(80);
@@ -94,8 +96,7 @@ impl AdmissionController {
         let completed_cost = self.started_cost.saturating_sub(in_flight_cost);
         // Slow rounds complete in batches, so a sample lasts for at least the latency of the work.
         if now >= self.sample_start + SAMPLE_INTERVAL && completed_cost >= in_flight_cost {
-            self.started_cost = in_flight_cost;
-            self.finish_sample(completed_cost, now);
+            self.finish_sample(in_flight_cost, now);
         }
         self.queue_delay = queue_delay;
         if queue_delay <= SAMPLE_INTERVAL {
@@ -111,7 +112,20 @@ impl AdmissionController {
         }
     }
 
-    fn finish_sample(&mut self, completed_cost: usize, now: Timestamp) {
+    /// Ends a long sample during a backlog, although less has completed than `in_flight_cost`. Work that waits
+    /// for locks can take seconds, and only samples show an overload.
+    pub fn limit_sample_duration(&mut self, in_flight_cost: usize, now: Timestamp) {
+        if self.queue_delay > OVERLOAD_QUEUE_DELAY
+            && self.started_cost > in_flight_cost
+            && now >= self.sample_start + MAX_BACKLOG_SAMPLE_INTERVAL
+        {
+            self.finish_sample(in_flight_cost, now);
+        }
+    }
+
+    fn finish_sample(&mut self, in_flight_cost: usize, now: Timestamp) {
+        let started_cost = std::mem::replace(&mut self.started_cost, in_flight_cost);
+        let completed_cost = started_cost.saturating_sub(in_flight_cost);
         let elapsed = now - std::mem::replace(&mut self.sample_start, now);
         self.completion_rate =
             self.completion_rate.midpoint(completed_cost as f32 / elapsed.as_secs_f32());

@@ -85,9 +85,7 @@ fn create_lock_bound_experiment(seed: u64) -> Experiment {
     experiment
 }
 
-/// An expected failure: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "the excess was refused late")]
 fn triple_load_of_contended_transactions_is_refused_within_half_a_second() {
     for seed in 1..=3 {
         let report = create_lock_bound_experiment(seed).run_at_rate(6000.0);

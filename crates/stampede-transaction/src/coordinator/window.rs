@@ -73,6 +73,7 @@ impl PrepareWindow {
     /// Adapts the limit, once in each tick.
     pub fn update_limit(&mut self, pressure: &Pressure, now: Timestamp) {
         let queue_delay = now - self.deferred_jobs.get_oldest_arrival().unwrap_or(now);
+        self.controller.limit_sample_duration(self.prepare_count, now);
         self.controller.update_state(self.prepare_count, queue_delay, now);
         let limit = if std::mem::take(&mut self.vote_surplus) >= 0 {
             self.prepare_count * 5 / 4
