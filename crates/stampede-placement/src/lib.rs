@@ -21,7 +21,9 @@ mod upgrade;
 
 use stampede_protocol::id::ClientGeneration;
 
-pub use balancer::{BUSY_FRACTION, Spreader, WorkerMove, is_hot, is_slow_under_load};
+pub use balancer::{
+    BUSY_FRACTION, FULL_BUSY_FRACTION, Spreader, WorkerMove, is_hot, is_slow_under_load,
+};
 pub use planner::{Planner, PlannerOutput};
 pub use slow_servers::{DEMOTED_SHARE_DIVISOR, STALL_REPORT_INTERVAL};
 

@@ -27,7 +27,7 @@ use crate::cluster::Cluster;
 /// preempted, or waits for a slow network, looks just as busy, and stays so whatever it gives up.
 const MIN_MEDIAN_FACTOR: f32 = 1.4;
 /// Most workers may be saturated, so one that has had no idle time for a while needs no such proof.
-const FULL_BUSY_FRACTION: f32 = 0.98;
+pub const FULL_BUSY_FRACTION: f32 = 0.98;
 /// A server that a plan involves is asked for a report if its last one is older than this, or than an
 /// overload.
 const MAX_REPORT_AGE: Duration = Duration::from_millis(100);

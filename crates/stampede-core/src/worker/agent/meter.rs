@@ -229,7 +229,11 @@ impl WorkerMeter {
         let commit_count =
             committed_count - std::mem::replace(&mut self.committed_count, committed_count);
         let delay_us = std::mem::take(&mut self.network_delay_integral) / window.as_micros() as u64;
-        let busy_fraction = environment.turn.pressure.busy_fraction;
+        let busy_fraction = if self.detector.is_fully_busy() {
+            1.0
+        } else {
+            environment.turn.pressure.busy_fraction
+        };
         let turn_duration =
             window.mul_f32(busy_fraction) / std::mem::take(&mut self.turn_count).max(1);
         // A ping waits for the end of its turn, and its pong for the next turn.

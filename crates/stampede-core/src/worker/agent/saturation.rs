@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stampede_placement::BUSY_FRACTION;
+use stampede_placement::{BUSY_FRACTION, FULL_BUSY_FRACTION};
 use stampede_protocol::time::Timestamp;
 
 /// The shortest time over which a rate is measured.
@@ -22,6 +22,8 @@ const MIN_STEP_COUNT: f32 = 5.0;
 /// The time constant of the commit rate that a step is compared with, and the shortest time between two
 /// steps.
 const BASELINE_DURATION: Duration = Duration::from_secs(1);
+/// A worker without idle time for this long is fully busy, whatever it was before.
+const FULL_BUSY_DURATION: Duration = Duration::from_millis(300);
 
 /// The totals of a worker at one time.
 #[derive(Clone, Copy, Default)]
@@ -32,9 +34,9 @@ pub(super) struct Reading {
 }
 
 impl Reading {
-    fn is_busy_since(self, start: Self) -> bool {
+    fn is_busy_since(self, start: Self, min_busy_fraction: f32) -> bool {
         let idle_time = self.idle_time.saturating_sub(start.idle_time);
-        idle_time <= (self.time - start.time).mul_f32(1.0 - BUSY_FRACTION)
+        idle_time <= (self.time - start.time).mul_f32(1.0 - min_busy_fraction)
     }
 }
 
@@ -49,15 +51,24 @@ pub(super) struct SaturationDetector {
     /// The start of the current period of pressure, and its last sample with pressure.
     pressure_period: Option<(Reading, Timestamp)>,
     is_saturated: bool,
+    /// The end of the last sample with idle time.
+    last_idle_at: Timestamp,
 }
 
 impl SaturationDetector {
     pub fn new(now: Timestamp) -> Self {
-        Self { last_reading: Reading { time: now, ..Reading::default() }, ..Self::default() }
+        let last_reading = Reading { time: now, ..Reading::default() };
+        Self { last_reading, last_idle_at: now, ..Self::default() }
     }
 
     pub fn is_saturated(&self) -> bool {
         self.is_saturated
+    }
+
+    /// Returns whether the worker has had no idle time for [`FULL_BUSY_DURATION`]. After a load step, its smoothed
+    /// busy fraction takes a second to show that.
+    pub fn is_fully_busy(&self) -> bool {
+        self.last_reading.time - self.last_idle_at >= FULL_BUSY_DURATION
     }
 
     /// Records a turn that ends with `reading`. Returns whether the load has just stepped up.
@@ -71,9 +82,12 @@ impl SaturationDetector {
     fn finish_sample(&mut self, reading: Reading, queue_delay: Duration) -> bool {
         let (now, previous) = (reading.time, std::mem::replace(&mut self.last_reading, reading));
         let elapsed = now - previous.time;
+        if !reading.is_busy_since(previous, FULL_BUSY_FRACTION) {
+            self.last_idle_at = now;
+        }
         // A request also waits for the turn during which it arrives.
         let queue_delay = queue_delay.max(elapsed / std::mem::take(&mut self.turn_count));
-        if reading.is_busy_since(previous) && queue_delay >= SATURATED_QUEUE_DELAY {
+        if reading.is_busy_since(previous, BUSY_FRACTION) && queue_delay >= SATURATED_QUEUE_DELAY {
             self.pressure_period.get_or_insert((previous, now)).1 = now;
         } else {
             self.pressure_period.take_if(|(_, last_time)| now - *last_time > MAX_PRESSURE_GAP);
@@ -92,7 +106,7 @@ impl SaturationDetector {
             * (commit_count / elapsed.as_secs_f32() - self.baseline_commit_rate);
         self.is_saturated = self.pressure_period.is_some_and(|(start, last_time)| {
             let step_time = self.step_time.filter(|&time| start.time - time < SATURATION_DELAY);
-            reading.is_busy_since(start)
+            reading.is_busy_since(start, BUSY_FRACTION)
                 && (last_time - start.time >= SATURATION_DELAY
                     || step_time.is_some_and(|time| last_time - time.max(start.time) >= MIN_WINDOW))
         });
@@ -126,6 +140,21 @@ mod tests {
     fn saturation_is_detected_sooner_after_a_load_step() {
         assert_eq!(measure_detection_ms(&[(2500, 10, 1000), (100, 200, 0)]), Some(40));
         assert_eq!(measure_detection_ms(&[(2500, 150, 1000), (100, 200, 0)]), Some(100));
+    }
+
+    #[test]
+    fn worker_is_fully_busy_after_300_ms_without_idle_time() {
+        let (mut detector, mut reading) = (SaturationDetector::default(), Reading::default());
+        for (sample_count, idle_us, is_expected) in
+            [(100, 9000, false), (29, 0, false), (1, 0, true), (1, 1000, false), (100, 500, false)]
+        {
+            for _ in 0..sample_count {
+                reading.time = reading.time + SAMPLE_INTERVAL;
+                reading.idle_time += Duration::from_micros(idle_us);
+                detector.record_turn(reading, Duration::ZERO);
+            }
+            assert_eq!(detector.is_fully_busy(), is_expected, "at {:?}", reading.time);
+        }
     }
 
     #[test]
