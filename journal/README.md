@@ -43,6 +43,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [migration](migration.md) | One stream from a backup instead of dirty rounds, so a copy ends at any write rate |
 | [moves-copy-the-replaced-member](moves-copy-the-replaced-member.md) | A move duplicates no copy, so it needs no comparison |
 | [first-second-of-a-sale](first-second-of-a-sale.md) | Detection in samples of 10 ms, and handovers before copies |
+| [moves-on-stale-reports](moves-on-stale-reports.md) | Only servers with a new report receive load, and what is left of the tail of a sale |
 | [planner](planner.md) | Full reports, logged routes, and a move as one logged record |
 | [cluster-version](cluster-version.md) | One commit activates a version, which then travels ahead of the data. A graceful stop paces its handovers |
 | [copysets](copysets.md) | Twelve peers per server: of 64 servers, 20% of the pairs can stop a partition |
