@@ -40,6 +40,8 @@ SERVER_COUNT = 3
 FOLLOWER_CPU_COUNT = 2
 RELAY_CPU_COUNT = 2
 RELAY_BUFFER_BYTES = 1 << 20
+# Joins small segments. The sending threads would otherwise fall behind, and queue without limit.
+RELAY_READ_INTERVAL_S = 0.002
 # Opens the listeners, passes them to the parent through the socket at stdin, and runs the command.
 NAMESPACE_PROGRAM = """
 import json, os, socket, subprocess, sys
@@ -71,6 +73,7 @@ def copy_with_delay(reader: socket.socket, writer: socket.socket, delay_s: float
     with contextlib.suppress(OSError):
         while chunk := reader.recv(RELAY_BUFFER_BYTES):
             chunks.put((time.monotonic() + delay_s, chunk))
+            time.sleep(RELAY_READ_INTERVAL_S)
     chunks.put(None)
 
 

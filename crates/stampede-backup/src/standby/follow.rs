@@ -12,7 +12,9 @@ use tokio::time::{Instant, sleep};
 use super::{StandbyBatch, StandbyError, StandbyWriter};
 use crate::capture::{CaptureOptions, CaptureStream};
 
-/// How often each partition of the source is read, and each one of the standby is written.
+/// How often each partition of the source is read. Each read costs the source CPU time, even without changes.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How often each partition of the standby is written.
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The capture pauses while this much waits for the previous batch.
 const MAX_BATCH_BYTES: usize = 64 << 20;
@@ -58,7 +60,7 @@ async fn run_session(
     let image_count = position.partitions.iter().filter(|position| position.is_none()).count();
     tracing::info!("following cluster {}; {image_count} partitions need a full copy", cluster.id);
     let options =
-        CaptureOptions { poll_interval: BATCH_INTERVAL, tables: Vec::new(), is_resumable: true };
+        CaptureOptions { poll_interval: POLL_INTERVAL, tables: Vec::new(), is_resumable: true };
     let mut stream = CaptureStream::connect(source, options, Some((cluster, position))).await?;
     let mut next_batch = StandbyBatch::new(cluster.partition_count);
     let (mut last_cut, mut advanced_at, mut is_advancing) = (None, Instant::now(), false);

@@ -24,7 +24,10 @@ pub use self::promote::promote_standby;
 pub use self::switchover::{set_fenced, switch_over};
 pub use self::writer::{StandbyBatch, StandbyWriter};
 use crate::BackupError;
-use crate::cluster::{REQUEST_CONCURRENCY, query_primary};
+use crate::cluster::query_primary;
+
+/// The requests in flight. Each waits for a sync, so a batch of the default partition count is sent at once.
+const REQUEST_CONCURRENCY: usize = 4096;
 
 /// Why following, a promotion or a switchover failed.
 #[derive(Debug, thiserror::Error)]
