@@ -330,6 +330,20 @@ mod tests {
     }
 
     #[test]
+    fn automatic_move_throttles_no_writes() {
+        let replace = CommandAction::Replace {
+            removed: ServerId(1),
+            added: ServerId(4),
+            may_throttle: false,
+        };
+        use MoveReason::*;
+        for reason in [Repair, Drain, Load, Memory, Rebalance] {
+            let step = choose_step(&create_move(reason), &create_report(1, &[1, 2, 3]));
+            assert_eq!(step, Step::Send(replace), "{reason:?}");
+        }
+    }
+
+    #[test]
     fn cancellation_waits_for_the_primary_and_loses_to_completion() {
         let cancellation = Some("cancelled".to_owned());
         let repair = Move { cancellation, ..create_move(MoveReason::Repair) };

@@ -51,7 +51,8 @@ fn call_without_responses_ends_by_its_timeout_with_its_key() {
         client.execute_until_settled(&transfer, options).await
     });
     // The timeouts of a client have a resolution of 2 ms.
-    assert!(simulation.run_until(timeout + to_millis(3), |_| call.is_finished()));
+    simulation.run_for(timeout + to_millis(2));
+    assert!(call.is_finished());
     let failure = simulation.wait_for_client_call(call).unwrap_err();
     assert_eq!((failure.error.code, failure.transaction_id), (ErrorCode::OutcomeUnknown, None));
     simulation.clear_filter();

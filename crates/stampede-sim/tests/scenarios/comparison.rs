@@ -171,6 +171,13 @@ fn comparison_that_an_operator_or_a_move_awaits_is_not_paced() {
     assert!(durations.iter().all(|duration| duration.as_millis() < 250), "{durations:?}");
 }
 
+/// Returns the number of copies of [`HOME`] that hold the first record of [`add_record`].
+fn count_diverged_copies(simulation: &Simulation) -> usize {
+    let stores =
+        simulation.iterate_replicas(HOME).map(|(replica, _)| replica.get_store(Space::Metadata));
+    stores.filter(|store| store.iterate().any(|record| record.key.group == b"stray-0")).count()
+}
+
 /// Asserts that the copy of `diverged` exists at most once after a move to `target`, and is outvoted.
 fn assert_divergence_is_not_duplicated(
     simulation: &mut Simulation,
@@ -178,16 +185,16 @@ fn assert_divergence_is_not_duplicated(
     target: ServerId,
 ) {
     let holder = if simulation.get_members(HOME).contains(&diverged) { diverged } else { target };
-    match compare_copies(simulation) {
-        ComparisonOutcome::Diverged(member) => assert_eq!(member.server, holder),
-        outcome => assert_eq!(outcome, ComparisonOutcome::Equal),
+    simulation.wait_until("the replaced copy is deleted", |simulation| {
+        simulation.iterate_replicas(HOME).filter(|(replica, _)| replica.has_copy()).count() == 3
+    });
+    match (count_diverged_copies(simulation), compare_copies(simulation)) {
+        (1, ComparisonOutcome::Diverged(member)) => assert_eq!(member.server, holder),
+        result => assert_eq!(result, (0, ComparisonOutcome::Equal), "server {diverged}"),
     }
     assert_eq!(compare_copies(simulation), ComparisonOutcome::Equal);
     simulation.audit();
-    for (replica, _) in simulation.iterate_replicas(HOME) {
-        let mut records = replica.get_store(Space::Metadata).iterate();
-        assert!(records.all(|record| record.key.group != b"stray-0"), "server {diverged}");
-    }
+    assert_eq!(count_diverged_copies(simulation), 0, "server {diverged}");
 }
 
 #[test]

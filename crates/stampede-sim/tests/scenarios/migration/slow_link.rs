@@ -108,7 +108,7 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_followers() 
     }
 }
 
-/// An expected failure: see docs/known-issues.md. A follower's image succeeds, so nothing is throttled.
+/// An expected failure: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "did not take over in time")]
 fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
@@ -117,6 +117,23 @@ fn move_finishes_when_the_write_rate_exceeds_the_bandwidth_from_the_primary() {
     let (ticket, simulation) = (migration.start(), &mut migration.simulation);
     write_until(simulation, 4 * LINK_BYTES_PER_S, |simulation| simulation.has_reply(ticket));
     simulation.wait_for_planner(ticket).unwrap();
+}
+
+#[test]
+fn operator_move_behind_a_slow_link_from_the_primary_only_refuses_writes_and_loses_no_copy() {
+    let mut migration = create_migration();
+    migration.simulation.throttle_link(migration.source, migration.target, LINK_BYTES_PER_S.into());
+    let ticket = migration.start();
+    let Migration { mut simulation, source, target, .. } = migration;
+    let has_reply = |simulation: &Simulation| simulation.has_reply(ticket);
+    let summary = write_until(&mut simulation, 4 * LINK_BYTES_PER_S, has_reply);
+    assert_eq!(summary.failed_count, summary.refused_count, "{summary:?}");
+    assert!(summary.max_latency < to_millis(500), "{summary:?}");
+    let result = simulation.wait_for_planner(ticket).map(drop);
+    let expected_primary = if result.is_ok() { target } else { source };
+    assert_eq!(simulation.find_primary(PARTITION), Some(expected_primary), "after {result:?}");
+    assert!(simulation.is_partition_healthy(PARTITION), "after {result:?}");
+    simulation.audit();
 }
 
 #[test]
@@ -167,6 +184,7 @@ fn automatic_move_to_a_target_that_cannot_sustain_the_writes_rolls_back_and_dela
     let cause = get_failure(&simulation).unwrap();
     assert!(cause.contains("slower than the partition's write rate"), "{cause}");
     assert!(simulation.is_partition_healthy(PARTITION));
+    assert_eq!(simulation.find_primary(PARTITION), Some(source));
 
     // The control: the idle partition moves, and the same writes then cost it a copy, or else the target
     // keeps the primary role and its links delay them.
