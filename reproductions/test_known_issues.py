@@ -18,9 +18,10 @@ import pytest
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PAGES = "".join(path.read_text() for path in (ROOT_DIRECTORY / "docs").glob("*.md"))
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
-# These bugs are fixed, but their tests need a full file system or a slow link.
+# These bugs are fixed, but their tests need a full file system, a slow link or the real wall clock.
 FIXED_SCRIPTS = [
     "reproductions/network/slow_server_stalls_other_partitions.py",
+    "reproductions/recovery/as_of_omits_acknowledged.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
 ]
 CORES_PER_SCRIPT = 4
