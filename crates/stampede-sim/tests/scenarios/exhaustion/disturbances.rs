@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use stampede_protocol::Transaction;
 use stampede_protocol::admin::PlannerRequest;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::id::ServerId;
@@ -35,10 +36,20 @@ fn start_deposits(
 ) -> Vec<(Ticket, Timestamp)> {
     let partitions = simulation.list_partitions().into_iter();
     let deposits = Vec::from_iter(partitions.map(|id| create_deposit(simulation, &[id])));
-    let (mut deposits, mut requests) = (deposits.iter().cycle(), Vec::new());
+    start_transactions(simulation, &deposits, rate, duration_ms)
+}
+
+/// Like [`start_deposits`], for a cycle of `transactions`.
+fn start_transactions(
+    simulation: &mut Simulation,
+    transactions: &[Transaction],
+    rate: usize,
+    duration_ms: u64,
+) -> Vec<(Ticket, Timestamp)> {
+    let (mut transactions, mut requests) = (transactions.iter().cycle(), Vec::new());
     for _ in 0..duration_ms {
-        for deposit in deposits.by_ref().take(rate) {
-            requests.push((simulation.start_transaction(1, deposit), simulation.get_time()));
+        for transaction in transactions.by_ref().take(rate) {
+            requests.push((simulation.start_transaction(1, transaction), simulation.get_time()));
         }
         simulation.run_for(to_millis(1));
     }
@@ -100,6 +111,21 @@ fn lasting_overload_is_refused_at_once_and_shortens_the_queue() {
     assert!(steady.commits.len() > 850 * CAPACITY, "{} commits", steady.commits.len());
     let p99 = steady.get_commit_percentile(99);
     assert!(p99 < to_millis(200), "the p99 is {p99:?}");
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the p99 of the commits is")]
+fn double_load_on_several_partitions_commits_within_half_a_second_from_its_start() {
+    let mut simulation = create_slow_cluster();
+    let partitions = simulation.list_partitions().repeat(2);
+    let deposits = Vec::from_iter(
+        (partitions.windows(3).take(partitions.len() / 2))
+            .map(|partitions| create_deposit(&simulation, partitions)),
+    );
+    let requests = start_transactions(&mut simulation, &deposits, 2 * CAPACITY, 2000);
+    let p99 = collect_latencies(&mut simulation, requests).get_commit_percentile(99);
+    assert!(p99 < to_millis(500), "the p99 of the commits is {p99:?}");
 }
 
 #[test]

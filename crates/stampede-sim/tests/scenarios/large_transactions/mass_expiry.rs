@@ -1,5 +1,7 @@
 //! Scans of a partition key whose rows have expired together.
 
+use std::time::Duration;
+
 use stampede_protocol::mutation::Space;
 use stampede_protocol::result::read_scan_result;
 use stampede_protocol::time::Timestamp;
@@ -11,9 +13,17 @@ const ROW_COUNT: usize = 50 * BATCH_ROW_COUNT;
 
 /// Returns a cluster, a partition key of `PARTICIPANT`, and the time at which all of its rows expire.
 fn create_expiring_rows() -> (Simulation, String, Timestamp) {
+    create_expiring_rows_with(ROW_COUNT, to_millis(5000))
+}
+
+/// Like [`create_expiring_rows`], for `row_count` rows that expire after `lifetime`.
+fn create_expiring_rows_with(
+    row_count: usize,
+    lifetime: Duration,
+) -> (Simulation, String, Timestamp) {
     let mut simulation = create_cluster(Options::new(1, 3));
-    let (key, end) = (simulation.find_key(PARTICIPANT), simulation.get_time() + to_millis(5000));
-    for first_index in (0..ROW_COUNT).step_by(BATCH_ROW_COUNT) {
+    let (key, end) = (simulation.find_key(PARTICIPANT), simulation.get_time() + lifetime);
+    for first_index in (0..row_count).step_by(BATCH_ROW_COUNT) {
         let (mut puts, ttl) = (Transaction::new(), end - simulation.get_time());
         for index in first_index..first_index + BATCH_ROW_COUNT {
             puts.put(("holds", &key, &format!("{index:06}")), &Row::new()).set_ttl(ttl);
@@ -50,6 +60,18 @@ fn scan_skips_a_mass_of_overdue_rows_and_finds_the_rows_written_among_them() {
         let scan = scan.with_start("160000").with_end("180000");
         assert_eq!(count_scanned_rows(&mut simulation, &key, &scan), 1);
     }
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the scan took")]
+fn scan_behind_a_million_overdue_rows_is_as_fast_as_behind_fewer() {
+    let (mut simulation, key, end) = create_expiring_rows_with(1_000_000, to_millis(25_000));
+    simulation.run_for(end + to_millis(20) - simulation.get_time());
+    let start = simulation.get_time();
+    assert_eq!(count_scanned_rows(&mut simulation, &key, &Scan::new()), 0);
+    let latency = simulation.get_time() - start;
+    assert!(latency < to_millis(100), "the scan took {latency:?}");
 }
 
 #[test]
