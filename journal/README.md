@@ -101,6 +101,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [many-clients](many-clients.md) | What clients that do not pipeline cost; the reserve for outcomes; slow handshakes |
 | [long-turns](long-turns.md) | The stages of a turn with 320 clients. Sweeps get phases, and direct attempts a condition; no order of the turn helps |
 | [sustained-sale-latency](sustained-sale-latency.md) | A trace of 60 s, and thirteen variants. The minimum turn is removed, and blocks are zeroed ahead of a light log |
+| [periodic-stalls](periodic-stalls.md) | Passes over all partitions, spread over turns, took 11% off a typical interval's checkout p99 |
+| [response-coalescing](response-coalescing.md) | The responses of a saturated worker share writes and acknowledgements, at the cost of single reads |
 | [tls-records](tls-records.md) | Servers encrypt in their own buffers, with the keys of rustls |
 | [principals](principals.md) | One module maps each request to its permissions, for both ports |
 | [proxy](proxy.md) | Client connections become channels of one connection per server and token |
@@ -244,6 +246,7 @@ See also [what the fixes cost](cost-of-the-fixes.md).
 | Reads confirmed by one backup | 0d5860c | the next commit | See [prefetching](prefetching.md) |
 | Other orders and slices of a turn's stages | 2c7b9b45 | the next commit | See [long-turns](long-turns.md) |
 | A phase per partition for the timers of rounds and decisions | 8bdaa8fc | 0ae15de2 | See [sustained-sale-latency](sustained-sale-latency.md) |
+| Uncompressed images on a busy server | f813b379 | 6717904e | See [response-coalescing](response-coalescing.md) |
 | The standby backup | the parent of its removal | 053cd4a | Beside the send policy it saved 2% of the writes and no latency |
 | Variants of the disk policy | 53cf1e0 | 0f63d86 | They existed to be measured in one build |
 | Variants of the sync's timing; of compression and admission | fb6c2c5; 8e2e22c | ce55c70; e3ae0a6 | The same |
