@@ -46,3 +46,15 @@ each at 8,000 tx/s on a busy machine. The gaps between the exit and readiness we
 
 **A wrong guess** was that the simulator would show the stall. It charges CPU time by bytes, so the longest latency only fell from 4.7 to 2.5 ms.
 Its test therefore bounds the rate of handovers.
+
+## Rolling restarts at half of the capacity
+
+`bench rolling-restart --mix production --workers 2 --rate 55000`, three runs each on 32 cores. No request failed.
+
+| Build | Longest gap in a stop, ms | In a start, ms | Generator lag p99, ms |
+|---|---|---|---|
+| `11e86ca2`, with its optimization profile | 21, 10, 43 | 23, 44, 40 | 2.0 to 3.0 |
+| A later one without a profile, whose benchmark forks its servers before it measures | 185, 133, 186 | 35, 30, 22 | 0.7 |
+
+The first row's longest gaps, including the time after the last start, were 23, 44 and 54 ms. **A wrong guess** was that the fork of the large generator caused the gap of about 20 ms
+in each start. The generator's lag fell, but that gap stayed. The long gaps of the second row were all in the stop of the third server. Their cause is unknown, and the two builds differ in too much to compare them.

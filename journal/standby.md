@@ -38,13 +38,29 @@ between the process and the source. The lag is the maximum of `standby_lag_secon
 | `switchover`, one run | 3.5 s |
 | CPU without load, two runs | 0.43 to 0.49 cores in the source, 0.38 to 0.54 in the standby, 0.34 to 0.53 in the process |
 
-The lag with enough cores is not measured, nor is the effect on the source's capacity.
+With separate cores of a 32-core machine, `scripts/measure_standby.py --rate 100000 --duration 7 --warm-up 13` gave these, in one run each and without the optimization profile.
+The first copy began just before the source's initial load.
+
+| Poll, ms | Batch, ms | Requests in flight | First cut after | Lag p50, p99 | Promotion | Cores of the standby |
+|--:|--:|--:|---|---|---|--:|
+| 100 | 100 | 512 (the former settings) | Over 22 s | | | |
+| 100 | 100 | 4,096 | Over 22 s | | | |
+| 150 | 150 | 2,048 | Over 22 s | | | |
+| 200 | 200 | 512 | Over 22 s | | | |
+| 200 | 200 | 4,096 | 7.8 s | 0.67, 0.78 s | 2.4 s | 2.1 |
+| **200** | **100** | **4,096** | 8.4 s | 0.48, 0.60 s | 2.5 s | 2.4 |
+
+The source's checkout p99 was 11 to 12 ms in the last two. It was not measured without the standby.
+
+**A wrong guess** was that the first copy waited for round trips, because partitions above 64 KiB were copied eight at a time. Scaling that number with their size did not end the failures.
+In the slow runs the copy fell to 20 to 50 partitions a second after the first 3,200, and once a stream was silent for 2 s. That fits a queue in the script's relay, which sent every small
+segment by itself. The relay now joins them, but no run has confirmed that cause.
 
 ## Remains
 
-- Every partition is read and written ten times a second, even if it is idle. A cut for each worker would remove most of that cost.
+- Every partition is read five times and written ten times a second, even if it is idle. A cut for each worker would remove most of that cost.
 - The partitions are written in lockstep, so the slowest one sets the length of a batch.
-- A client that was connected to the standby before the promotion keeps its generation until the next refresh, and gets `key_expired` for the keys that it generates meanwhile.
+- A client refreshes its generation after a standby has refused it. One that was connected but sent nothing keeps its generation, so its first generated keys after the promotion can get `key_expired`.
 
 ## Small windows
 
