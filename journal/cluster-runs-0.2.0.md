@@ -75,3 +75,9 @@ The same build. `init` took 6 s, the 30 sampled servers were ready 4 to 11 s aft
 
 `status` showed at most one unavailable partition in 43 samples, so the 1,993 that were once seen at this size did not recur. It still calls a partition unavailable if its report is 3.5 s late.
 The run with a kill followed the overload at once, and was slower than the first; the cause was not traced. 950 machines were not started.
+
+## 64 servers, third run
+
+**Question.** The simulator shows [two causes](late-reads.md) of the failures of `production-sale`, but its network is a guess, and it has no feeds, TLS or stolen CPU time.
+With both fixed, does the sale still fail at 400,000 tx/s on 64 machines of 4 cores, and if so, which reads take locks? What do a kill, a zone's repair and 20 moves cost?
+One machine cannot carry that rate among 64 processes. 20 generators are needed, as before.

@@ -39,7 +39,9 @@ A server that falls silent delays other servers' responses by half that period, 
 
 A read takes locks, and waits like a write, in these cases:
 
-- It has found no answer within 50 ms, or in a slow cluster up to 200 ms or eight cuts. So every read makes progress, and an outage gets the usual error.
+- Half of its timeout has passed, or for a second a partition has been silent or an intent's home unavailable. So every read makes progress, and an outage gets the usual error.
+- No cut was certified during the *read timeout*, or four of its passes have failed and it is that old. The read timeout is 50 ms, or in a slow cluster up to 200 ms or eight cuts.
+- It is that old, the cluster has at most eight servers, and participants queue other transactions of its worker.
 - It has a `version` condition, as the commit of an interactive transaction does, or its transaction holds a reservation.
 - Its operations exceed 8 KiB, or its rows in one partition exceed 16 KiB or that partition's share of 64 KiB (at least 2 KiB).
 - A scan meets an expired row that is not deleted yet.

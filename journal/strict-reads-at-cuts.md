@@ -51,7 +51,7 @@ Two of the first tests also passed without the clause that they were written for
 
 ## Limits
 
-Reads that are large, check versions, come from an earlier client or find no certified cut in time still take locks.
+Reads that are large, check versions, come from an earlier client or find no certified cut in time still take locks. [Late reads](late-reads.md) take none.
 Clusters of more than 128 servers run no cuts, so R20, which lets a read pass equal additions, stays.
 
 ## Reads in a long overload

@@ -28,6 +28,7 @@ stampede_base::define_marks! {
     ParticipantSilent = "participant silent",
     RecordedOutcomeAnswered = "recorded outcome answered",
     ReadJoinedEqualRead = "read joined equal read",
+    ReadPartResent = "read part resent",
     ReadRepeated = "read repeated",
     ReadResortedToLocks = "read resorted to locks",
     ReportAwaitedAcknowledgement = "report awaited an acknowledgement",

@@ -12,6 +12,11 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 /// Periods are this times a power of two, and cuts are multiples of their period. So servers with similar
 /// clocks choose the same cuts without a message.
 pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
+/// The longest period.
+const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
+/// How often a server doubles its period at most, while late notices keep failing the cuts. Outputs may then wait
+/// that much longer for a server whose delay varies.
+const MAX_BACKOFF_EXPONENT: u32 = 2;
 /// An output waits for a cut for at most this part of the period, or [`CutInput::notice_delay`] if that is longer.
 const HOLD_DIVISOR: u32 = 2;
 /// The periods after which a cut for which no output waits is sealed without the missing servers.
@@ -82,6 +87,32 @@ impl CutRecord {
     }
 }
 
+/// Lengthens a server's period while late notices keep failing the cuts. One notice that is late for only some
+/// servers fails a cut, so the period must cover the tail of the delays, which no mean predicts.
+#[derive(Debug, Default)]
+struct PeriodBackoff {
+    /// The server needs [`CutInput::period`] times two to the power of this.
+    exponent: u32,
+    /// The seals since the last certified cut, or since `exponent` rose.
+    uncertified_count: u32,
+    /// The seals since an awaited peer was late, or since `exponent` fell.
+    punctual_count: usize,
+}
+
+impl PeriodBackoff {
+    fn record_seal(&mut self, has_late_peer: bool) {
+        self.uncertified_count = self.uncertified_count.saturating_add(1);
+        self.punctual_count = if has_late_peer { 0 } else { self.punctual_count + 1 };
+        // A peer that is always late is no longer awaited by then.
+        if has_late_peer && self.uncertified_count > MAX_MISSED_COUNT {
+            (self.exponent, self.uncertified_count) =
+                (MAX_BACKOFF_EXPONENT.min(self.exponent + 1), 0);
+        } else if self.punctual_count == MAX_CUT_COUNT {
+            (self.exponent, self.punctual_count) = (self.exponent.saturating_sub(1), 0);
+        }
+    }
+}
+
 /// The cuts of one server.
 #[derive(Debug)]
 pub struct CutBarrier {
@@ -99,6 +130,7 @@ pub struct CutBarrier {
     status: CutStatus,
     /// The longest period that this server or a member of its last cut needs.
     period: Duration,
+    backoff: PeriodBackoff,
     /// The highest [`CutInput::notice_delay`] of this server's workers since the last close.
     own_notice_delay: Duration,
     /// The same of all servers, since the last seal and before it.
@@ -122,6 +154,7 @@ impl Default for CutBarrier {
             missed_counts: BTreeMap::new(),
             status: CutStatus::default(),
             period: MIN_CUT_PERIOD,
+            backoff: PeriodBackoff::default(),
             own_notice_delay: Duration::ZERO,
             notice_delays: [Duration::ZERO; 2],
             own_demand_end: Timestamp::default(),
@@ -313,7 +346,8 @@ impl CutBarrier {
     }
 
     fn close_cut(&mut self, timestamp: CommitTimestamp, input: CutInput) -> CutNotice {
-        let CutInput { member, period, now, .. } = input;
+        let CutInput { member, now, .. } = input;
+        let period = MAX_CUT_PERIOD.min(input.period * (1 << self.backoff.exponent));
         (self.last_closed, self.last_closed_at, self.exposure_limit) = (timestamp, now, timestamp);
         self.period = self.period.max(period);
         self.status.period = self.period;
@@ -341,9 +375,11 @@ impl CutBarrier {
         let missing = input.peers.iter().filter(|&&server| !record.has_answer(server));
         let is_awaited =
             |server| self.missed_counts.get(server).is_none_or(|&count| count < MAX_MISSED_COUNT);
-        if input.now < record.deadline && missing.clone().any(is_awaited) {
+        let has_late_peer = missing.clone().any(is_awaited);
+        if input.now < record.deadline && has_late_peer {
             return false;
         }
+        self.backoff.record_seal(has_late_peer);
         for &server in missing {
             let count = self.missed_counts.entry(server).or_default();
             *count = count.saturating_add(1);
@@ -380,6 +416,7 @@ impl CutBarrier {
         {
             self.status.certified = Cut { timestamp, members: digest };
             self.status.uncertified_since = None;
+            self.backoff.uncertified_count = 0;
         }
     }
 }

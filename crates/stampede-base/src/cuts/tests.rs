@@ -222,3 +222,38 @@ fn no_cut_is_ahead_of_correct_clocks_while_periods_and_primaries_change() {
     }
     assert!(cut_count > 1000, "only {cut_count} cuts were closed");
 }
+
+/// Runs the next cut to its end. Server 0 misses the notices of `late_server`, if there is one.
+fn run_cut(cluster: &mut Cluster, late_server: Option<usize>) {
+    let period = cluster.barriers[0].get_status().period.max(MIN_CUT_PERIOD);
+    // The clocks pass a multiple of each period, so all servers choose the same cut.
+    cluster.clocks =
+        [CommitTimestamp(cluster.clocks[0].0.next_multiple_of(8 * FIRST_CUT.0) + 1); _];
+    for index in 0..SERVER_COUNT {
+        cluster.barriers[index].record_demand(cluster.now);
+        cluster.advance_server(index);
+    }
+    // The second pass is at the deadline of the seal.
+    for delay in [Duration::ZERO, 2 * period] {
+        cluster.now = cluster.now + delay;
+        if late_server.is_some() {
+            cluster.advance_server(0);
+        }
+        while let Some(&(sender, receiver, _)) = cluster.notices.first() {
+            if (Some(sender), receiver) == (late_server, 0) {
+                cluster.notices.remove(0);
+            } else {
+                cluster.deliver_notice(0);
+            }
+        }
+    }
+}
+
+#[test]
+fn period_grows_while_late_notices_fail_the_cuts_and_falls_afterward() {
+    let mut cluster = Cluster::default();
+    (0..20).for_each(|index| run_cut(&mut cluster, Some(1 + index % 2)));
+    assert_eq!(cluster.barriers[0].get_status().period, 4 * MIN_CUT_PERIOD);
+    (0..80).for_each(|_| run_cut(&mut cluster, None));
+    assert_eq!(cluster.barriers[0].get_status().period, MIN_CUT_PERIOD);
+}

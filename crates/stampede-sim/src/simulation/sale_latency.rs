@@ -1,4 +1,4 @@
-//! The latency of the `flash-sale` mix on a network in which packets cost time.
+//! The latency of a sale on a network in which packets cost time.
 
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -9,9 +9,10 @@ use rand::{Rng, SeedableRng};
 use stampede_protocol::Transaction;
 use stampede_protocol::admin::layout::AUTOMATIC_SCATTER_WIDTH;
 use stampede_protocol::time::Timestamp;
+use stampede_workload::load::TransactionType;
 use stampede_workload::sale::rows::{RequestEncoder, RowBuilder, Tables, format_item_key};
 use stampede_workload::sale::{
-    OrderLog, Population, RequestSource, SaleMix, SaleRequest, UNLIMITED_STOCK,
+    Mix, OrderLog, Population, RequestSource, SaleFeatures, SaleMix, UNLIMITED_STOCK,
 };
 
 use crate::message::Node;
@@ -21,7 +22,7 @@ const LOAD_INTERVAL: Duration = Duration::from_millis(2);
 const ZONE_COUNT: usize = 3;
 const LOADED_ROWS_PER_INTERVAL: u32 = 100;
 
-/// An open-loop run of the `flash-sale` mix.
+/// An open-loop run of a sale.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct SaleExperiment {
     /// The number of servers.
@@ -42,6 +43,9 @@ pub struct SaleExperiment {
     /// The Zipf exponent of item popularity. 0 is uniform.
     #[arg(long, default_value_t = 0.99)]
     pub zipf: f64,
+    /// The transactions. The production mix has no idempotency keys and no feeds here.
+    #[arg(long, value_enum, default_value_t)]
+    pub mix: Mix,
     /// Transactions per second.
     #[arg(long, default_value_t = 100_000.0)]
     pub rate: f64,
@@ -72,6 +76,10 @@ pub struct SaleLatency {
     pub p50: Duration,
     /// Their 99th percentile.
     pub p99: Duration,
+    /// The 99th percentile of reads.
+    pub read_p99: Duration,
+    /// The number of reads that started without locks and then took them, the warm-up included.
+    pub locking_read_count: u64,
     /// The number of transactions that failed, the warm-up included.
     pub failed_count: usize,
     /// The commits per second after the warm-up.
@@ -86,7 +94,7 @@ pub struct SaleLatency {
 struct Arrival {
     ticket: Ticket,
     time: Timestamp,
-    is_checkout: bool,
+    transaction_type: TransactionType,
 }
 
 impl SaleExperiment {
@@ -121,18 +129,27 @@ impl SaleExperiment {
         let measured = simulation.get_time() + duration..simulation.get_time() + 2 * duration;
         let arrivals = self.offer_load(simulation, tables, simulation.get_time()..measured.end);
         let (mut latencies, mut failed_count, mut commit_count) = (Vec::new(), 0, 0);
-        for &Arrival { ticket, time, is_checkout } in &arrivals {
+        let mut read_latencies = Vec::new();
+        for &Arrival { ticket, time, transaction_type } in &arrivals {
             let is_committed = simulation.wait_for_transaction(ticket).is_ok();
             let reply_time = simulation.get_reply_time(ticket);
             failed_count += usize::from(!is_committed);
             commit_count += u32::from(is_committed && measured.contains(&reply_time));
-            latencies.extend((is_checkout && measured.contains(&time)).then(|| reply_time - time));
+            let latency = measured.contains(&time).then(|| reply_time - time);
+            match transaction_type {
+                TransactionType::Checkout => latencies.extend(latency),
+                TransactionType::WriteCart => {}
+                _ => read_latencies.extend(latency),
+            }
         }
         latencies.sort_unstable();
+        read_latencies.sort_unstable();
         let network = &simulation.io.network;
         SaleLatency {
             p50: latencies[latencies.len() / 2],
             p99: latencies[latencies.len() * 99 / 100],
+            read_p99: read_latencies[read_latencies.len() * 99 / 100],
+            locking_read_count: simulation.count_marks("read resorted to locks"),
             failed_count,
             goodput: f64::from(commit_count) / duration.as_secs_f64(),
             packets_per_transaction: (network.packet_count - initial_packet_count) as f64
@@ -165,7 +182,9 @@ impl SaleExperiment {
     ) -> Vec<Arrival> {
         let mut mix =
             SaleMix::new(Population::First(self.rows), self.zipf, Population::First(self.rows));
-        let mut encoder = RequestEncoder::new(tables);
+        mix.features =
+            SaleFeatures { mix: self.mix, without: Vec::new(), cart_ttl_ms: self.duration_ms };
+        let mut encoder = RequestEncoder::with_features(tables, &mix.features);
         let mut orders = OrderLog::from_seed(simulation.options.seed);
         let mut rng = SmallRng::seed_from_u64(simulation.options.seed);
         let (mut arrivals, mut time_us) = (Vec::new(), period.start.0 as f64);
@@ -177,8 +196,7 @@ impl SaleExperiment {
             let transaction = encoder.encode_request(&request, orders.issue_id());
             let client_index = rng.random_range(0..simulation.options.client_count);
             let ticket = simulation.start_transaction(client_index, transaction);
-            let is_checkout = matches!(request, SaleRequest::Checkout(..));
-            arrivals.push(Arrival { ticket, time, is_checkout });
+            arrivals.push(Arrival { ticket, time, transaction_type: request.get_type() });
             time_us -= (1.0 - rng.random::<f64>()).ln() * 1e6 / self.rate;
         }
         arrivals

@@ -7,6 +7,7 @@ use std::time::Duration;
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_sim::{Body, Options, SaleExperiment, SaleLatency, Simulation, Verdict};
+use stampede_workload::sale::Mix;
 
 use crate::support::{HOME, PARTICIPANT, create_cluster, create_deposit, intercept};
 
@@ -17,6 +18,7 @@ const SALE: SaleExperiment = SaleExperiment {
     partitions: 64,
     rows: 2000,
     zipf: 0.99,
+    mix: Mix::Flash,
     rate: 5000.0,
     duration_ms: 500,
     latency_us: 650,

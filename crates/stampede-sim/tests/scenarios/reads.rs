@@ -3,6 +3,7 @@
 mod closed_timestamps;
 mod feed_order;
 mod hot_rows;
+mod late_answers;
 mod real_time;
 mod snapshots;
 mod stale;

@@ -442,7 +442,8 @@ impl Coordinator {
 
     pub fn run_job(&mut self, context: &mut Context, shares: &mut ReadShares, job: Job) {
         if matches!(job.kind, JobKind::ResumeRead) {
-            if let Some(read) = self.reads.run_job(context, shares, job) {
+            let is_contended = self.attempts.window.prepare_count > 0;
+            if let Some(read) = self.reads.run_job(context, shares, job, is_contended) {
                 self.start_locking_read(context, &read);
             }
             return;

@@ -9,8 +9,10 @@
 //!
 //! Equal strict reads that await the same cut share one read, so a hot row is evaluated once for each cut.
 //!
-//! A pass that fails is repeated until the retry interval ends. The read then takes locks, which guarantee
-//! progress and report every kind of outage.
+//! Locks guarantee progress and report every kind of outage, but on a hot row they block the writers, whose
+//! intents then delay further reads. So a read that is merely slow takes none. It takes them once its passes or
+//! the cuts keep failing, a partition stays silent, half of its timeout has passed, or the writers of a small
+//! cluster already queue for locks.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -24,7 +26,7 @@ use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{Epoch, PartitionId};
+use stampede_protocol::id::{Epoch, PartitionId, ServerId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
 use stampede_protocol::result::is_failure_result;
@@ -40,6 +42,7 @@ use crate::coverage_marks::Mark;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, ImmediateMessage, ImmediateResponse};
 use crate::participant::{AnsweredRead, ReadShares};
+use crate::retry::ISOLATION_DELAY;
 use crate::slots::{Slot, Slots};
 use crate::{Departure, Messenger, PartitionService};
 
@@ -52,6 +55,8 @@ const MAX_PROMPT_CUT_SERVER_COUNT: usize = 8;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
+/// A read repeats this many failed passes without locks, however long they take.
+const MIN_REPETITION_COUNT: u8 = 3;
 /// The callers that share one read. It bounds the work of one answer.
 const MAX_SHARING_CALLER_COUNT: usize = 256;
 /// The length of [`Reads::recent_slots`].
@@ -86,10 +91,30 @@ enum Pass {
     Reading,
 }
 
+/// The unanswered request of a [`Part`].
+#[derive(Clone, Copy)]
+struct PendingRequest {
+    step: ReadStep,
+    /// The receiver of the last copy.
+    server: Option<ServerId>,
+    /// When the first copy left, or the last [`ReadMessage::Waiting`] arrived.
+    contact_time: Timestamp,
+    /// When the last copy left.
+    send_time: Timestamp,
+}
+
+impl PendingRequest {
+    #[inline]
+    fn new(step: ReadStep, server: Option<ServerId>, now: Timestamp) -> Self {
+        Self { step, server, contact_time: now, send_time: now }
+    }
+}
+
 /// One partition of a read.
 struct Part {
     share: Share,
-    is_awaited: bool,
+    /// The request of the current pass, until its answer arrives.
+    pending: Option<PendingRequest>,
     /// The epoch and the clock of the primary that has answered the probe.
     probe: (Epoch, CommitTimestamp),
     /// Within [`Read::results`].
@@ -113,8 +138,10 @@ struct Read {
     /// Identifies the current pass.
     attempt: AttemptId,
     start_time: Timestamp,
-    /// The earliest time at which the read times out, and takes locks.
-    lock_time: Timestamp,
+    /// When [`Read::check_progress`] is due.
+    check_time: Timestamp,
+    /// The number of passes that have failed.
+    repetition_count: u8,
     /// Whether the read has no other way past busy rows, and so keeps the cuts running.
     needs_cuts: bool,
     trace: Trace,
@@ -222,7 +249,7 @@ impl Reads {
             |share| {
                 parts.push(Part {
                     share,
-                    is_awaited: false,
+                    pending: None,
                     probe: Default::default(),
                     result_range: 0..0,
                 });
@@ -243,7 +270,9 @@ impl Reads {
             timestamp: CommitTimestamp::ZERO,
             attempt: AttemptId { issuer: 0, number: 0 },
             start_time: context.now,
-            lock_time: context.now + context.get_read_timeout().min(timeout / 2),
+            check_time: context.now
+                + context.policies.timeouts.get_retry_interval().min(timeout / 2),
+            repetition_count: 0,
             needs_cuts,
             trace,
         };
@@ -297,7 +326,11 @@ impl Reads {
         let read = Some(&mut self.slots[slot]).filter(|read| read.attempt == sender.attempt)?;
         let index = read.parts.binary_search_by_key(&sender.partition, |part| part.share.partition);
         let part = &mut read.parts[index.ok()?];
-        std::mem::take(&mut part.is_awaited).then_some(())?;
+        if matches!(answer, ReadMessage::Waiting) {
+            part.pending.as_mut()?.contact_time = context.now;
+            return None;
+        }
+        part.pending.take()?;
         read.awaited_count -= 1;
         let (is_complete, is_strict) =
             (read.awaited_count == 0, read.request.consistency == Consistency::Strict);
@@ -356,21 +389,23 @@ impl Reads {
                 return self.repeat_read(context, slot);
             }
             ReadMessage::NeedsLocks => return Some(self.resort_to_locks(context, slot)),
-            ReadMessage::Request { .. } => {}
+            ReadMessage::Request { .. } | ReadMessage::Waiting => {}
         }
         None
     }
 
-    /// Reads at the certified cut if the read in `job.slot` waits for it, or enforces its timeout.
+    /// Reads at the certified cut if the read in `job.slot` waits for it, or checks its progress. `is_contended` says
+    /// whether the worker has running transactions whose participants queue them.
     pub fn run_job(
         &mut self,
         context: &mut Context,
         shares: &mut ReadShares,
         job: Job,
+        is_contended: bool,
     ) -> Option<LockingRead> {
-        let read = self.slots.get_item(job.partition, job.slot)?;
-        let cut = context.messenger.turn.cut_status.certified;
-        if read.has_timed_out(context) {
+        self.slots.get_item(job.partition, job.slot)?;
+        let (read, cut) = (&mut self.slots[job.slot], context.messenger.turn.cut_status.certified);
+        if read.check_time <= context.now && !read.check_progress(context, is_contended) {
             return Some(self.resort_to_locks(context, job.slot));
         }
         if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
@@ -381,9 +416,10 @@ impl Reads {
                 && part.share.partition == job.partition
                 && let [caller] = read.callers[..]
             {
-                (part.is_awaited, read.awaited_count) = (true, 1);
-                read.enter_pass(context, job.slot, Pass::Reading);
                 let server = Some(context.messenger.turn.member.server);
+                part.pending = Some(PendingRequest::new(step, server, context.now));
+                read.awaited_count = 1;
+                read.enter_pass(context, job.slot, Pass::Reading);
                 let home = Address { partition: job.partition, server, attempt: read.attempt };
                 let (max_bytes, operations) =
                     (MAX_SMALL_WORK_BYTES as u32, read.plan.get_request());
@@ -421,10 +457,10 @@ impl Reads {
         self.slots.prefetch_slot(to_slot(attempt), size_of::<Read>());
     }
 
-    /// Passes a job for each overdue read to `schedule`.
+    /// Passes a job for each read whose check is due to `schedule`.
     pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
         self.slots.visit_items(|partition, slot, read| {
-            if read.lock_time <= now {
+            if read.check_time <= now {
                 schedule(Job { partition, slot, kind: JobKind::ResumeRead });
             }
         });
@@ -458,12 +494,11 @@ impl Reads {
         read.awaited_count = read.parts.len();
         read.results.clear();
         read.failure = None;
-        let max_result_bytes =
-            compute_result_share(read.parts.len()).min(MAX_SMALL_WORK_BYTES as u32);
+        let max_result_bytes = read.get_max_part_bytes();
         for part in &mut read.parts {
-            part.is_awaited = true;
             let (step, operations) = (select_step(part), read.plan.get_operations(&part.share));
             let address = context.messenger.locate_primary(part.share.partition, read.attempt);
+            part.pending = Some(PendingRequest::new(step, address.server, context.now));
             let request = ReadMessage::Request { step, max_result_bytes, operations };
             context.send_message(address, ImmediateMessage::Read(request));
         }
@@ -481,9 +516,12 @@ impl Reads {
 
     fn repeat_read(&mut self, context: &mut Context, slot: Slot) -> Option<LockingRead> {
         context.record_mark(Mark::ReadRepeated);
-        let read = &self.slots[slot];
+        let read = &mut self.slots[slot];
         let is_strict = read.request.consistency == Consistency::Strict;
-        if read.has_timed_out(context) || is_strict && !can_await_cut(context) {
+        read.repetition_count = read.repetition_count.saturating_add(1);
+        let has_starved = read.repetition_count > MIN_REPETITION_COUNT
+            && read.start_time + context.get_read_timeout() <= context.now;
+        if has_starved || is_strict && !can_await_cut(context) {
             return Some(self.resort_to_locks(context, slot));
         }
         context.statistics.counters.repeated_read_count += 1;
@@ -573,12 +611,62 @@ impl Reads {
 }
 
 impl Read {
-    /// Returns whether the read must take locks. Its timeout may have grown since its start, because the period
-    /// of cuts is known only once they run.
-    fn has_timed_out(&self, context: &Context) -> bool {
-        let max_timeout = Duration::from_millis(self.request.timeout_ms.into()) / 2;
-        self.lock_time <= context.now
-            && self.start_time + context.get_read_timeout().min(max_timeout) <= context.now
+    #[inline]
+    fn get_max_part_bytes(&self) -> u32 {
+        compute_result_share(self.parts.len()).min(MAX_SMALL_WORK_BYTES as u32)
+    }
+
+    /// Resends the requests that may be lost, and schedules the next check. Returns false if the read must take
+    /// locks.
+    #[cold]
+    fn check_progress(&mut self, context: &mut Context, is_contended: bool) -> bool {
+        let (now, timeouts) = (context.now, &context.policies.timeouts);
+        let mut lock_time =
+            self.start_time + Duration::from_millis(self.request.timeout_ms.into()) / 2;
+        // In a lock-bound overload, late reads must join the window of `Prepare`s, which refuses the excess.
+        // Among many servers, each worker has too small a share of the load to fill its window.
+        if is_contended
+            && context.messenger.view.routing.servers.len() <= MAX_PROMPT_CUT_SERVER_COUNT
+        {
+            lock_time = lock_time.min(self.start_time + context.get_read_timeout());
+        }
+        self.check_time = lock_time.min(now + timeouts.get_retry_interval());
+        if lock_time <= now {
+            return false;
+        }
+        if let Pass::AwaitingCut(floor) = self.pass {
+            return floor < context.messenger.turn.cut_status.certified.timestamp
+                || can_await_cut(context);
+        }
+        let (silence_timeout, max_result_bytes) =
+            (timeouts.get_vote_timeout(), self.get_max_part_bytes());
+        for Part { share, pending, .. } in &mut self.parts {
+            let Some(pending) = pending else { continue };
+            let outage_start = context.policies.unresponsive_partitions.get(&share.partition);
+            let silence_start =
+                outage_start.map_or(pending.contact_time, |&time| time.min(pending.contact_time));
+            if silence_start + ISOLATION_DELAY <= now {
+                return false;
+            }
+            let is_silent = pending.contact_time.max(pending.send_time) + silence_timeout <= now;
+            if is_silent {
+                let (partition, server) = (share.partition, pending.server);
+                context.messenger.report_timeout(Address {
+                    partition,
+                    server,
+                    attempt: self.attempt,
+                });
+            }
+            let address = context.messenger.locate_primary(share.partition, self.attempt);
+            if is_silent || address.server != pending.server {
+                context.record_mark(Mark::ReadPartResent);
+                (pending.server, pending.send_time) = (address.server, now);
+                let (step, operations) = (pending.step, self.plan.get_operations(share));
+                let request = ReadMessage::Request { step, max_result_bytes, operations };
+                context.send_message(address, ImmediateMessage::Read(request));
+            }
+        }
+        true
     }
 
     /// Makes the answers to earlier passes obsolete.

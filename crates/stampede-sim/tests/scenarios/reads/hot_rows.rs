@@ -5,7 +5,6 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::ServerId;
 use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Row, Scan, Transaction};
@@ -242,26 +241,6 @@ fn reads_of_one_row_start_no_cuts_among_many_servers_whose_packets_queue() {
     }
     tickets.into_iter().for_each(|ticket| drop(simulation.wait_for_transaction(ticket).unwrap()));
     assert_eq!(notice_count.get(), 0);
-}
-
-/// An open bug: see `journal/cluster-runs-0.2.0.md`.
-#[test]
-#[should_panic(expected = "reads took locks")]
-fn reads_that_wait_for_a_late_commit_take_no_locks() {
-    let mut simulation = create_accounts(Options::new(9, 3));
-    let held_count = intercept(&mut simulation, Verdict::Hold, |message| {
-        matches!(get_commit_body(message), Some(CommitBody::Commit(_)))
-    });
-    let mut transfer = Transaction::new();
-    for partition in [HOME, PARTICIPANT] {
-        transfer.update((TABLE, &simulation.find_key(partition))).add(FIELD, 1);
-    }
-    simulation.execute(1, &transfer).unwrap();
-    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
-    start_read(&mut simulation, 0, &read, Consistency::Snapshot);
-    simulation.run_for(to_millis(300));
-    assert!(held_count.get() > 0);
-    assert_eq!(simulation.count_marks("read resorted to locks"), 0, "reads took locks");
 }
 
 #[test]

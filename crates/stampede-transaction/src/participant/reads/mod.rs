@@ -29,7 +29,7 @@ use crate::concurrency::{LockManager, WaiterId};
 use crate::context::Context;
 use crate::job::{Job, JobKind};
 use crate::messenger::{Address, GatedMessage, ImmediateMessage};
-use crate::retry::MAX_ADAPTIVE_INTERVAL;
+use crate::retry::{ISOLATION_DELAY, MAX_ADAPTIVE_INTERVAL};
 use crate::slots::{Slot, Slots};
 
 /// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
@@ -39,8 +39,7 @@ const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
 const CUTS_PER_READ_TIMEOUT: u32 = 8;
 
 impl Context<'_> {
-    /// Returns the time after which a read takes locks. Those help only against a lost message or an outage.
-    /// If the workers are merely busy, they add work and block the writers.
+    /// Returns for how long cuts, or the passes of one read, may fail before reads take locks.
     #[inline]
     pub fn get_read_timeout(&self) -> Duration {
         let CutStatus { notice_delay, period, .. } = self.messenger.turn.cut_status;
@@ -71,12 +70,19 @@ pub(crate) struct AnsweredRead {
     pub result_bytes: usize,
 }
 
+/// The timers of a share that has had to wait.
+#[derive(Clone, Copy)]
+struct WaitTimes {
+    start_time: Timestamp,
+    /// When the share next reports to its home that it still waits.
+    notice_time: Timestamp,
+}
+
 struct WaitingShare {
     request: ShareRequest,
     operations: SmallVec<[u8; 64]>,
     waiter: Option<WaiterId>,
-    /// The home has given up by then.
-    deadline: Timestamp,
+    times: WaitTimes,
 }
 
 /// The shares of all primaries of one worker.
@@ -114,22 +120,18 @@ impl ReadShares {
         self.run_share(context, request, operations, None);
     }
 
-    /// Continues the share in `job.slot`, or drops it if it is overdue.
+    /// Continues the share in `job.slot`.
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
         if self.waiting.get_item(job.partition, job.slot).is_some() {
             let share = self.remove_share(context.locks, context.service, job.slot);
-            if context.now < share.deadline {
-                self.run_share(context, share.request, &share.operations, Some(share.deadline));
-            } else {
-                send_answer(context, share.request.home, ReadMessage::NeedsLocks);
-            }
+            self.run_share(context, share.request, &share.operations, Some(share.times));
         }
     }
 
-    /// Passes a job for each overdue share to `schedule`.
+    /// Passes a job for each share whose notice is due to `schedule`.
     pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
         self.waiting.visit_items(|partition, slot, share| {
-            if share.deadline <= now {
+            if share.times.notice_time <= now {
                 schedule(Job { partition, slot, kind: JobKind::ResumeShare });
             }
         });
@@ -170,13 +172,13 @@ impl ReadShares {
         }
     }
 
-    /// Answers `request`, or lets it wait. One that has waited passes its `deadline`.
+    /// Answers `request`, or lets it wait. One that has waited passes its `times`.
     fn run_share(
         &mut self,
         context: &mut Context,
         request: ShareRequest,
         operations: &[u8],
-        deadline: Option<Timestamp>,
+        times: Option<WaitTimes>,
     ) {
         let ShareRequest { home, step, max_result_bytes, timestamp, caller } = request;
         let (partition, accesses) =
@@ -186,7 +188,7 @@ impl ReadShares {
         let answer = if is_unchanged_required && lowest_vote.is_some() {
             ReadMessage::Outdated
         } else if lowest_vote.is_some_and(|vote| vote < timestamp) {
-            return self.insert_share(context, request, operations, &accesses, deadline);
+            return self.insert_share(context, request, operations, &accesses, times);
         } else if let ReadStep::ReadCut(cut) = step
             && !self.deciders.are_members(cut, &context.messenger.turn.cuts)
         {
@@ -204,7 +206,7 @@ impl ReadShares {
                 }
                 Ok(reading) => reading.failure.map_or_else(
                     || {
-                        let was_busy = reading.has_later_changes || deadline.is_some();
+                        let was_busy = reading.has_later_changes || times.is_some();
                         ReadMessage::Results { was_busy, results }
                     },
                     ReadMessage::Failed,
@@ -233,22 +235,27 @@ impl ReadShares {
         request: ShareRequest,
         operations: &[u8],
         accesses: &[Access],
-        deadline: Option<Timestamp>,
+        times: Option<WaitTimes>,
     ) {
-        if check_queue(context, false).is_err() {
+        let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
+        let next_notice_time = context.now + context.policies.timeouts.get_retry_interval();
+        let mut times =
+            times.unwrap_or(WaitTimes { start_time: context.now, notice_time: next_notice_time });
+        // Locks would wait for the same intents. They only report an outage.
+        let is_outage = times.start_time + ISOLATION_DELAY <= context.now
+            && context.locks.has_stalled_holder(partition, accesses);
+        if is_outage || check_queue(context, false).is_err() {
             return send_answer(context, request.home, ReadMessage::NeedsLocks);
         }
-        let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
+        if times.notice_time <= context.now {
+            times.notice_time = next_notice_time;
+            send_answer(context, request.home, ReadMessage::Waiting);
+        }
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
         let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
-        let deadline = deadline.unwrap_or_else(|| context.now + context.get_read_timeout());
         context.service.load.add_request(operations.len());
-        let share = WaitingShare {
-            request,
-            operations: SmallVec::from_slice(operations),
-            waiter,
-            deadline,
-        };
+        let share =
+            WaitingShare { request, operations: SmallVec::from_slice(operations), waiter, times };
         self.waiting.insert_item(partition, share);
     }
 
