@@ -41,8 +41,6 @@ pub enum ReadMessage<'a> {
     Outdated,
     /// Only an execution under locks can handle the share.
     NeedsLocks,
-    /// The share still waits for an intent. Another answer follows.
-    Waiting,
 }
 
 /// What a partition does with its share of a read.

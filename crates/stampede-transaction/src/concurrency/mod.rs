@@ -167,13 +167,6 @@ impl LockManager {
         lowest
     }
 
-    /// Returns whether an intent whose home is unavailable holds a row of `accesses`.
-    pub fn has_stalled_holder(&self, partition: PartitionId, accesses: &[Access]) -> bool {
-        let mut is_stalled = false;
-        self.visit_locks(partition, accesses, |lock| is_stalled |= lock.stalled_counts != [0; _]);
-        is_stalled
-    }
-
     /// Returns which additions are pending on the rows of `accesses`. They are equal only on a single row.
     pub fn classify_additions(
         &self,

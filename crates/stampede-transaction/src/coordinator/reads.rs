@@ -11,7 +11,7 @@
 //!
 //! Locks guarantee progress and report every kind of outage, but on a hot row they block the writers, whose
 //! intents then delay further reads. So a read that is merely slow takes none. It takes them once its passes or
-//! the cuts keep failing, a partition stays silent, half of its timeout has passed, or the writers of a small
+//! the cuts keep failing, a partition does not answer for a second, half of its timeout has passed, or the writers of a small
 //! cluster already queue for locks.
 
 use std::collections::VecDeque;
@@ -97,8 +97,8 @@ struct PendingRequest {
     step: ReadStep,
     /// The receiver of the last copy.
     server: Option<ServerId>,
-    /// When the first copy left, or the last [`ReadMessage::Waiting`] arrived.
-    contact_time: Timestamp,
+    /// When the first copy left.
+    start_time: Timestamp,
     /// When the last copy left.
     send_time: Timestamp,
 }
@@ -106,7 +106,7 @@ struct PendingRequest {
 impl PendingRequest {
     #[inline]
     fn new(step: ReadStep, server: Option<ServerId>, now: Timestamp) -> Self {
-        Self { step, server, contact_time: now, send_time: now }
+        Self { step, server, start_time: now, send_time: now }
     }
 }
 
@@ -326,10 +326,6 @@ impl Reads {
         let read = Some(&mut self.slots[slot]).filter(|read| read.attempt == sender.attempt)?;
         let index = read.parts.binary_search_by_key(&sender.partition, |part| part.share.partition);
         let part = &mut read.parts[index.ok()?];
-        if matches!(answer, ReadMessage::Waiting) {
-            part.pending.as_mut()?.contact_time = context.now;
-            return None;
-        }
         part.pending.take()?;
         read.awaited_count -= 1;
         let (is_complete, is_strict) =
@@ -389,7 +385,7 @@ impl Reads {
                 return self.repeat_read(context, slot);
             }
             ReadMessage::NeedsLocks => return Some(self.resort_to_locks(context, slot)),
-            ReadMessage::Request { .. } | ReadMessage::Waiting => {}
+            ReadMessage::Request { .. } => {}
         }
         None
     }
@@ -643,12 +639,12 @@ impl Read {
         for Part { share, pending, .. } in &mut self.parts {
             let Some(pending) = pending else { continue };
             let outage_start = context.policies.unresponsive_partitions.get(&share.partition);
-            let silence_start =
-                outage_start.map_or(pending.contact_time, |&time| time.min(pending.contact_time));
-            if silence_start + ISOLATION_DELAY <= now {
+            if pending.start_time + context.get_share_timeout() <= now
+                || outage_start.is_some_and(|&time| time + ISOLATION_DELAY <= now)
+            {
                 return false;
             }
-            let is_silent = pending.contact_time.max(pending.send_time) + silence_timeout <= now;
+            let is_silent = pending.send_time + silence_timeout <= now;
             if is_silent {
                 let (partition, server) = (share.partition, pending.server);
                 context.messenger.report_timeout(Address {

@@ -42,9 +42,7 @@ fn reads_that_wait_for_a_late_commit_take_no_locks() {
         simulation.clear_filter();
         simulation.release_held_messages();
         assert_balances(&mut simulation, ticket, &read, 2);
-        for mark in ["read resorted to locks", "read part resent"] {
-            assert_eq!(simulation.count_marks(mark), 0, "{mark} at {consistency:?}");
-        }
+        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{consistency:?}");
     }
 }
 

@@ -49,6 +49,13 @@ impl Context<'_> {
             .max((EXCHANGES_PER_READ_TIMEOUT * notice_delay).min(MAX_ADAPTIVE_INTERVAL))
             .max(CUTS_PER_READ_TIMEOUT * period)
     }
+
+    /// Returns for how long a read waits for one share before it takes locks. Those would wait for the same
+    /// intents, and only serve to report an outage.
+    #[inline]
+    pub fn get_share_timeout(&self) -> Duration {
+        self.get_read_timeout().max(ISOLATION_DELAY)
+    }
 }
 
 /// What a home asks of this partition, apart from the operations.
@@ -70,19 +77,12 @@ pub(crate) struct AnsweredRead {
     pub result_bytes: usize,
 }
 
-/// The timers of a share that has had to wait.
-#[derive(Clone, Copy)]
-struct WaitTimes {
-    start_time: Timestamp,
-    /// When the share next reports to its home that it still waits.
-    notice_time: Timestamp,
-}
-
 struct WaitingShare {
     request: ShareRequest,
     operations: SmallVec<[u8; 64]>,
     waiter: Option<WaiterId>,
-    times: WaitTimes,
+    /// The home has given up by then.
+    deadline: Timestamp,
 }
 
 /// The shares of all primaries of one worker.
@@ -120,18 +120,22 @@ impl ReadShares {
         self.run_share(context, request, operations, None);
     }
 
-    /// Continues the share in `job.slot`.
+    /// Continues the share in `job.slot`, or drops it if it is overdue.
     pub fn run_job(&mut self, context: &mut Context, job: Job) {
         if self.waiting.get_item(job.partition, job.slot).is_some() {
             let share = self.remove_share(context.locks, context.service, job.slot);
-            self.run_share(context, share.request, &share.operations, Some(share.times));
+            if context.now < share.deadline {
+                self.run_share(context, share.request, &share.operations, Some(share.deadline));
+            } else {
+                send_answer(context, share.request.home, ReadMessage::NeedsLocks);
+            }
         }
     }
 
-    /// Passes a job for each share whose notice is due to `schedule`.
+    /// Passes a job for each overdue share to `schedule`.
     pub fn schedule_checks(&mut self, now: Timestamp, mut schedule: impl FnMut(Job)) {
         self.waiting.visit_items(|partition, slot, share| {
-            if share.times.notice_time <= now {
+            if share.deadline <= now {
                 schedule(Job { partition, slot, kind: JobKind::ResumeShare });
             }
         });
@@ -172,13 +176,13 @@ impl ReadShares {
         }
     }
 
-    /// Answers `request`, or lets it wait. One that has waited passes its `times`.
+    /// Answers `request`, or lets it wait. One that has waited passes its `deadline`.
     fn run_share(
         &mut self,
         context: &mut Context,
         request: ShareRequest,
         operations: &[u8],
-        times: Option<WaitTimes>,
+        deadline: Option<Timestamp>,
     ) {
         let ShareRequest { home, step, max_result_bytes, timestamp, caller } = request;
         let (partition, accesses) =
@@ -188,7 +192,7 @@ impl ReadShares {
         let answer = if is_unchanged_required && lowest_vote.is_some() {
             ReadMessage::Outdated
         } else if lowest_vote.is_some_and(|vote| vote < timestamp) {
-            return self.insert_share(context, request, operations, &accesses, times);
+            return self.insert_share(context, request, operations, &accesses, deadline);
         } else if let ReadStep::ReadCut(cut) = step
             && !self.deciders.are_members(cut, &context.messenger.turn.cuts)
         {
@@ -206,7 +210,7 @@ impl ReadShares {
                 }
                 Ok(reading) => reading.failure.map_or_else(
                     || {
-                        let was_busy = reading.has_later_changes || times.is_some();
+                        let was_busy = reading.has_later_changes || deadline.is_some();
                         ReadMessage::Results { was_busy, results }
                     },
                     ReadMessage::Failed,
@@ -235,27 +239,22 @@ impl ReadShares {
         request: ShareRequest,
         operations: &[u8],
         accesses: &[Access],
-        times: Option<WaitTimes>,
+        deadline: Option<Timestamp>,
     ) {
-        let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
-        let next_notice_time = context.now + context.policies.timeouts.get_retry_interval();
-        let mut times =
-            times.unwrap_or(WaitTimes { start_time: context.now, notice_time: next_notice_time });
-        // Locks would wait for the same intents. They only report an outage.
-        let is_outage = times.start_time + ISOLATION_DELAY <= context.now
-            && context.locks.has_stalled_holder(partition, accesses);
-        if is_outage || check_queue(context, false).is_err() {
+        if check_queue(context, false).is_err() {
             return send_answer(context, request.home, ReadMessage::NeedsLocks);
         }
-        if times.notice_time <= context.now {
-            times.notice_time = next_notice_time;
-            send_answer(context, request.home, ReadMessage::Waiting);
-        }
+        let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
         let waiter = Some(context.locks.await_resolutions(accesses, request.timestamp, job));
+        let deadline = deadline.unwrap_or_else(|| context.now + context.get_share_timeout());
         context.service.load.add_request(operations.len());
-        let share =
-            WaitingShare { request, operations: SmallVec::from_slice(operations), waiter, times };
+        let share = WaitingShare {
+            request,
+            operations: SmallVec::from_slice(operations),
+            waiter,
+            deadline,
+        };
         self.waiting.insert_item(partition, share);
     }
 
