@@ -250,10 +250,17 @@ impl Coordinator {
         runs: &mut Runs,
         needs_cuts: bool,
     ) -> Result<bool, Error> {
-        if !can_read_without_locks(execute)
-            || !self.attempts.window.has_read_capacity(self.reads.get_part_count())
-        {
+        if !can_read_without_locks(execute) {
             return Ok(false);
+        }
+        if !self.attempts.window.has_read_capacity(self.reads.get_part_count()) {
+            return match context.is_cluster_large() {
+                true => Err(crate::admission::create_overload_error(
+                    context,
+                    "too many reads are in progress",
+                )),
+                false => Ok(false),
+            };
         }
         check_queue(context, false)?;
         Ok(self.reads.start_read(context, caller, execute, runs, needs_cuts))

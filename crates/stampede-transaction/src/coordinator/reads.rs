@@ -11,8 +11,8 @@
 //!
 //! Locks guarantee progress and report every kind of outage, but on a hot row they block the writers, whose
 //! intents then delay further reads. So a read that is merely slow takes none. It takes them once its passes or
-//! the cuts keep failing, a partition does not answer for a second, half of its timeout has passed, or the writers of a small
-//! cluster already queue for locks.
+//! the cuts keep failing, or a partition does not answer. In a small cluster it also does after half of its
+//! timeout, and sooner if writers already queue for locks.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -25,7 +25,7 @@ use stampede_execution::MAX_SMALL_WORK_BYTES;
 use stampede_protocol::Consistency;
 use stampede_protocol::admin::latency::{Stage, TransactionKind};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
-use stampede_protocol::error::Error;
+use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::{Epoch, PartitionId, ServerId};
 use stampede_protocol::idempotency::is_key_group;
 use stampede_protocol::operation::{Condition, OperationKind, iterate_operations};
@@ -50,8 +50,6 @@ use crate::{Departure, Messenger, PartitionService};
 const SLOT_BITS: u32 = 20;
 /// Each cut takes two notices between each pair of servers, so a larger cluster runs none.
 const MAX_CUT_SERVER_COUNT: usize = 128;
-/// Among more servers than this, the slowest one delays most cuts by far more than a commit.
-const MAX_PROMPT_CUT_SERVER_COUNT: usize = 8;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
@@ -221,11 +219,15 @@ impl Reads {
         let uses_cut =
             execute.consistency == Consistency::Strict && context.now < status.demand_end;
         if slot.0 >> SLOT_BITS > 0 || uses_cut && !can_await_cut(context) {
+            // If the cuts ended, later reads would wait for their long timeout again.
+            if uses_cut && needs_cuts && context.is_cluster_large() {
+                self.record_demand(context.messenger.turn);
+            }
             return false;
         }
         // The locks of one partition delay its own writers for one commit, whereas a cut delays all servers.
         let prefers_locks = execute.consistency == Consistency::Strict
-            && context.messenger.view.routing.servers.len() > MAX_PROMPT_CUT_SERVER_COUNT
+            && context.is_cluster_large()
             && runs.is_local(context.service.partition);
         if prefers_locks && !uses_cut {
             return false;
@@ -401,10 +403,25 @@ impl Reads {
     ) -> Option<LockingRead> {
         self.slots.get_item(job.partition, job.slot)?;
         let (read, cut) = (&mut self.slots[job.slot], context.messenger.turn.cut_status.certified);
-        if read.check_time <= context.now && !read.check_progress(context, is_contended) {
+        let is_check_due = read.check_time <= context.now;
+        if is_check_due && !read.check_progress(context, is_contended) {
             return Some(self.resort_to_locks(context, job.slot));
         }
-        if matches!(read.pass, Pass::AwaitingCut(floor) if floor < cut.timestamp) {
+        if read.start_time + Duration::from_millis(read.request.timeout_ms.into()) <= context.now
+            && is_check_due
+        {
+            let message =
+                "timeout_ms passed while the read waited for earlier writes or for other servers";
+            self.finish_read(context, job.slot, Err(Error::new(ErrorCode::Timeout, message)));
+            return None;
+        }
+        let Pass::AwaitingCut(floor) = read.pass else { return None };
+        // Without a demand, the reads of one row would take locks.
+        if is_check_due && read.needs_cuts && context.is_cluster_large() {
+            self.record_demand(context.messenger.turn);
+        }
+        if floor < cut.timestamp {
+            let read = &self.slots[job.slot];
             context.statistics.counters.cut_read_count += read.callers.len() as u64;
             let (read, step) = (&mut self.slots[job.slot], ReadStep::ReadCut(cut));
             read.timestamp = cut.timestamp;
@@ -617,18 +634,17 @@ impl Read {
     #[cold]
     fn check_progress(&mut self, context: &mut Context, is_contended: bool) -> bool {
         let (now, timeouts) = (context.now, &context.policies.timeouts);
-        let mut lock_time =
-            self.start_time + Duration::from_millis(self.request.timeout_ms.into()) / 2;
-        // In a lock-bound overload, late reads must join the window of `Prepare`s, which refuses the excess.
-        // Among many servers, each worker has too small a share of the load to fill its window.
-        if is_contended
-            && context.messenger.view.routing.servers.len() <= MAX_PROMPT_CUT_SERVER_COUNT
-        {
-            lock_time = lock_time.min(self.start_time + context.get_read_timeout());
-        }
-        self.check_time = lock_time.min(now + timeouts.get_retry_interval());
-        if lock_time <= now {
-            return false;
+        self.check_time = now + timeouts.get_retry_interval();
+        if !context.is_cluster_large() {
+            let mut delay = Duration::from_millis(self.request.timeout_ms.into()) / 2;
+            // In a lock-bound overload, late reads must join the window of `Prepare`s, which refuses the excess.
+            if is_contended {
+                delay = delay.min(context.get_read_timeout());
+            }
+            self.check_time = self.check_time.min(self.start_time + delay);
+            if self.check_time <= now {
+                return false;
+            }
         }
         if let Pass::AwaitingCut(floor) = self.pass {
             return floor < context.messenger.turn.cut_status.certified.timestamp

@@ -1,8 +1,10 @@
 //! A read whose answers are late takes no locks, and one that gets no answer still ends.
 
 use stampede_protocol::commit::{CommitBody, ReadMessage};
+use stampede_protocol::cut::CutStep;
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Consistency, Transaction};
-use stampede_sim::{Message, Options, Simulation, Ticket, Verdict};
+use stampede_sim::{Body, Message, Options, Simulation, Ticket, Verdict};
 
 use super::{create_read, decode_balances, start_read};
 use crate::support::*;
@@ -84,4 +86,59 @@ fn read_behind_an_intent_that_is_never_resolved_takes_locks_and_fails() {
     let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
     assert!(simulation.run_until_marked(to_millis(1200), "read resorted to locks", 0));
     simulation.wait_for_transaction(ticket).unwrap_err();
+}
+
+/// Returns 12 servers on a slow network, whose reads meet busy rows while no cut is certified.
+fn create_cluster_with_failing_cuts() -> (Simulation, Transaction) {
+    let mut options = Options { worker_counts: vec![1; 12], ..Options::new(9, 12) };
+    options.network.latency = to_millis(10);
+    let mut simulation = create_cluster(options);
+    intercept(
+        &mut simulation,
+        Verdict::Drop,
+        |message| matches!(&message.body, Body::Peer(PeerMessage::Cut(notice)) if matches!(notice.step, CutStep::Sealed(_))),
+    );
+    let deposit = create_deposit(&simulation, &[HOME, PARTICIPANT]);
+    simulation.execute(1, &deposit).unwrap();
+    let read = create_read(&simulation, &[HOME, PARTICIPANT]);
+    simulation.execute(0, &read).unwrap();
+    (simulation, read)
+}
+
+/// Starts a strict `read` amid deposits to its rows.
+fn start_busy_read(simulation: &mut Simulation, read: &Transaction) -> Ticket {
+    let (deposit, mut ticket) = (create_deposit(simulation, &[HOME, PARTICIPANT]), None);
+    for index in 0..30 {
+        simulation.start_transaction(1, &deposit);
+        simulation.run_for(to_millis(5));
+        if index == 15 {
+            ticket = Some(start_read(simulation, 0, read, Consistency::Strict));
+        }
+    }
+    ticket.unwrap()
+}
+
+#[test]
+fn read_among_many_servers_outlasts_twenty_failed_cuts_without_locks() {
+    let (mut simulation, read) = create_cluster_with_failing_cuts();
+    let ticket = start_busy_read(&mut simulation, &read);
+    simulation.run_for(to_millis(1400));
+    assert!(!simulation.has_reply(ticket));
+    simulation.clear_filter();
+    assert_balances(&mut simulation, ticket, &read, 31);
+    assert_eq!(simulation.count_marks("read resorted to locks"), 0);
+}
+
+#[test]
+fn read_among_many_servers_takes_locks_if_no_cut_is_ever_certified() {
+    let (mut simulation, read) = create_cluster_with_failing_cuts();
+    let ticket = start_busy_read(&mut simulation, &read);
+    assert_balances(&mut simulation, ticket, &read, 31);
+    assert_eq!(simulation.count_marks("read resorted to locks"), 1);
+    for index in 0..30 {
+        let (start_time, ticket) = (simulation.get_time(), start_busy_read(&mut simulation, &read));
+        simulation.wait_for_transaction(ticket).unwrap();
+        let latency = simulation.get_reply_time(ticket) - start_time;
+        assert!(latency < to_millis(1000), "read {index} took {latency:?}");
+    }
 }

@@ -32,22 +32,38 @@ use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::{ISOLATION_DELAY, MAX_ADAPTIVE_INTERVAL};
 use crate::slots::{Slot, Slots};
 
+/// See [`Context::is_cluster_large`].
+const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
 /// for a cut, for the commits below it, and for its own round.
 const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
 /// The timeout also spans this many cuts, because one late notice among all pairs of servers fails a cut.
 const CUTS_PER_READ_TIMEOUT: u32 = 8;
+/// The same in a large cluster. A change of primary fails a cut too, and some server is often moving its own.
+const LARGE_CLUSTER_CUTS_PER_READ_TIMEOUT: u32 = 32;
 
 impl Context<'_> {
+    /// Returns whether there are so many servers that the slowest one delays most cuts by far more than a commit,
+    /// and that no worker has enough of the load for its window of `Prepare`s to limit the reads that take locks.
+    #[inline]
+    pub fn is_cluster_large(&self) -> bool {
+        self.messenger.view.routing.servers.len() > MAX_SMALL_CLUSTER_SIZE
+    }
+
     /// Returns for how long cuts, or the passes of one read, may fail before reads take locks.
     #[inline]
     pub fn get_read_timeout(&self) -> Duration {
         let CutStatus { notice_delay, period, .. } = self.messenger.turn.cut_status;
+        let cut_count = if self.is_cluster_large() {
+            LARGE_CLUSTER_CUTS_PER_READ_TIMEOUT
+        } else {
+            CUTS_PER_READ_TIMEOUT
+        };
         self.policies
             .timeouts
             .get_retry_interval()
             .max((EXCHANGES_PER_READ_TIMEOUT * notice_delay).min(MAX_ADAPTIVE_INTERVAL))
-            .max(CUTS_PER_READ_TIMEOUT * period)
+            .max(cut_count * period)
     }
 
     /// Returns for how long a read waits for one share before it takes locks. Those would wait for the same
@@ -241,8 +257,13 @@ impl ReadShares {
         accesses: &[Access],
         deadline: Option<Timestamp>,
     ) {
-        if check_queue(context, false).is_err() {
-            return send_answer(context, request.home, ReadMessage::NeedsLocks);
+        if let Err(error) = check_queue(context, false) {
+            let answer = if context.is_cluster_large() {
+                ReadMessage::Failed(error)
+            } else {
+                ReadMessage::NeedsLocks
+            };
+            return send_answer(context, request.home, answer);
         }
         let (partition, slot) = (context.service.partition, self.waiting.get_next_slot());
         let job = Job { partition, slot, kind: JobKind::ResumeShare };
