@@ -24,6 +24,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [recovery-from-backup-logs](recovery-from-backup-logs.md) | Intents and decisions are replicated state, so recovery is ordinary retransmission |
 | [idempotency-keys](idempotency-keys.md) | `aborted` only where it is proved. A packed table took a key from 181 to 35 bytes per copy |
 | [commit-timestamps](commit-timestamps.md) | One hybrid logical clock gives the serial order and the commit time |
+| [late-reads](late-reads.md) | Reads that were merely slow took locks, which jammed the hot rows of large clusters |
 | [strict-reads-at-cuts](strict-reads-at-cuts.md) | Strict reads of contended rows share one closed timestamp per period, and take no locks |
 | [stale-reads](stale-reads.md) | A backup answers a read of one partition, and keeps a history only of the busy rows that are read |
 | [dated-keys](dated-keys.md) | A key holds its cluster, time and scope, and the server decides by one floor. With absolute deadlines, that ended seven wrong answers |

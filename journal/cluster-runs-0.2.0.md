@@ -81,3 +81,17 @@ The run with a kill followed the overload at once, and was slower than the first
 **Question.** The simulator shows [two causes](late-reads.md) of the failures of `production-sale`, but its network is a guess, and it has no feeds, TLS or stolen CPU time.
 With both fixed, does the sale still fail at 400,000 tx/s on 64 machines of 4 cores, and if so, which reads take locks? What do a kill, a zone's repair and 20 moves cost?
 One machine cannot carry that rate among 64 processes. 20 generators are needed, as before.
+
+**A trial of the first two fixes**, with 1 GB, 20 pipelining clients, and no audit. Every run was void, because its generators lagged.
+
+| Load, 400,000 tx/s | Checkout p50, p99, ms | Failed |
+|---|---|---|
+| `production-sale`, 10 s | 203, 2,851 | 9.1% |
+| Without feeds | 170, 2,818 | 6.2% |
+| With `snapshot` reads too, 6 s; two of the 20 generators | p99 237 and 266 | 5.7% |
+| With strict reads, but without feeds, cart views and quantities; the same two | p99 181 and 504 | 0 |
+
+- Six machines lost 0.8 to 1.9 of their 4 cores to the hypervisor. The planner demoted 18 servers in a minute.
+- The run without feeds committed the full rate until the first burst of elections. From then on 17,000 to 44,000 reads a second took locks.
+- With `snapshot` reads none took locks. Two servers shed all of the excess, each while it used 0.93 to 0.97 cores. They probably held the hottest rows, whose history each snapshot read rolls back separately.
+- The other generators' results of the last runs were lost: they exceeded the size of one transfer, which was noticed after the machines had been returned.

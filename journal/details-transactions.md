@@ -39,9 +39,9 @@ A server that falls silent delays other servers' responses by half that period, 
 
 A read takes locks, and waits like a write, in these cases:
 
-- Half of its timeout has passed, or a partition has not answered for a second or the read timeout. So every read makes progress, and an outage gets the usual error.
-- No cut was certified during the *read timeout*, or four of its passes have failed and it is that old. The read timeout is 50 ms, or in a slow cluster up to 200 ms or eight cuts.
-- It is that old, the cluster has at most eight servers, and participants queue other transactions of its worker.
+- A partition has not answered for a second or the read timeout, whichever is longer. So an outage gets the usual error.
+- No cut was certified during the *read timeout*, or four of its passes have failed and it is that old. The read timeout is 50 ms, or in a slow cluster up to 200 ms or eight cuts; 32 cuts among more than eight servers.
+- The cluster has at most eight servers, and half of the request's timeout has passed, or the read timeout while participants queue other transactions of its worker.
 - It has a `version` condition, as the commit of an interactive transaction does, or its transaction holds a reservation.
 - Its operations exceed 8 KiB, or its rows in one partition exceed 16 KiB or that partition's share of 64 KiB (at least 2 KiB).
 - A scan meets an expired row that is not deleted yet.
