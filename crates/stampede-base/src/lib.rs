@@ -16,7 +16,9 @@ mod turn;
 
 pub use byte_queue::ByteQueue;
 pub use coverage_marks::CoverageMarks;
-pub use cuts::{CutBarrier, CutInput, CutStatus, MIN_CUT_PERIOD, SharedCuts};
+pub use cuts::{
+    CutBarrier, CutInput, CutStatus, MAX_SMALL_CLUSTER_SIZE, MIN_CUT_PERIOD, SharedCuts,
+};
 pub use disk_batch::{DiskBatch, ImageChunk, ImageEvent, ImageSwitch, Record, SyncReport};
 pub use hash_index::{HashIndex, KeyHash};
 pub use pressure::{LogPressure, Pressure, Resources};

@@ -12,6 +12,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 /// Periods are this times a power of two, and cuts are multiples of their period. So servers with similar
 /// clocks choose the same cuts without a message.
 pub const MIN_CUT_PERIOD: Duration = Duration::from_nanos(1 << 22);
+/// Among more servers than this, the slowest one delays most cuts by far more than a commit.
+pub const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The longest period.
 const MAX_CUT_PERIOD: Duration = MIN_CUT_PERIOD.saturating_mul(64);
 /// How often a server doubles its period at most, while late notices keep failing the cuts. Outputs may then wait
@@ -87,7 +89,7 @@ impl CutRecord {
     }
 }
 
-/// Lengthens a server's period while late notices keep failing the cuts. One notice that is late for only some
+/// In a large cluster, lengthens a server's period while late notices keep failing the cuts. One notice that is late for only some
 /// servers fails a cut, so the period must cover the tail of the delays, which no mean predicts.
 #[derive(Debug, Default)]
 struct PeriodBackoff {
@@ -379,7 +381,7 @@ impl CutBarrier {
         if input.now < record.deadline && has_late_peer {
             return false;
         }
-        self.backoff.record_seal(has_late_peer);
+        self.backoff.record_seal(has_late_peer && input.peers.len() >= MAX_SMALL_CLUSTER_SIZE);
         for &server in missing {
             let count = self.missed_counts.entry(server).or_default();
             *count = count.saturating_add(1);

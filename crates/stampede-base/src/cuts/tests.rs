@@ -26,6 +26,8 @@ struct Cluster {
     now: Timestamp,
     /// The period that each server needs, as a power of two times [`MIN_CUT_PERIOD`].
     period_exponents: [u32; SERVER_COUNT],
+    /// Further peers of each server, which never answer.
+    silent_peers: Vec<ServerId>,
     /// The sender, the receiver and the content of each notice in flight.
     notices: Vec<(usize, usize, CutNotice)>,
     /// The highest timestamp that each server has exposed.
@@ -45,7 +47,8 @@ impl Cluster {
 
     fn advance_server(&mut self, index: usize) {
         let others = (0..SERVER_COUNT).filter(|&other| other != index);
-        let peers = &Vec::from_iter(others.clone().map(|other| to_member(other).server));
+        let servers = others.clone().map(|other| to_member(other).server);
+        let peers = &Vec::from_iter(servers.chain(self.silent_peers.iter().copied()));
         let (member, clock, mut notices) = (to_member(index), self.clocks[index], Vec::new());
         let input = CutInput {
             member,
@@ -251,7 +254,8 @@ fn run_cut(cluster: &mut Cluster, late_server: Option<usize>) {
 
 #[test]
 fn period_grows_while_late_notices_fail_the_cuts_and_falls_afterward() {
-    let mut cluster = Cluster::default();
+    let mut cluster =
+        Cluster { silent_peers: (3..9).map(ServerId).collect(), ..Cluster::default() };
     (0..20).for_each(|index| run_cut(&mut cluster, Some(1 + index % 2)));
     assert_eq!(cluster.barriers[0].get_status().period, 4 * MIN_CUT_PERIOD);
     (0..80).for_each(|_| run_cut(&mut cluster, None));

@@ -449,8 +449,7 @@ impl Coordinator {
 
     pub fn run_job(&mut self, context: &mut Context, shares: &mut ReadShares, job: Job) {
         if matches!(job.kind, JobKind::ResumeRead) {
-            let is_contended = self.attempts.window.prepare_count > 0;
-            if let Some(read) = self.reads.run_job(context, shares, job, is_contended) {
+            if let Some(read) = self.reads.run_job(context, shares, job) {
                 self.start_locking_read(context, &read);
             }
             return;

@@ -9,10 +9,10 @@
 //!
 //! Equal strict reads that await the same cut share one read, so a hot row is evaluated once for each cut.
 //!
-//! Locks guarantee progress and report every kind of outage, but on a hot row they block the writers, whose
-//! intents then delay further reads. So a read that is merely slow takes none. It takes them once its passes or
-//! the cuts keep failing, or a partition does not answer. In a small cluster it also does after half of its
-//! timeout, and sooner if writers already queue for locks.
+//! A pass that fails is repeated until the read timeout. The read then takes locks, which guarantee progress and
+//! report every kind of outage. But on a hot row they block the writers, whose intents then delay further reads.
+//! In a small cluster, the window of `Prepare`s ends that cycle. In a large one, a read that is merely slow takes
+//! no locks: it takes them once its passes or the cuts keep failing, or a partition does not answer.
 
 use std::collections::VecDeque;
 use std::hash::BuildHasher;
@@ -53,7 +53,7 @@ const MAX_CUT_SERVER_COUNT: usize = 128;
 /// How often a worker renews the demand for cuts.
 const DEMAND_INTERVAL: Duration = stampede_base::MIN_CUT_PERIOD;
 
-/// A read repeats this many failed passes without locks, however long they take.
+/// In a large cluster, a read repeats this many failed passes without locks, however long they take.
 const MIN_REPETITION_COUNT: u8 = 3;
 /// The callers that share one read. It bounds the work of one answer.
 const MAX_SHARING_CALLER_COUNT: usize = 256;
@@ -258,6 +258,10 @@ impl Reads {
             },
         );
         let timeout = Duration::from_millis(execute.timeout_ms.into());
+        let check_delay = match context.is_cluster_large() {
+            true => context.policies.timeouts.get_retry_interval(),
+            false => context.get_read_timeout(),
+        };
         let mut trace = start_trace(context, execute.operations);
         trace.enter_stage(Stage::Votes, context.now);
         let read = Read {
@@ -272,8 +276,7 @@ impl Reads {
             timestamp: CommitTimestamp::ZERO,
             attempt: AttemptId { issuer: 0, number: 0 },
             start_time: context.now,
-            check_time: context.now
-                + context.policies.timeouts.get_retry_interval().min(timeout / 2),
+            check_time: context.now + check_delay.min(timeout / 2),
             repetition_count: 0,
             needs_cuts,
             trace,
@@ -392,19 +395,17 @@ impl Reads {
         None
     }
 
-    /// Reads at the certified cut if the read in `job.slot` waits for it, or checks its progress. `is_contended` says
-    /// whether the worker has running transactions whose participants queue them.
+    /// Reads at the certified cut if the read in `job.slot` waits for it, or checks its progress.
     pub fn run_job(
         &mut self,
         context: &mut Context,
         shares: &mut ReadShares,
         job: Job,
-        is_contended: bool,
     ) -> Option<LockingRead> {
         self.slots.get_item(job.partition, job.slot)?;
         let (read, cut) = (&mut self.slots[job.slot], context.messenger.turn.cut_status.certified);
         let is_check_due = read.check_time <= context.now;
-        if is_check_due && !read.check_progress(context, is_contended) {
+        if is_check_due && !read.check_progress(context) {
             return Some(self.resort_to_locks(context, job.slot));
         }
         if read.start_time + Duration::from_millis(read.request.timeout_ms.into()) <= context.now
@@ -532,8 +533,13 @@ impl Reads {
         let read = &mut self.slots[slot];
         let is_strict = read.request.consistency == Consistency::Strict;
         read.repetition_count = read.repetition_count.saturating_add(1);
-        let has_starved = read.repetition_count > MIN_REPETITION_COUNT
-            && read.start_time + context.get_read_timeout() <= context.now;
+        let has_starved = match context.is_cluster_large() {
+            true => {
+                read.repetition_count > MIN_REPETITION_COUNT
+                    && read.start_time + context.get_read_timeout() <= context.now
+            }
+            false => read.has_timed_out(context),
+        };
         if has_starved || is_strict && !can_await_cut(context) {
             return Some(self.resort_to_locks(context, slot));
         }
@@ -624,6 +630,14 @@ impl Reads {
 }
 
 impl Read {
+    /// Returns whether a read in a small cluster must take locks. Its timeout may have grown since its start,
+    /// because the period of cuts is known only once they run.
+    fn has_timed_out(&self, context: &Context) -> bool {
+        let max_timeout = Duration::from_millis(self.request.timeout_ms.into()) / 2;
+        self.check_time <= context.now
+            && self.start_time + context.get_read_timeout().min(max_timeout) <= context.now
+    }
+
     #[inline]
     fn get_max_part_bytes(&self) -> u32 {
         compute_result_share(self.parts.len()).min(MAX_SMALL_WORK_BYTES as u32)
@@ -632,20 +646,12 @@ impl Read {
     /// Resends the requests that may be lost, and schedules the next check. Returns false if the read must take
     /// locks.
     #[cold]
-    fn check_progress(&mut self, context: &mut Context, is_contended: bool) -> bool {
+    fn check_progress(&mut self, context: &mut Context) -> bool {
+        if !context.is_cluster_large() {
+            return !self.has_timed_out(context);
+        }
         let (now, timeouts) = (context.now, &context.policies.timeouts);
         self.check_time = now + timeouts.get_retry_interval();
-        if !context.is_cluster_large() {
-            let mut delay = Duration::from_millis(self.request.timeout_ms.into()) / 2;
-            // In a lock-bound overload, late reads must join the window of `Prepare`s, which refuses the excess.
-            if is_contended {
-                delay = delay.min(context.get_read_timeout());
-            }
-            self.check_time = self.check_time.min(self.start_time + delay);
-            if self.check_time <= now {
-                return false;
-            }
-        }
         if let Pass::AwaitingCut(floor) = self.pass {
             return floor < context.messenger.turn.cut_status.certified.timestamp
                 || can_await_cut(context);

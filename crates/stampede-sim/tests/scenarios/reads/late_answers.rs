@@ -1,4 +1,4 @@
-//! A read whose answers are late takes no locks, and one that gets no answer still ends.
+//! Among more than eight servers, a read whose answers are late takes no locks, and one that gets no answer still ends.
 
 use stampede_protocol::commit::{CommitBody, ReadMessage};
 use stampede_protocol::cut::CutStep;
@@ -11,7 +11,7 @@ use crate::support::*;
 
 /// Returns a cluster in which one deposit to `HOME` and `PARTICIPANT` has committed, and a read of both.
 fn create_accounts() -> (Simulation, Transaction) {
-    let mut simulation = create_cluster(Options::new(9, 3));
+    let mut simulation = create_cluster(Options::new(9, 9));
     simulation.execute(1, &create_deposit(&simulation, &[HOME, PARTICIPANT])).unwrap();
     simulation.run_for(to_millis(500));
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);

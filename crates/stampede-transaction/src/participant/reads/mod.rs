@@ -8,7 +8,7 @@ mod follower;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use stampede_base::CutStatus;
+use stampede_base::{CutStatus, MAX_SMALL_CLUSTER_SIZE};
 use stampede_execution::{Access, KeyRange, Mode};
 use stampede_protocol::commit::{AttemptId, ReadMessage, ReadStep};
 use stampede_protocol::mutation::Space;
@@ -32,8 +32,6 @@ use crate::messenger::{Address, GatedMessage, ImmediateMessage};
 use crate::retry::{ISOLATION_DELAY, MAX_ADAPTIVE_INTERVAL};
 use crate::slots::{Slot, Slots};
 
-/// See [`Context::is_cluster_large`].
-const MAX_SMALL_CLUSTER_SIZE: usize = 8;
 /// The timeout of a read, as a multiple of the time in which two busy servers exchange messages. The read waits
 /// for a cut, for the commits below it, and for its own round.
 const EXCHANGES_PER_READ_TIMEOUT: u32 = 20;
@@ -70,7 +68,8 @@ impl Context<'_> {
     /// intents, and only serve to report an outage.
     #[inline]
     pub fn get_share_timeout(&self) -> Duration {
-        self.get_read_timeout().max(ISOLATION_DELAY)
+        let timeout = self.get_read_timeout();
+        if self.is_cluster_large() { timeout.max(ISOLATION_DELAY) } else { timeout }
     }
 }
 
