@@ -39,9 +39,8 @@ A server that falls silent delays other servers' responses by half that period, 
 
 A read takes locks, and waits like a write, in these cases:
 
-- A partition has not answered for a second or the read timeout, whichever is longer. So an outage gets the usual error.
-- No cut was certified during the *read timeout*, or four of its passes have failed and it is that old. The read timeout is 50 ms, or in a slow cluster up to 200 ms or eight cuts; 32 cuts among more than eight servers.
-- The cluster has at most eight servers, and half of the request's timeout has passed, or the read timeout while participants queue other transactions of its worker.
+- Among up to eight servers, it has found no answer within the *read timeout*: 50 ms, or in a slow cluster up to 200 ms or eight cuts. So every read makes progress, and an outage gets the usual error.
+- Among [more](late-reads.md), that timeout spans 32 cuts. No cut was certified during it, or four passes have failed and it has ended, or a partition has not answered during it and for a second.
 - It has a `version` condition, as the commit of an interactive transaction does, or its transaction holds a reservation.
 - Its operations exceed 8 KiB, or its rows in one partition exceed 16 KiB or that partition's share of 64 KiB (at least 2 KiB).
 - A scan meets an expired row that is not deleted yet.

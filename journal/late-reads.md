@@ -33,10 +33,10 @@ The commits are "Take no locks for a read that is merely late" and "Remove the n
 
 **A wrong guess was that this would suffice.** Counters at each path to locks showed that no cut at all was certified. All servers must seal with the same members, so one late notice
 among 4,032 fails a cut, and the period followed only the mean delay. A server now doubles its period, twice at most, when four cuts in a row have failed and an awaited peer is late. It halves it after 32 cuts without a late peer.
-Outputs may then wait four times as long for a server whose delay varies: 8 ms instead of 2 on a fast network. The backoff was not measured alone.
+Outputs may then wait four times as long for a server whose delay varies. The backoff was not measured alone.
 
 **Another was that the simulator had shown everything.** [On machines](cluster-runs-0.2.0.md#64-servers-third-run) that build carried the sale for 6 s without a read that took locks. Then 131 primaries a second changed.
-Each change spoils an open cut, so reads took locks after eight periods, and the checkouts never recovered. Among more than eight servers, therefore:
+Each change spoils an open cut, so reads took locks after eight periods, and the checkouts never recovered. Therefore:
 
 - A read waits for 32 cuts, and ends with `timeout` instead of taking locks at half of its timeout.
 - A full queue or a saturated worker refuses it instead of passing it to the locks.
@@ -47,7 +47,7 @@ The price is paid beside a failed link, where no cut is ever certified: strict r
 ## What failed
 
 The first version broke three overload tests on small clusters. Their late reads had filled the window of `Prepare`s, which is what starts the refusals. Without them nothing was refused in 3.4 s, the p99 was 3 s,
-and one seed of the long overload fell to 2,742 commits a second. So among up to eight servers, a read still takes locks after the old timeout while participants queue other transactions of its worker.
-That special case remains until the window detects a lock-bound overload from writes alone. Among many servers it would restore the cycle.
+and one seed of the long overload fell to 2,742 commits a second. The second kept the old timeout in small clusters while participants queued other transactions. It passed those three, but one of the random baskets then recovered too slowly from resubmissions.
+So **all three changes apply only among more than eight servers**, where a worker has too little of the load to fill its window anyway. That special case remains until the window detects a lock-bound overload from writes alone.
 
 Not tried: a certification that tolerates different members and changes of primary, and an epoch from one sequencer. Either would also shorten strict reads.

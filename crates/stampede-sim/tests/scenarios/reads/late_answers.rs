@@ -10,8 +10,8 @@ use super::{create_read, decode_balances, start_read};
 use crate::support::*;
 
 /// Returns a cluster in which one deposit to `HOME` and `PARTICIPANT` has committed, and a read of both.
-fn create_accounts() -> (Simulation, Transaction) {
-    let mut simulation = create_cluster(Options::new(9, 9));
+fn create_accounts(server_count: usize) -> (Simulation, Transaction) {
+    let mut simulation = create_cluster(Options::new(9, server_count));
     simulation.execute(1, &create_deposit(&simulation, &[HOME, PARTICIPANT])).unwrap();
     simulation.run_for(to_millis(500));
     let read = create_read(&simulation, &[HOME, PARTICIPANT]);
@@ -32,10 +32,9 @@ fn assert_balances(simulation: &mut Simulation, ticket: Ticket, read: &Transacti
     assert_eq!(decode_balances(read, &commit), [expected; 2]);
 }
 
-#[test]
-fn reads_that_wait_for_a_late_commit_take_no_locks() {
+fn assert_late_commit_causes_no_locks(server_count: usize) {
     for consistency in [Consistency::Strict, Consistency::Snapshot] {
-        let (mut simulation, read) = create_accounts();
+        let (mut simulation, read) = create_accounts(server_count);
         let held_count = intercept(&mut simulation, Verdict::Hold, is_commit);
         simulation.execute(1, &create_deposit(&simulation, &[HOME, PARTICIPANT])).unwrap();
         let ticket = start_read(&mut simulation, 0, &read, consistency);
@@ -44,14 +43,27 @@ fn reads_that_wait_for_a_late_commit_take_no_locks() {
         simulation.clear_filter();
         simulation.release_held_messages();
         assert_balances(&mut simulation, ticket, &read, 2);
-        assert_eq!(simulation.count_marks("read resorted to locks"), 0, "{consistency:?}");
+        let locking_count = simulation.count_marks("read resorted to locks");
+        assert_eq!(locking_count, 0, "reads took locks at {consistency:?}");
     }
+}
+
+#[test]
+fn reads_that_wait_for_a_late_commit_take_no_locks() {
+    assert_late_commit_causes_no_locks(9);
+}
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "reads took locks")]
+fn reads_among_three_servers_that_wait_for_a_late_commit_take_no_locks() {
+    assert_late_commit_causes_no_locks(3);
 }
 
 #[test]
 fn lost_request_of_a_read_is_resent_without_locks() {
     for consistency in [Consistency::Strict, Consistency::Snapshot, Consistency::Stale] {
-        let (mut simulation, read) = create_accounts();
+        let (mut simulation, read) = create_accounts(9);
         let dropped_count = intercept(&mut simulation, Verdict::Drop, is_read_request);
         let start_time = simulation.get_time();
         let ticket = start_read(&mut simulation, 0, &read, consistency);
@@ -66,7 +78,7 @@ fn lost_request_of_a_read_is_resent_without_locks() {
 
 #[test]
 fn read_takes_locks_once_a_partition_has_been_silent_for_a_second() {
-    let (mut simulation, read) = create_accounts();
+    let (mut simulation, read) = create_accounts(9);
     intercept(&mut simulation, Verdict::Drop, is_read_request);
     let start_time = simulation.get_time();
     let ticket = start_read(&mut simulation, 0, &read, Consistency::Strict);
@@ -78,7 +90,7 @@ fn read_takes_locks_once_a_partition_has_been_silent_for_a_second() {
 
 #[test]
 fn read_behind_an_intent_that_is_never_resolved_takes_locks_and_fails() {
-    let (mut simulation, read) = create_accounts();
+    let (mut simulation, read) = create_accounts(9);
     intercept(&mut simulation, Verdict::Drop, |message| {
         is_commit(message) || matches!(get_commit_body(message), Some(CommitBody::Inquire(_)))
     });
