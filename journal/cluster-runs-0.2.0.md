@@ -95,3 +95,27 @@ One machine cannot carry that rate among 64 processes. 20 generators are needed,
 - The run without feeds committed the full rate until the first burst of elections. From then on 17,000 to 44,000 reads a second took locks.
 - With `snapshot` reads none took locks. Two servers shed all of the excess, each while it used 0.93 to 0.97 cores. They probably held the hottest rows, whose history each snapshot read rolls back separately.
 - The other generators' results of the last runs were lost: they exceeded the size of one transfer, which was noticed after the machines had been returned.
+
+**The final runs** used 38706c8a without link-time or profile-guided optimization, and 50 GB. The clusters that they compare ran side by side on the same machines, and took the load in turns.
+Each entry is the checkouts a second, their p50 and p99 in ms, and the failed share. Every audit passed, and every run of `production-sale` was void.
+
+| Load | Build | Runs |
+|---|---|---|
+| `production-sale` | 38706c8a | 67,405, 135, 1,737, 12.4%; 72,560, 154, 2,589, 5.5%; 64,114, 159, 1,966, 14.2% |
+| | 0.1.0, alternating | 39,400, 287, 2,982, 16.9%; 37,970, 256, 3,015, 21.3%; 38,775, 257, 2,966, 19.2% |
+| | 38706c8a | 73,011, 140, 1,130, 6.7%; 70,817, 147, 1,991, 8.7%; 70,144, 136, 1,343, 10.0% |
+| | bfc967ce, alternating: without [the changes](late-reads.md), but with both optimizations | 50,446, 177, 2,867, 13.9%; 48,577, 191, 2,884, 14.2%; 48,206, 161, 2,802, 18.2% |
+| With balancing paused | 38706c8a | 74,290, 101, 391, 5.5%; 70,203, 123, 1,532, 9.1%; 75,800, 101, 1,057, 4.7% |
+| `flash-sale` | 38706c8a | 78,584, 111, 647, 0.88%; 78,787, 104, 713, 0.96%; 79,713, 99, 465, 0.27% |
+| | 0.1.0, alternating | 80,123, 105, 205, 0; 79,948, 99, 202, 0; 79,948, 98, 819, 0.04% |
+
+**The target is missed**, so no higher rate was tried.
+
+- **The cycle of locks is gone.** In the steady runs, fewer than ten reads a second took locks, and checkouts rose by 45%. The feeds' lag p99 fell from 3 to 4.1 s to 0.9 to 1.3 s. The p99 of stock reads was 1.9 to 2.8 s, against 2.3 to 2.5.
+- **The next cause is that changes of primary fail cuts.** The planner demoted servers 173 times in 23 minutes, also while the cluster was idle. Whenever primaries changed, one to five servers shed requests, probably
+  because waiting reads had filled a hot partition's queue. In the two runs without a change, none did, and the p99 of cart views was 0.9 and 1.2 s.
+- **The one after that is in the clients.** Those two runs still failed 5%, nearly all as `overloaded` on two to four generators. That fits the [request window](client-pacing.md) on a machine that loses its CPU, but was not traced.
+- **`flash-sale` has the median of the release** on the same machines, so the earlier gap of 60 against 26 to 35 ms was mostly one of machines, zones and TLS, or of the cuts that single reads no longer start.
+  Its tail and its failures are worse, and those too are uneven among the generators. Later, alone on the machines, it took 69 and 190 ms.
+
+Not tried: a queue limit for waiting reads apart from that of writes, which would keep the hot partitions from refusing checkouts; handovers that wait for the open cut's seal; and fewer demotions.

@@ -42,6 +42,8 @@ Each change spoils an open cut, so reads took locks after eight periods, and the
 - A full queue or a saturated worker refuses it instead of passing it to the locks.
 - Waiting reads, and those that find the cuts failed, keep the cuts running. Otherwise reads of one row would take locks, or wait for 32 cuts again.
 
+On the machines, the three changes together raised the checkouts from 49,000 to 71,000 a second, but 7 to 10% of the requests still failed, against 14 to 18%.
+
 The price is paid beside a failed link, where no cut is ever certified: strict reads of busy rows stall once for 32 periods instead of eight, and then take locks.
 
 ## What failed

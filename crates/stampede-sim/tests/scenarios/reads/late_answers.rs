@@ -154,3 +154,14 @@ fn read_among_many_servers_takes_locks_if_no_cut_is_ever_certified() {
         assert!(latency < to_millis(1000), "read {index} took {latency:?}");
     }
 }
+
+/// An expected failure: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "the read took")]
+fn read_among_many_servers_ends_within_a_second_while_cuts_fail() {
+    let (mut simulation, read) = create_cluster_with_failing_cuts();
+    let (start_time, ticket) = (simulation.get_time(), start_busy_read(&mut simulation, &read));
+    simulation.wait_for_transaction(ticket).unwrap();
+    let latency = simulation.get_reply_time(ticket) - start_time;
+    assert!(latency < to_millis(1000), "the read took {latency:?}");
+}
