@@ -151,3 +151,5 @@ joined, and was stranded once those that it knew were gone. The third was the si
 | `33c63be` | 9,000,000 | None, in 37 million commits. The longest failover took 732 ms |
 
 All three were failures of liveness or convergence, and are fixed. At one in 100,000, a clean run does not show that none is left.
+
+On `38706c8`, the 40,000 seeds from 72,000,000 on passed, with 16.7 million commits. The longest failover took 793 ms. A seed took about 0.2 s of CPU time.

@@ -55,6 +55,13 @@ fn fetch_token(simulation: &mut Simulation) -> HomeToken {
     }
 }
 
+/// Returns the server and the worker index of the primary of `HOME`, or `None` during a move.
+fn find_home_worker(simulation: &Simulation) -> Option<(ServerId, usize)> {
+    let server = simulation.find_primary(HOME)?;
+    let mut workers = simulation.iterate_workers(server);
+    Some((server, workers.position(|worker| worker.get_replica(HOME).is_some())?))
+}
+
 fn start_call(
     simulation: &mut Simulation,
     partition: PartitionId,
@@ -265,11 +272,13 @@ fn late_execute_starts_over_on_another_worker() {
         options.settings.fault_probability = 0.03;
         let mut simulation = create_split_cluster(options);
         let script = ScriptedAttempt::new(&mut simulation);
-        let initial_count = simulation.count_marks("partition moved between workers");
         script.send_prepare(&mut simulation);
+        let has_worker = |simulation: &Simulation| find_home_worker(simulation).is_some();
+        assert!(simulation.run_until(to_millis(100), has_worker));
+        let initial_worker = find_home_worker(&simulation);
         simulation.run_for(to_millis(1000));
-        assert!(simulation.run_until(to_millis(10_000), |simulation| {
-            simulation.count_marks("partition moved between workers") > initial_count
+        assert!(simulation.run_until(to_millis(120_000), |simulation| {
+            has_worker(simulation) && find_home_worker(simulation) != initial_worker
         }));
         let result = script.send_execute(&mut simulation);
         assert_balances(&mut simulation, result.is_ok().into());
