@@ -123,6 +123,7 @@ One entry per design decision, with the problem, the options with their numbers,
 | [simulator](simulator.md), [history-checking](history-checking.md) | Seeded faults on the real code, and a checker for counters as well as lists |
 | [independent-check](independent-check.md), [code-review](code-review.md) | What checks by models that wrote none of the code found |
 | [audit-results-0.2.0](audit-results-0.2.0.md) | The promises of 0.2.0 under faults, checked by replaying commits in timestamp order. No commit was lost |
+| [earlier-bug-scripts](earlier-bug-scripts.md) | The scripts of earlier bugs, the released formats and the released client, run on 0.2.0 |
 | [crate-split](crate-split.md) | Why feeds, scans and snapshots sit below the transaction crate, and what the move cost |
 | [flaky-tests](flaky-tests.md) | The causes of tests that failed on another machine |
 | [load-generator](load-generator.md), [valkey-comparison](valkey-comparison.md) | An audit that merges across generators; how Valkey is driven |
