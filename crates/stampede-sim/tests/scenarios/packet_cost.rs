@@ -102,19 +102,34 @@ fn goodput_holds_when_one_server_drains_a_sudden_load_slowly() {
     check_goodput_under_overload(1 + (1 << 32), 20_000.0);
 }
 
+const SUDDEN_SALE: SaleExperiment =
+    SaleExperiment { rate: 20_000.0, duration_ms: 2000, ..BANDWIDTH_LIMITED_SALE };
+
+fn assert_no_election_under_sudden_load(options: Options) {
+    let seed = options.seed;
+    let mut simulation = create_cluster(options);
+    let failover_count = simulation.count_marks("failover");
+    SUDDEN_SALE.measure_latency(&mut simulation);
+    assert_eq!(
+        simulation.count_marks("failover"),
+        failover_count,
+        "the load has caused an election with seed {seed}"
+    );
+}
+
 #[test]
 fn sudden_load_of_ten_times_the_network_capacity_causes_no_election() {
-    let sale = SaleExperiment { rate: 20_000.0, duration_ms: 2000, ..BANDWIDTH_LIMITED_SALE };
     for seed in 1..=12 {
-        let mut simulation = create_cluster(sale.create_options(seed));
-        let failover_count = simulation.count_marks("failover");
-        sale.measure_latency(&mut simulation);
-        assert_eq!(
-            simulation.count_marks("failover"),
-            failover_count,
-            "the load has caused an election with seed {seed}"
-        );
+        assert_no_election_under_sudden_load(SUDDEN_SALE.create_options(seed));
     }
+}
+
+/// An expected failure: see docs/known-issues.md. `STAMPEDE_SEED_OFFSET` does not change its seed.
+#[test]
+#[should_panic(expected = "the load has caused an election")]
+fn sudden_network_overload_causes_no_election_with_any_seed() {
+    let seed = 3 + (3001 << 32);
+    assert_no_election_under_sudden_load(Options { seed, ..SUDDEN_SALE.create_options(3) });
 }
 
 #[test]
