@@ -20,6 +20,7 @@ FLASH_FAILOVER = "failover --workers 2 --duration 6"
 PRODUCTION_FAILOVER = f"{FLASH_FAILOVER} --mix production"
 FLASH_START = f"sale-start {SMALL_TABLES} --duration 4"
 PRODUCTION_START = f"{FLASH_START} --mix production"
+MANY_CLIENTS = "flash-sale --clients 2000 --threads 12 --warm-up 3 --duration 3"
 TWENTY_CORES = "--servers 4 --workers 5 --send-interval-us 1000"
 TWENTY_ITEMS = (
     "--checkouts-only --rows-per-checkout 20 --workers 2 --duration 2 "
@@ -28,21 +29,19 @@ TWENTY_ITEMS = (
 
 # The arguments of `stampede bench`, and the rate.
 LOADS = {
-    "sale": (f"{SALE} --duration 60", 150_000),
+    "sale": (f"{SALE} --duration 60", 130_000),
     "short-sale": (f"{SALE} --duration 5", 150_000),
-    "pipelined-sale": (f"{PIPELINED_SALE} --duration 60", 250_000),
-    "distant-sale": (f"{SALE} --duration 5 --round-trip-us 1000", 105_000),
+    "pipelined-sale": (f"{PIPELINED_SALE} --duration 60", 200_000),
+    "distant-sale": (f"{SALE} --duration 5 --round-trip-us 1000", 91_000),
     "saturated-sale": (f"{PIPELINED_SALE} --duration 3", 500_000),
     "without-stock-feed": (f"{PIPELINED_SALE} --duration 3 --without stock-feed", 500_000),
     "without-expiry": (f"{PIPELINED_SALE} --duration 3 --without expiry", 500_000),
     "saturated-flash": ("flash-sale --workers 2 --duration 4", 1_200_000),
     "memory-flash": (f"flash-sale {TWENTY_CORES} --durability memory --duration 5", 1_900_000),
-    "many-clients": (
-        "flash-sale --workers 6 --threads 12 --clients 2000 --warm-up 3 --duration 4",
-        400_000,
-    ),
+    "many-clients": (f"{MANY_CLIENTS} --workers 6", 400_000),
+    "proxied-clients": (f"{MANY_CLIENTS} --workers 4 --proxies 6", 400_000),
     "saturated-http": ("flash-sale --checkouts-only --http --workers 6 --duration 3", 250_000),
-    "hot-reads": ("hot-reads --workers 2 --duration 3", 16_000),
+    "hot-reads": ("hot-reads --workers 2 --duration 3", 37_000),
     "one-row": (
         f"hot-rows {TWENTY_CORES} --hot-row-count 1 --rows-per-checkout 1 --checkouts-only "
         "--mix production --clients 8 --duration 3 "
@@ -63,6 +62,7 @@ LOADS = {
     "pause-flash": (f"{FLASH_FAILOVER} --fault pause", 224_000),
     "kill-during-migration": (f"{FLASH_FAILOVER} --fault kill --during-migration", 224_000),
     "migration": (f"migration {SMALL_TABLES} --moves 1", 30_000),
+    "rolling-restart": ("rolling-restart --mix production --workers 2", 65_000),
     "restart": ("restart --workers 4 --duration 3 --data-gb 2", 400_000),
     "checkpoints": ("checkpoints --mix production --clients 8 --workers 4 --data-gb 5", 150_000),
 }
@@ -78,6 +78,9 @@ SCENARIO_FIGURES = [
     "restart_ms_per_gb",
     "max_checkout_p99_ms",
     "peak_disk_ratio",
+    "stop_gap_ms_by_server",
+    "start_gap_ms_by_server",
+    "proxy_cores",
 ]
 
 
