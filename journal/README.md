@@ -127,7 +127,8 @@ One entry per design decision, with the problem, the options with their numbers,
 | [crate-split](crate-split.md) | Why feeds, scans and snapshots sit below the transaction crate, and what the move cost |
 | [flaky-tests](flaky-tests.md) | The causes of tests that failed on another machine |
 | [load-generator](load-generator.md), [valkey-comparison](valkey-comparison.md) | An audit that merges across generators; how Valkey is driven |
-| [figures](figures.md) | Every run behind the manual's figures for one machine |
+| [figures-of-0.2.0](figures-of-0.2.0.md) | Every run behind the figures of version 0.2.0 for one machine, and the count of tuning constants |
+| [figures](figures.md) | Every run behind the manual's figures of the previous release |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | The single-machine figures published with version 0.1.0 |
 | [cluster-runs-0.1.0](cluster-runs-0.1.0.md), [audit-results-0.1.0](audit-results-0.1.0.md), [earlier-cluster-runs](earlier-cluster-runs.md) | Past runs |
 
