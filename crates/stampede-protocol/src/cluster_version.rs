@@ -15,6 +15,8 @@ pub struct ClusterVersion(pub u32);
 impl ClusterVersion {
     /// The version of release 0.2.0.
     pub const FIRST: Self = Self(1);
+    /// The version of release 0.3.0.
+    pub const SECOND: Self = Self(2);
     /// The version to which tests upgrade. No release supports it.
     pub const TEST: Self = Self(9999);
 }
@@ -37,7 +39,7 @@ pub struct VersionRange {
 
 impl VersionRange {
     /// The range of this release.
-    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::FIRST };
+    pub const SUPPORTED: Self = Self { min: ClusterVersion::FIRST, max: ClusterVersion::SECOND };
     /// The range of the release to which tests upgrade.
     pub const TEST: Self = Self { min: Self::SUPPORTED.max, max: ClusterVersion::TEST };
 
