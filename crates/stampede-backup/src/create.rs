@@ -72,7 +72,7 @@ async fn copy_until_cut(
         for event in batch.events {
             match event {
                 CaptureEvent::Cut(cut) => return Ok(cut),
-                CaptureEvent::Log(..) => {}
+                CaptureEvent::Log(..) | CaptureEvent::Entries(..) => {}
                 _ => deadline = Instant::now() + CUT_TIMEOUT,
             }
             assembler.add_event(event)?;

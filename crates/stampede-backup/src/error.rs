@@ -31,6 +31,15 @@ pub enum BackupError {
     /// A manifest exists that this command has not written.
     #[error("another command is writing this backup")]
     ConcurrentWriter,
+    /// The chains of a location are those of different clusters.
+    #[error("it holds the backups of two clusters, {0} and {1}; move one of them elsewhere")]
+    MixedClusters(String, String),
+    /// A chain that release 0.2.0 has written fails the check for omitted log entries.
+    #[error(
+        "the backup may lack commits, because release 0.2.0 has stored {0}; choose an earlier time \
+         or one in a later base, or pass --accept-data-loss"
+    )]
+    PossibleGap(String),
     /// No chain of a location has a cut.
     #[error("it holds no continuous backup, or its first base is not complete")]
     NoCut,

@@ -196,6 +196,7 @@ impl Capture {
                 partition.progress = Progress::Copied(end.position.epoch.get_lineage());
                 (partition.index, partition.confirmed_index) =
                     (end.position.index, end.position.index);
+                self.events.push_back(CaptureEvent::Entries(id, 0..=end.position.index));
                 self.schedule_read(id);
             }
             (ImagePart::Records { index, mutations }, _) => self.emit_log(id, index, mutations),
@@ -381,9 +382,12 @@ impl Capture {
         {
             records = remainder;
         }
-        partition.index = partition.index.max(index);
         if !records.is_empty() {
             self.events.push_back(CaptureEvent::Log(id, records.to_vec()));
+        }
+        if index > partition.index {
+            self.events.push_back(CaptureEvent::Entries(id, partition.index + 1..=index));
+            partition.index = index;
         }
     }
 

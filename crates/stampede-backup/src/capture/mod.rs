@@ -10,12 +10,13 @@ mod machine;
 mod source;
 mod stream;
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stampede_protocol::client::RequestBody;
 use stampede_protocol::error::Error;
-use stampede_protocol::id::{PartitionId, ServerId};
+use stampede_protocol::id::{LogIndex, PartitionId, ServerId};
 pub use stampede_protocol::log_read::{Cut, PartitionPosition};
 use stampede_protocol::time::CommitTimestamp;
 
@@ -45,6 +46,9 @@ pub enum CaptureEvent {
     Log(PartitionId, #[serde(with = "serde_bytes")] Vec<u8>),
     /// The events so far hold this cut.
     Cut(Cut),
+    /// The events so far hold these entries of the partition, also those without records. The range of an
+    /// image starts at 0.
+    Entries(PartitionId, RangeInclusive<LogIndex>),
 }
 
 /// Where a new capture continues the events of an earlier one.

@@ -2,18 +2,20 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::future::BoxFuture;
 use stampede_client::ClientOptions;
 use stampede_protocol::frame::encode;
 use tokio::sync::watch;
-use tokio::task::JoinHandle;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use super::BackupMetrics;
 use super::location::{Chain, Location, Object};
-use super::manifest::{ChainEnd, ChainSummary, FULL_POSITION_PERIOD, Manifest};
+use super::manifest::{ChainEnd, ChainSummary, EntryRanges, FULL_POSITION_PERIOD, Manifest};
+use super::verify::verify_chain;
 use crate::BackupError;
 use crate::capture::{
     CaptureBatch, CaptureEvent, CaptureFailure, CaptureOptions, CaptureStream, Cut,
@@ -26,8 +28,8 @@ const MANIFEST_INTERVAL: Duration = Duration::from_millis(250);
 const IDLE_MANIFEST_INTERVAL: Duration = Duration::from_secs(1);
 /// An object ends with the event that reaches this size.
 const OBJECT_BYTES: usize = 8 << 20;
-/// The capture pauses while the next manifest has this size, and waits for the previous one.
-const MAX_MANIFEST_BYTES: u64 = 256 << 20;
+/// The default of [`FollowOptions::max_manifest_bytes`](super::FollowOptions::max_manifest_bytes).
+pub const MAX_MANIFEST_BYTES: u64 = 256 << 20;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time without a new cut after which a warning is logged, and the interval of all warnings.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -38,6 +40,9 @@ pub(super) struct ChainOutput {
     pub location: Location,
     pub chain: Chain,
     pub metrics: Arc<BackupMetrics>,
+    pub max_manifest_bytes: u64,
+    /// Set once the chain is found to have entries that release 0.2.0 may have omitted.
+    pub has_unproven_entries: Arc<AtomicBool>,
 }
 
 impl ChainOutput {
@@ -66,12 +71,14 @@ impl ChainOutput {
 /// The events since the last manifest began.
 #[derive(Default)]
 struct OpenManifest {
-    uploads: Vec<JoinHandle<Result<u64, BackupError>>>,
+    /// Each yields the index of its object in the manifest, and its checksum.
+    uploads: JoinSet<(usize, Result<u64, BackupError>)>,
     /// The encoded events that are in no object yet.
     buffer: Vec<u8>,
     event_count: u64,
     byte_count: u64,
     cut: Option<(Cut, u64)>,
+    entries: EntryRanges,
 }
 
 pub(super) struct ChainWriter {
@@ -84,6 +91,7 @@ pub(super) struct ChainWriter {
     open: OpenManifest,
     opened_at: Instant,
     summary_sender: watch::Sender<ChainSummary>,
+    manifest_count_sender: watch::Sender<u64>,
     last_cut_at: Instant,
     /// Since the last warning: the last failure, and the number of images after the base.
     last_failure: Option<CaptureFailure>,
@@ -111,11 +119,13 @@ impl ChainWriter {
                 change_bytes: 0,
             },
             position: stream.get_capture_mut().get_position(),
+            may_omit_entries: false,
         });
         Ok(Self {
             output,
             stream,
             summary_sender: watch::Sender::new(end.summary),
+            manifest_count_sender: watch::Sender::new(end.next_sequence),
             end,
             pending_end: None,
             open: OpenManifest::default(),
@@ -131,12 +141,21 @@ impl ChainWriter {
         self.summary_sender.subscribe()
     }
 
-    /// Writes the chain until an error occurs that no repetition can end.
+    /// Writes the chain until it is damaged, or another error occurs that no repetition can end.
     pub async fn write_chain(mut self) -> Result<Infallible, BackupError> {
+        let ChainOutput { location, chain, has_unproven_entries, .. } = self.output.clone();
+        let manifest_count = self.manifest_count_sender.subscribe();
+        tokio::select! {
+            result = self.write_manifests() => result,
+            result = verify_chain(&location, chain, manifest_count, &has_unproven_entries) => result,
+        }
+    }
+
+    async fn write_manifests(&mut self) -> Result<Infallible, BackupError> {
         let mut warnings = interval(WARNING_INTERVAL);
         warnings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            let is_full = self.open.byte_count >= MAX_MANIFEST_BYTES;
+            let is_full = self.open.byte_count >= self.output.max_manifest_bytes;
             let min_age =
                 if self.open.event_count > 0 { MANIFEST_INTERVAL } else { IDLE_MANIFEST_INTERVAL };
             let has_content = self.open.event_count > 0 || self.open.cut.is_some();
@@ -146,7 +165,7 @@ impl ChainWriter {
                 self.start_manifest();
                 continue;
             }
-            let Self { stream, pending_end, .. } = &mut self;
+            let Self { stream, pending_end, .. } = &mut *self;
             let receive_batch = async {
                 if is_full {
                     stream.pause_during(std::future::pending()).await
@@ -170,6 +189,16 @@ impl ChainWriter {
                     self.open.cut = Some((cut, self.open.event_count));
                     continue;
                 }
+                CaptureEvent::Entries(partition, range) => {
+                    let ranges = self.open.entries.entry(partition).or_default();
+                    match ranges.last_mut() {
+                        Some(last) if last.end() + 1 == *range.start() => {
+                            *last = *last.start()..=*range.end()
+                        }
+                        _ => ranges.push(range),
+                    }
+                    continue;
+                }
                 CaptureEvent::ImageStarted(_) if self.end.summary.timestamps.is_some() => {
                     self.output.metrics.recopied_count.inc();
                     self.recopied_count += 1;
@@ -191,14 +220,22 @@ impl ChainWriter {
         let content = std::mem::replace(&mut self.open.buffer, Vec::with_capacity(capacity));
         let sequence = self.end.next_sequence + u64::from(self.pending_end.is_some());
         let locate = move |chain: Chain, checksum| chain.locate_changes(sequence, checksum);
-        self.open.uploads.push(tokio::spawn(self.output.clone().write_object(content, locate)));
+        let (index, upload) =
+            (self.open.uploads.len(), self.output.clone().write_object(content, locate));
+        self.open.uploads.spawn(async move { (index, upload.await) });
     }
 
     fn start_manifest(&mut self) {
+        // The position includes the events from while the capture was paused.
+        let capture = self.stream.get_capture_mut();
+        let events = std::iter::from_fn(|| capture.poll_event()).collect();
+        let position = capture.get_position();
+        self.add_batch(CaptureBatch { events, failures: Vec::new() });
         if !self.open.buffer.is_empty() {
             self.start_upload();
         }
-        let OpenManifest { uploads, buffer, byte_count, cut, .. } = std::mem::take(&mut self.open);
+        let OpenManifest { mut uploads, buffer, byte_count, cut, entries, .. } =
+            std::mem::take(&mut self.open);
         (self.open.buffer, self.opened_at) = (buffer, Instant::now());
         let ChainEnd { next_sequence: sequence, checksum: previous_checksum, mut summary, .. } =
             self.end;
@@ -211,7 +248,6 @@ impl ChainWriter {
             let [first, last] = summary.timestamps.unwrap_or([cut.min_timestamp; 2]);
             summary.timestamps = Some([first, last.max(cut.timestamp)]);
         }
-        let position = self.stream.get_capture_mut().get_position();
         let is_listed = |&(partition, new): &(u16, _)| {
             sequence.is_multiple_of(FULL_POSITION_PERIOD)
                 || self.end.position.partitions[usize::from(partition)] != new
@@ -225,16 +261,26 @@ impl ChainWriter {
             reader_id: position.reader_id,
             min_timestamp: position.min_timestamp,
             positions: (0..).zip(position.partitions.iter().copied()).filter(is_listed).collect(),
+            entries: Some(entries),
         };
         let output = self.output.clone();
         self.pending_end = Some(Box::pin(async move {
-            let results = try_join_all(uploads).await.map_err(std::io::Error::from)?;
-            manifest.object_checksums = results.into_iter().collect::<Result<_, _>>()?;
+            manifest.object_checksums.resize(uploads.len(), 0);
+            while let Some(upload) = uploads.join_next().await {
+                let (index, checksum) = upload.map_err(std::io::Error::from)?;
+                manifest.object_checksums[index] = checksum?;
+            }
             let mut content = Vec::new();
             encode(&mut content, &manifest);
             let checksum =
                 output.write_object(content, |chain, _| chain.locate_manifest(sequence)).await?;
-            Ok(ChainEnd { next_sequence: sequence + 1, checksum, summary, position })
+            Ok(ChainEnd {
+                next_sequence: sequence + 1,
+                checksum,
+                summary,
+                position,
+                may_omit_entries: false,
+            })
         }));
     }
 
@@ -247,6 +293,7 @@ impl ChainWriter {
             self.output.metrics.record_cut(last);
         }
         self.summary_sender.send_replace(end.summary);
+        self.manifest_count_sender.send_replace(end.next_sequence);
         (self.end, self.pending_end) = (end, None);
     }
 

@@ -1,5 +1,6 @@
 //! Copies one cut of a continuous backup to a backup file.
 
+use std::collections::VecDeque;
 use std::io::Write;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -9,9 +10,10 @@ use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_state::select_table_records;
 
+use super::contiguity::{EntryTracker, LegacyGapDetector, UnprovenEntries};
 use super::format_time;
 use super::location::{Chain, Location, create_damage_error};
-use super::manifest::read_manifests;
+use super::manifest::{read_cluster_id, read_manifest, read_manifests};
 use crate::assembler::FileAssembler;
 use crate::capture::{CaptureEvent, Cut};
 use crate::{BackupError, ReportProgress};
@@ -20,6 +22,24 @@ const DOWNLOAD_CONCURRENCY: usize = 32;
 
 /// The path and the checksum of an object.
 type ObjectName = (Path, u64);
+
+/// What to read from a continuous backup.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExtractOptions<'a> {
+    /// The timestamp of the state, or `None` for the last cut.
+    pub timestamp: Option<CommitTimestamp>,
+    /// Unless this is empty, the output holds only what an export of these tables needs.
+    pub tables: &'a [String],
+    /// Whether [`BackupError::PossibleGap`] is only a warning.
+    pub is_gap_accepted: bool,
+}
+
+/// What the manifests of one chain list.
+#[derive(Default)]
+struct ChainContents {
+    objects: Vec<ObjectName>,
+    unproven_entries: VecDeque<UnprovenEntries>,
+}
 
 /// The events that one cut needs.
 struct Plan {
@@ -32,36 +52,47 @@ struct Plan {
 }
 
 /// Looks for one timestamp, or else for the last cut.
+#[derive(Default)]
 struct CutSearch {
     timestamp: Option<CommitTimestamp>,
     /// The nearest timestamps that can be restored, among the manifests so far.
     earlier: Option<CommitTimestamp>,
     later: Option<CommitTimestamp>,
-    /// Whether changes follow the manifests of the last cut's chain.
+    /// Whether changes follow the manifests of the last cut's chain, or of a later one.
     has_unlisted_changes: bool,
+    warnings: Vec<String>,
 }
 
 impl CutSearch {
-    /// Returns the plan with the objects of its chain.
+    /// Returns the plan with the contents of its chain.
     async fn search_location(
         &mut self,
         location: &Location,
-    ) -> Result<(Plan, Vec<ObjectName>), BackupError> {
-        let mut damage = None;
-        for chain in location.list_chains().await?.into_iter().rev() {
-            let mut paths = Vec::new();
-            match self.search_chain(location, chain, &mut paths).await {
-                Ok(Some(plan)) => return Ok((plan, paths)),
+    ) -> Result<(Plan, ChainContents), BackupError> {
+        let mut chains = location.list_chains().await?;
+        read_cluster_id(location, &chains).await?;
+        let (mut damage, mut earlier_chain_count) = (None, 0);
+        // A chain runs until its successor is complete, so it can end after that one, but not after the next.
+        while earlier_chain_count < 2
+            && let Some(chain) = chains.pop()
+        {
+            let earlier = self.earlier.take();
+            match self.search_chain(location, chain).await {
+                Ok(Some(found)) if self.timestamp.is_some() => return Ok(found),
+                Ok(Some(found)) => {
+                    let later = self.search_predecessor(location, &chains, found.0.cut).await?;
+                    return Ok(later.unwrap_or(found));
+                }
                 Ok(None) => {}
-                // An older chain may hold the same timestamp, but never the last cut.
+                Err(BackupError::Damaged(_)) if location.is_deleted(chain).await? => {}
+                // An older chain may hold the same timestamp.
                 Err(error @ BackupError::Damaged(_)) if self.timestamp.is_some() => {
-                    damage = Some(error)
+                    damage = damage.or((earlier_chain_count == 0).then_some(error))
                 }
                 Err(error) => return Err(error),
             }
-            if self.earlier.is_some() {
-                break;
-            }
+            earlier_chain_count += usize::from(self.earlier.is_some());
+            self.earlier = self.earlier.max(earlier);
         }
         let nearest =
             Vec::from_iter([self.earlier, self.later].into_iter().flatten().map(format_time));
@@ -73,20 +104,47 @@ impl CutSearch {
         }))
     }
 
+    /// Returns the end of the last complete one among `chains`, if that is after `cut`.
+    async fn search_predecessor(
+        &mut self,
+        location: &Location,
+        chains: &[Chain],
+        cut: Cut,
+    ) -> Result<Option<(Plan, ChainContents)>, BackupError> {
+        for &chain in chains.iter().rev() {
+            let Some(sequence) = location.find_last_sequence(chain).await? else { continue };
+            match read_manifest(location, chain, sequence).await.map(|last| last.summary.timestamps)
+            {
+                Ok(None) => {}
+                Ok(Some([_, last])) if last <= cut.timestamp => break,
+                Ok(Some(_)) => return self.search_chain(location, chain).await,
+                Err(BackupError::Damaged(_)) if location.is_deleted(chain).await? => break,
+                Err(error @ BackupError::Damaged(_)) => {
+                    self.warnings.push(format!("cannot tell whether {chain} ends later: {error}"));
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
     async fn search_chain(
         &mut self,
         location: &Location,
         chain: Chain,
-        paths: &mut Vec<ObjectName>,
-    ) -> Result<Option<Plan>, BackupError> {
+    ) -> Result<Option<(Plan, ChainContents)>, BackupError> {
         let last_sequence = location.find_last_sequence(chain).await?;
         if self.timestamp.is_none() {
-            self.has_unlisted_changes = location.check_chain_end(chain, last_sequence).await?;
+            self.has_unlisted_changes |= location.check_chain_end(chain, last_sequence).await?;
         }
         let Some(last_sequence) = last_sequence else { return Ok(None) };
         let (mut manifests, mut last_plan) =
             (read_manifests(location, chain, 0..=last_sequence), None::<Plan>);
+        let (mut contents, mut entries) = (ChainContents::default(), EntryTracker::default());
         while let Some((manifest, _)) = manifests.try_next().await? {
+            let ranges = entries.add_manifest(chain, &manifest)?;
+            let paths = &mut contents.objects;
             let first_index = paths.len();
             paths.extend(
                 manifest
@@ -94,6 +152,10 @@ impl CutSearch {
                     .iter()
                     .map(|&checksum| (chain.locate_changes(manifest.sequence, checksum), checksum)),
             );
+            if !ranges.is_empty() {
+                let object_count = paths.len();
+                contents.unproven_entries.push_back(UnprovenEntries { object_count, ranges });
+            }
             let Some((cut, event_count)) = manifest.cut else { continue };
             let plan = Plan {
                 cluster: manifest.summary.cluster,
@@ -113,28 +175,33 @@ impl CutSearch {
                     self.later = Some(cut.min_timestamp);
                     break;
                 }
-                Some(timestamp) => return Ok(Some(Plan { cut: Cut { timestamp, ..cut }, ..plan })),
+                Some(timestamp) => {
+                    last_plan = Some(Plan { cut: Cut { timestamp, ..cut }, ..plan });
+                    break;
+                }
             }
         }
-        Ok(last_plan)
+        Ok(last_plan.map(|plan| (plan, contents)))
     }
 }
 
-/// Writes the state at `timestamp`, or else at the last cut, from `location` to `output` as a backup file.
-/// With `tables`, that holds only what an export of those tables needs. Returns a warning if the last cut
-/// may not be the last one that was stored.
+/// Writes the state that `options` selects from `location` to `output`, as a backup file. Returns a warning
+/// for each reason why that may lack stored commits.
 pub async fn extract_backup(
     location: &Location,
-    timestamp: Option<CommitTimestamp>,
-    tables: &[String],
+    options: ExtractOptions<'_>,
     output: impl Write + Send + 'static,
     report: ReportProgress<'_>,
-) -> Result<Option<String>, BackupError> {
-    let mut search =
-        CutSearch { timestamp, earlier: None, later: None, has_unlisted_changes: false };
-    let (plan, paths) = search.search_location(location).await?;
+) -> Result<Vec<String>, BackupError> {
+    let ExtractOptions { timestamp, tables, is_gap_accepted } = options;
+    let mut search = CutSearch { timestamp, ..CutSearch::default() };
+    let (plan, ChainContents { objects, mut unproven_entries }) =
+        search.search_location(location).await?;
     let (paths, (first_index, mut remaining_count)) =
-        (&paths[..plan.object_count], plan.last_manifest);
+        (&objects[..plan.object_count], plan.last_manifest);
+    // A cut precedes the entries that its own manifest omits.
+    unproven_entries.retain(|unproven| unproven.object_count <= first_index);
+    let mut gap_detector = LegacyGapDetector::new(unproven_entries);
     let mut assembler = FileAssembler::new(plan.cluster, output)?;
     let downloads = stream::iter(paths).map(|(path, _)| location.read_object(path.clone()));
     let mut objects = downloads.buffered(DOWNLOAD_CONCURRENCY).enumerate();
@@ -145,10 +212,15 @@ pub async fn extract_backup(
             return Err(create_damage_error(path, "is not the one that its manifest lists"));
         }
         let mut events = &content[..];
-        while !events.is_empty() && (index < first_index || remaining_count > 0) {
-            remaining_count -= u64::from(index >= first_index);
+        while !events.is_empty() {
             let mut event =
                 decode_next(&mut events).map_err(|_| create_damage_error(path, "is malformed"))?;
+            let is_in_cut = index < first_index || remaining_count > 0;
+            gap_detector.add_event(index, &event, is_in_cut);
+            if !is_in_cut {
+                continue;
+            }
+            remaining_count -= u64::from(index >= first_index);
             if let CaptureEvent::Image(_, records) | CaptureEvent::Log(_, records) = &mut event
                 && !tables.is_empty()
             {
@@ -158,11 +230,19 @@ pub async fn extract_backup(
         }
         assembler.wait_for_output().await;
     }
+    match gap_detector.describe_gaps() {
+        Some(gaps) if !is_gap_accepted => return Err(BackupError::PossibleGap(gaps)),
+        Some(gaps) => {
+            search.warnings.push(format!("commits may be missing: the backup has {gaps}"))
+        }
+        None => {}
+    }
     assembler.finish_file(plan.cut).await?;
-    Ok(search.has_unlisted_changes.then(|| {
-        format!(
+    if search.has_unlisted_changes {
+        search.warnings.push(format!(
             "no manifest lists the changes after {}: the backup is running, was interrupted, or lacks its newest manifests",
             format_time(plan.cut.timestamp)
-        )
-    }))
+        ));
+    }
+    Ok(search.warnings)
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use stampede_client::ClientOptions;
+use stampede_protocol::id::ClusterId;
 use stampede_protocol::time::CommitTimestamp;
 use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
@@ -13,7 +15,8 @@ use tokio::time::sleep;
 
 use super::chain::{ChainOutput, ChainWriter};
 use super::location::{Chain, Location};
-use super::manifest::{ChainEnd, ChainSummary, read_chain_end};
+use super::manifest::{ChainEnd, ChainSummary, read_chain_end, read_cluster_id};
+use super::verify::LISTING_INTERVAL;
 use super::{BackupMetrics, format_time};
 use crate::BackupError;
 use crate::file::get_unix_time;
@@ -32,12 +35,22 @@ pub struct FollowOptions {
     pub base_interval: Duration,
     /// How far back every time stays restorable.
     pub retention: Duration,
+    /// The capture pauses while the next manifest has this size, and waits for the previous one.
+    pub max_manifest_bytes: u64,
 }
 
 struct RunningChain {
     chain: Chain,
     summary: watch::Receiver<ChainSummary>,
+    has_unproven_entries: Arc<AtomicBool>,
     task: AbortHandle,
+}
+
+/// The result of one listing of the chains.
+struct Listing {
+    /// The chains that were complete before it began.
+    expected: Vec<Chain>,
+    found: Result<Vec<Chain>, BackupError>,
 }
 
 struct Follower<'a> {
@@ -45,11 +58,14 @@ struct Follower<'a> {
     options: FollowOptions,
     location: Location,
     metrics: Arc<BackupMetrics>,
-    /// Each stored chain, with its first timestamp if its base is complete.
-    chains: BTreeMap<Chain, Option<CommitTimestamp>>,
+    /// The cluster to which the location belongs.
+    cluster_id: Option<ClusterId>,
+    /// Each stored chain, with its first and its last timestamp if its base is complete and it is intact.
+    chains: BTreeMap<Chain, Option<[CommitTimestamp; 2]>>,
     /// The chain with the newest cuts, and its successor while that copies its base.
     running_chains: Vec<RunningChain>,
-    writers: JoinSet<Result<Infallible, BackupError>>,
+    writers: JoinSet<(Chain, BackupError)>,
+    listings: JoinSet<Listing>,
     deletions: JoinSet<()>,
 }
 
@@ -61,21 +77,28 @@ pub async fn follow_cluster(
     options: FollowOptions,
     metrics: Arc<BackupMetrics>,
 ) -> Result<Infallible, BackupError> {
-    let (chains, running_chains, writers, deletions) = Default::default();
+    let (chains, running_chains, writers, listings, deletions) = Default::default();
     let mut follower = Follower {
         client_options,
         options,
         location,
         metrics,
+        cluster_id: None,
         chains,
         running_chains,
         writers,
+        listings,
         deletions,
     };
     follower.resume_chains().await?;
+    follower.start_listing();
     loop {
         tokio::select! {
-            Some(Ok(result)) = follower.writers.join_next() => return result,
+            Some(Ok((chain, error))) = follower.writers.join_next() => match error {
+                BackupError::Damaged(_) => follower.abandon_chain(chain, &error),
+                error => return Err(error),
+            },
+            Some(Ok(listing)) = follower.listings.join_next() => follower.handle_listing(listing)?,
             () = sleep(CHECK_INTERVAL) => {}
         }
         follower.rotate_chains().await?;
@@ -85,37 +108,68 @@ pub async fn follow_cluster(
 
 impl Follower<'_> {
     async fn resume_chains(&mut self) -> Result<(), BackupError> {
-        let mut ends = Vec::new();
-        for chain in self.location.list_chains().await? {
-            let end = match read_chain_end(&self.location, chain).await {
-                Err(error @ BackupError::Damaged(_)) => {
-                    tracing::error!("{chain} cannot be continued: {error}");
-                    None
+        let chains = self.location.list_chains().await?;
+        self.cluster_id = read_cluster_id(&self.location, &chains).await?;
+        let (mut ends, mut empty_chain) = (BTreeMap::new(), None);
+        for &chain in &chains {
+            self.chains.insert(chain, None);
+            if self.location.is_deleted(chain).await? {
+                self.deletions.spawn(delete_chain(self.location.clone(), chain));
+                continue;
+            }
+            match read_chain_end(&self.location, chain).await {
+                Ok(Some(end)) => {
+                    self.chains.insert(chain, end.summary.timestamps);
+                    end.summary.timestamps.inspect(|&[_, last]| self.metrics.record_cut(last));
+                    ends.insert(chain, end);
                 }
-                result => result?,
-            };
-            let timestamps = end.as_ref().and_then(|end| end.summary.timestamps);
-            self.chains.insert(chain, timestamps.map(|[first, _]| first));
-            timestamps.inspect(|&[_, last]| self.metrics.record_cut(last));
-            // Only the last complete chain is continued, and an incomplete one at the end.
-            ends.retain(|(_, end): &(_, ChainEnd)| {
-                timestamps.is_none() && end.summary.timestamps.is_some()
-            });
-            ends.extend(end.map(|end| (chain, end)));
+                Ok(None) => empty_chain = Some(chain),
+                Err(error @ BackupError::Damaged(_)) => {
+                    tracing::error!("{chain} cannot be continued: {error}")
+                }
+                Err(error) => return Err(error),
+            }
         }
-        for (chain, end) in ends {
-            tracing::info!("resuming {chain}");
-            self.start_writer(chain, Some(end)).await?;
+        for chain in self.select_resumed_chains() {
+            match ends.remove(&chain) {
+                Some(end) if end.may_omit_entries => {
+                    tracing::error!(
+                        "{chain} cannot be continued, because release 0.2.0 has stopped while its output was slow; \
+                         no time until the next base is complete can be restored"
+                    );
+                    self.metrics.recopied_count.inc_by(end.summary.cluster.partition_count.into());
+                }
+                Some(end) => {
+                    tracing::info!("resuming {chain}");
+                    self.start_writer(chain, Some(end)).await?;
+                }
+                None => {}
+            }
         }
         let last_chain = self.chains.keys().next_back();
         if self.running_chains.last().is_none_or(|running| Some(&running.chain) != last_chain) {
-            self.start_chain().await?;
+            // A chain without a manifest may have a running writer. Two writers conflict only within a chain.
+            let reused = empty_chain.filter(|chain| Some(chain) == last_chain);
+            self.start_chain(reused.unwrap_or(self.get_next_chain())).await?;
         }
         Ok(())
     }
 
-    async fn start_chain(&mut self) -> Result<(), BackupError> {
-        let chain = Chain(self.chains.keys().next_back().map_or(1, |last| last.0 + 1));
+    /// Returns the last chain, after the previous complete one unless that reaches its first timestamp.
+    fn select_resumed_chains(&self) -> Vec<Chain> {
+        let Some((&chain, timestamps)) = self.chains.last_key_value() else { return Vec::new() };
+        let mut earlier = self.chains.range(..chain).rev();
+        let previous = earlier.find_map(|(&chain, timestamps)| Some((chain, (*timestamps)?[1])));
+        let previous =
+            previous.filter(|&(_, last)| timestamps.is_none_or(|[first, _]| last < first));
+        previous.map(|(chain, _)| chain).into_iter().chain([chain]).collect()
+    }
+
+    fn get_next_chain(&self) -> Chain {
+        Chain(self.chains.keys().next_back().map_or(1, |last| last.0 + 1))
+    }
+
+    async fn start_chain(&mut self, chain: Chain) -> Result<(), BackupError> {
         self.start_writer(chain, None).await?;
         tracing::info!("copying {chain}");
         self.chains.insert(chain, None);
@@ -127,49 +181,88 @@ impl Follower<'_> {
         chain: Chain,
         end: Option<ChainEnd>,
     ) -> Result<(), BackupError> {
+        let has_unproven_entries = Arc::default();
         let output = ChainOutput {
             location: self.location.clone(),
             chain,
             metrics: Arc::clone(&self.metrics),
+            max_manifest_bytes: self.options.max_manifest_bytes,
+            has_unproven_entries: Arc::clone(&has_unproven_entries),
         };
         let writer = ChainWriter::connect(self.client_options, output, end).await?;
         let summary = writer.watch_summary();
         let found = summary.borrow().cluster.id;
-        let expected = self
-            .running_chains
-            .first()
-            .map_or(found, |running| running.summary.borrow().cluster.id);
+        let expected = *self.cluster_id.get_or_insert(found);
         if found != expected {
             return Err(BackupError::ClusterMismatch { expected, found });
         }
-        self.running_chains.push(RunningChain {
-            chain,
-            summary,
-            task: self.writers.spawn(writer.write_chain()),
+        let task = self.writers.spawn(async move {
+            let Err(error) = writer.write_chain().await;
+            (chain, error)
         });
+        self.running_chains.push(RunningChain { chain, summary, has_unproven_entries, task });
+        Ok(())
+    }
+
+    /// Stops counting `chain` as restorable. [`Self::rotate_chains`] replaces it if it was the newest.
+    fn abandon_chain(&mut self, chain: Chain, cause: &BackupError) {
+        tracing::error!("{chain} cannot be restored: {cause}");
+        for running in self.running_chains.extract_if(.., |running| running.chain == chain) {
+            let partition_count = running.summary.borrow().cluster.partition_count;
+            self.metrics.recopied_count.inc_by(partition_count.into());
+        }
+        self.chains.entry(chain).and_modify(|timestamps| *timestamps = None);
+        let last = self.chains.values().flatten().map(|&[_, last]| last).max();
+        self.metrics.reset_newest_cut(last.unwrap_or_default());
+    }
+
+    fn start_listing(&mut self) {
+        let complete = self.chains.iter().filter(|(_, timestamps)| timestamps.is_some());
+        let (expected, location) =
+            (complete.map(|(&chain, _)| chain).collect(), self.location.clone());
+        self.listings.spawn(async move {
+            sleep(LISTING_INTERVAL).await;
+            Listing { expected, found: location.list_chains().await }
+        });
+    }
+
+    /// Notices the finished chains that have vanished, and the chains of another command.
+    fn handle_listing(&mut self, Listing { expected, found }: Listing) -> Result<(), BackupError> {
+        // The writers report a store that fails.
+        if let Ok(found) = found {
+            if found.last() > self.chains.keys().next_back() {
+                return Err(BackupError::ConcurrentWriter);
+            }
+            for chain in expected {
+                if found.binary_search(&chain).is_err()
+                    && self.chains.get(&chain).is_some_and(Option::is_some)
+                    && self.running_chains.iter().all(|running| running.chain != chain)
+                {
+                    self.abandon_chain(chain, &BackupError::Damaged(format!("{chain} is missing")));
+                    self.metrics.recopied_count.inc();
+                }
+            }
+        }
+        self.start_listing();
         Ok(())
     }
 
     /// Starts a chain if a base is due. Ends its predecessor once the two overlap.
     async fn rotate_chains(&mut self) -> Result<(), BackupError> {
-        let newest = self.running_chains.last().expect("a chain is running");
-        let ChainSummary { timestamps, base_bytes, change_bytes, .. } = *newest.summary.borrow();
-        let Some([first, last]) = timestamps else { return Ok(()) };
-        if self.chains.insert(newest.chain, Some(first)) == Some(None) {
-            tracing::info!(
-                "{} is complete, and restores from {}",
-                newest.chain,
-                format_time(first)
-            );
+        for RunningChain { chain, summary, .. } in &self.running_chains {
+            let Some([first, last]) = summary.borrow().timestamps else { continue };
+            if self.chains.insert(*chain, Some([first, last])) == Some(None) {
+                tracing::info!("{chain} is complete, and restores from {}", format_time(first));
+            }
         }
-        if let [previous, _] = &self.running_chains[..] {
-            if previous.summary.borrow().timestamps.is_none_or(|[_, last]| last >= first) {
+        if let [previous, newest] = &self.running_chains[..] {
+            if let Some([first, _]) = self.chains[&newest.chain]
+                && self.chains[&previous.chain].is_none_or(|[_, last]| last >= first)
+            {
                 self.running_chains.remove(0).task.abort();
             }
-        } else if last >= first + self.options.base_interval
-            || change_bytes > MIN_CHANGE_BYTES.max(MAX_CHANGE_RATIO * base_bytes)
-        {
-            match self.start_chain().await {
+        } else if self.running_chains.last().is_none_or(|running| self.is_base_due(running)) {
+            match self.start_chain(self.get_next_chain()).await {
                 Err(BackupError::Cluster(error)) => {
                     tracing::warn!("cannot start a base, and will retry: {error}")
                 }
@@ -179,26 +272,36 @@ impl Follower<'_> {
         Ok(())
     }
 
+    fn is_base_due(&self, running: &RunningChain) -> bool {
+        let ChainSummary { timestamps, base_bytes, change_bytes, .. } = *running.summary.borrow();
+        let Some([first, last]) = timestamps else { return false };
+        last >= first + self.options.base_interval
+            || change_bytes > MIN_CHANGE_BYTES.max(MAX_CHANGE_RATIO * base_bytes)
+            || running.has_unproven_entries.load(Ordering::Relaxed)
+            // Its successor was abandoned, and fails each restore until a later chain is complete.
+            || self.chains.keys().next_back() != Some(&running.chain)
+    }
+
     /// Deletes the chains before the newest one that reaches back over the whole retention period.
     fn enforce_retention(&mut self) {
         while self.deletions.try_join_next().is_some() {}
-        let Some([_, last]) = self.running_chains[0].summary.borrow().timestamps else { return };
-        // One clock that is ahead, of the cluster or of this machine, deletes nothing early.
-        let now = last.min(CommitTimestamp::from_unix_time(get_unix_time()));
-        let is_old = |first: CommitTimestamp| first + self.options.retention <= now;
-        if let Some((&oldest_kept, _)) =
-            self.chains.iter().rfind(|(_, first)| first.is_some_and(is_old))
+        if let Some(running) = self.running_chains.first()
+            && let Some([_, last]) = self.chains[&running.chain]
         {
-            let end = oldest_kept.min(self.running_chains[0].chain);
-            for (chain, _) in self.chains.extract_if(..end, |_, _| true) {
-                self.deletions.spawn(delete_chain(self.location.clone(), chain));
+            // One clock that is ahead, of the cluster or of this machine, deletes nothing early.
+            let now = last.min(CommitTimestamp::from_unix_time(get_unix_time()));
+            let is_old = |[first, _]: [CommitTimestamp; 2]| first + self.options.retention <= now;
+            if let Some((&oldest_kept, _)) =
+                self.chains.iter().rfind(|(_, timestamps)| timestamps.is_some_and(is_old))
+            {
+                let end = oldest_kept.min(running.chain);
+                for (chain, _) in self.chains.extract_if(..end, |_, _| true) {
+                    self.deletions.spawn(delete_chain(self.location.clone(), chain));
+                }
             }
         }
-        self.chains
-            .values()
-            .flatten()
-            .next()
-            .inspect(|&&first| self.metrics.record_oldest_cut(first));
+        let first = self.chains.values().flatten().next().map(|&[first, _]| first);
+        self.metrics.record_oldest_cut(first.unwrap_or_default());
     }
 }
 

@@ -3,18 +3,19 @@
 //! Layout of an object: `[magic: 16][format version: u32][content length: u32][LZ4 block][checksum: u64]`,
 //! little-endian. The checksum is the XXH3-64 of all bytes before it.
 
-use std::fmt;
+use std::collections::BTreeSet;
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::{fmt, io};
 
-use futures_util::stream::BoxStream;
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::BackupError;
@@ -31,6 +32,9 @@ const MAX_UNWRITTEN_MANIFEST_COUNT: u64 = 2;
 #[derive(Clone)]
 pub struct Location {
     store: Arc<dyn ObjectStore>,
+    /// The root of a local store. The listings of `LocalFileSystem` omit each file whose `stat` fails, and
+    /// fail at an unrelated name that is no valid [`Path`].
+    directory: Option<PathBuf>,
 }
 
 /// The objects of one base and its changes. A later chain has a higher number.
@@ -51,6 +55,10 @@ impl Chain {
     /// An object of changes is named after its checksum, so two writers never replace each other's.
     pub fn locate_changes(self, sequence: u64, checksum: u64) -> Path {
         format!("{self}/changes/{sequence:012}-{checksum:016x}").into()
+    }
+
+    fn locate_deletion_marker(self) -> Path {
+        format!("{self}/deleted").into()
     }
 }
 
@@ -98,15 +106,44 @@ pub(super) fn create_damage_error(path: &Path, problem: &str) -> BackupError {
     BackupError::Damaged(format!("the object {path} {problem}"))
 }
 
-/// Returns the highest sequence number with which a name among `objects` begins.
-async fn find_highest_sequence(
-    objects: BoxStream<'_, object_store::Result<ObjectMeta>>,
-) -> Result<Option<u64>, BackupError> {
-    let sequences =
-        objects.map_ok(|object| object.location.filename()?.split('-').next()?.parse::<u64>().ok());
-    Ok(sequences
-        .try_fold(None, |last, sequence| std::future::ready(Ok(last.max(sequence))))
-        .await?)
+/// Runs `operation` on the local `path`, on a thread that may block.
+async fn access_path<T: Send + 'static>(
+    path: PathBuf,
+    operation: fn(&std::path::Path) -> io::Result<T>,
+) -> Result<T, BackupError> {
+    let task = tokio::task::spawn_blocking(move || {
+        operation(&path).map_err(|error| {
+            let source = format!("cannot access {}: {error}", path.display()).into();
+            object_store::Error::Generic { store: "LocalFileSystem", source }
+        })
+    });
+    Ok(task.await.map_err(io::Error::from)??)
+}
+
+/// Returns the entries of `directory`, or none if it was never created or is deleted.
+fn read_directory(directory: &std::path::Path) -> io::Result<Vec<std::fs::DirEntry>> {
+    let is_dangling_link = |path: &std::path::Path| path.is_symlink() && !path.exists();
+    match directory.read_dir() {
+        Err(error)
+            if error.kind() == io::ErrorKind::NotFound
+                && !directory.ancestors().any(is_dangling_link) =>
+        {
+            Ok(Vec::new())
+        }
+        entries => entries?.collect(),
+    }
+}
+
+/// Deletes `directory` with its content, including the staging files of interrupted writes.
+fn delete_directory(directory: &std::path::Path) -> io::Result<()> {
+    match std::fs::remove_dir_all(directory) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn get_name(entry: &std::fs::DirEntry) -> Option<String> {
+    entry.file_name().into_string().ok()
 }
 
 impl Location {
@@ -122,7 +159,8 @@ impl Location {
             DirBuilder::new().recursive(true).mode(0o700).create(name)?;
             let store = LocalFileSystem::new_with_prefix(name)?;
             return Ok(Self {
-                store: Arc::new(store.with_fsync(true).with_automatic_cleanup(true)),
+                store: Arc::new(store.with_fsync(true)),
+                directory: Some(name.canonicalize()?),
             });
         }
         let url = name.to_string_lossy();
@@ -134,20 +172,72 @@ impl Location {
         #[allow(deprecated, reason = "the servers use the same provider")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)) })
+        Ok(Self { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
     }
 
     /// Returns the chains, the oldest first.
     pub(super) async fn list_chains(&self) -> Result<Vec<Chain>, BackupError> {
-        let prefixes = self.store.list_with_delimiter(None).await?.common_prefixes;
-        let parse_chain = |prefix: &Path| {
-            let name = prefix.filename()?;
-            Some(Chain(name.strip_prefix(CHAIN_PREFIX)?.parse().ok()?))
-                .filter(|chain| chain.to_string() == name)
+        let names: Vec<String> = if let Some(directory) = &self.directory {
+            let list_subdirectories = |directory: &std::path::Path| {
+                let mut entries = read_directory(directory)?;
+                entries.retain(|entry| !entry.file_type().is_ok_and(|kind| kind.is_file()));
+                Ok(entries.iter().filter_map(get_name).collect())
+            };
+            access_path(directory.clone(), list_subdirectories).await?
+        } else {
+            let prefixes = self.store.list_with_delimiter(None).await?.common_prefixes;
+            prefixes.iter().filter_map(Path::filename).map(str::to_owned).collect()
         };
-        let mut chains = Vec::from_iter(prefixes.iter().filter_map(parse_chain));
+        let parse_chain = |name: &String| {
+            Some(Chain(name.strip_prefix(CHAIN_PREFIX)?.parse().ok()?))
+                .filter(|chain| chain.to_string() == *name)
+        };
+        let mut chains = Vec::from_iter(names.iter().filter_map(parse_chain));
         chains.sort_unstable();
         Ok(chains)
+    }
+
+    /// Returns the names below `prefix` that sort after `offset`.
+    async fn list_names(&self, prefix: String, offset: &str) -> Result<Vec<String>, BackupError> {
+        if let Some(directory) = &self.directory {
+            let list_entries = |directory: &std::path::Path| {
+                Ok(Vec::from_iter(read_directory(directory)?.iter().filter_map(get_name)))
+            };
+            let mut names = access_path(directory.join(prefix), list_entries).await?;
+            names.retain(|name| name.as_str() > offset);
+            return Ok(names);
+        }
+        let (path, name_offset) = (Path::from(prefix.as_str()), prefix.len() + 1);
+        let objects = self.store.list_with_offset(Some(&path), &path.clone().join(offset));
+        let names = objects
+            .map_ok(|object| object.location.as_ref().get(name_offset..).unwrap_or("").to_owned());
+        Ok(names.try_collect().await?)
+    }
+
+    /// Returns the sequence numbers of the manifests of `chain`.
+    pub(super) async fn list_manifests(&self, chain: Chain) -> Result<BTreeSet<u64>, BackupError> {
+        let parse_name = |name: &String| {
+            let sequence = name.parse().ok()?;
+            (chain.locate_manifest(sequence).filename() == Some(name)).then_some(sequence)
+        };
+        let names = self.list_names(format!("{chain}/manifests"), "0").await?;
+        Ok(names.iter().filter_map(parse_name).collect())
+    }
+
+    /// Returns the sequence number and the checksum of each object of changes, from `first_sequence` on.
+    pub(super) async fn list_changes(
+        &self,
+        chain: Chain,
+        first_sequence: u64,
+    ) -> Result<BTreeSet<(u64, u64)>, BackupError> {
+        let parse_name = |name: &String| {
+            let (sequence, checksum) = name.split_once('-')?;
+            let object = (sequence.parse().ok()?, u64::from_str_radix(checksum, 16).ok()?);
+            (chain.locate_changes(object.0, object.1).filename() == Some(name)).then_some(object)
+        };
+        let offset = format!("{first_sequence:012}");
+        let names = self.list_names(format!("{chain}/changes"), &offset).await?;
+        Ok(names.iter().filter_map(parse_name).collect())
     }
 
     /// Returns the highest sequence number of the manifests of `chain`.
@@ -155,7 +245,7 @@ impl Location {
         &self,
         chain: Chain,
     ) -> Result<Option<u64>, BackupError> {
-        find_highest_sequence(self.store.list(Some(&format!("{chain}/manifests").into()))).await
+        Ok(self.list_manifests(chain).await?.pop_last())
     }
 
     /// Returns whether `chain` has changes that the manifests up to `last_sequence` do not list. Fails if they
@@ -166,12 +256,8 @@ impl Location {
         last_sequence: Option<u64>,
     ) -> Result<bool, BackupError> {
         let get_successor = |sequence: Option<u64>| sequence.map_or(0, |sequence| sequence + 1);
-        let offset = format!("{chain}/changes/{:012}", get_successor(last_sequence)).into();
-        let objects =
-            self.store.list_with_offset(Some(&format!("{chain}/changes").into()), &offset);
-        let Some(changes_sequence) = find_highest_sequence(objects).await? else {
-            return Ok(false);
-        };
+        let mut changes = self.list_changes(chain, get_successor(last_sequence)).await?;
+        let Some((changes_sequence, _)) = changes.pop_last() else { return Ok(false) };
         // A running backup has written further manifests since `last_sequence` was listed.
         let next_sequence = get_successor(self.find_last_sequence(chain).await?);
         if changes_sequence >= next_sequence + MAX_UNWRITTEN_MANIFEST_COUNT {
@@ -191,7 +277,7 @@ impl Location {
             result => result?.bytes().await?,
         };
         let task = tokio::task::spawn_blocking(move || decode_object(&path, &bytes));
-        task.await.expect("a panic aborts the process")
+        task.await.map_err(io::Error::from)?
     }
 
     /// Stores `object` durably as `path`. Fails if another object has that path.
@@ -201,20 +287,43 @@ impl Location {
         object: &Object,
     ) -> Result<(), BackupError> {
         match self.store.put_opts(path, object.payload.clone(), PutMode::Create.into()).await {
-            // An earlier attempt may have succeeded without an answer.
+            // An earlier attempt may have succeeded without an answer. S3 also answers so while one is
+            // still under way, and then the read fails like any write.
             Err(object_store::Error::AlreadyExists { .. }) => {
-                let (_, checksum) = self.read_object(path.clone()).await?;
-                (checksum == object.checksum).then_some(()).ok_or(BackupError::ConcurrentWriter)
+                let bytes = self.store.get(path).await?.bytes().await?;
+                if decode_object(path, &bytes)?.1 != object.checksum {
+                    return Err(BackupError::ConcurrentWriter);
+                }
+                // That attempt may have failed to sync the directory.
+                if self.directory.is_some() {
+                    self.store.put(path, object.payload.clone()).await?;
+                }
+                Ok(())
             }
             result => Ok(result.map(drop)?),
         }
     }
 
+    /// Returns whether the deletion of `chain` has begun.
+    pub(super) async fn is_deleted(&self, chain: Chain) -> Result<bool, BackupError> {
+        match self.store.get(&chain.locate_deletion_marker()).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
+    }
+
     pub(super) async fn delete_chain(&self, chain: Chain) -> Result<(), BackupError> {
-        // Without its manifests, a chain whose deletion is interrupted is empty, and not damaged.
-        for prefix in [format!("{chain}/manifests"), chain.to_string()] {
-            let paths = self.store.list(Some(&prefix.into())).map_ok(|object| object.location);
-            self.store.delete_stream(paths.boxed()).map_ok(drop).try_collect::<()>().await?;
+        // The marker only separates an interrupted deletion from damage, so a full disk may refuse it.
+        let marker = Object::encode(&[]);
+        self.create_object(&chain.locate_deletion_marker(), &marker).await.ok();
+        for prefix in [format!("{chain}/manifests"), format!("{chain}/changes"), chain.to_string()]
+        {
+            if let Some(directory) = &self.directory {
+                access_path(directory.join(prefix), delete_directory).await?;
+            } else {
+                let paths = self.store.list(Some(&prefix.into())).map_ok(|object| object.location);
+                self.store.delete_stream(paths.boxed()).map_ok(drop).try_collect::<()>().await?;
+            }
         }
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! The manifests of a chain, which list its objects and its cuts.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use stampede_protocol::frame::decode;
+use stampede_protocol::frame::{decode, read_trailing_field};
+use stampede_protocol::id::{ClusterId, LogIndex, PartitionId};
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::time::CommitTimestamp;
 
@@ -14,6 +16,11 @@ use crate::capture::{Cut, PartitionPosition, ResumePosition};
 
 /// Each manifest whose sequence number is a multiple of this lists the positions of all partitions.
 pub(super) const FULL_POSITION_PERIOD: u64 = 64;
+/// The size of the events at which release 0.2.0 counted a manifest as full.
+const LEGACY_FULL_BYTES: u64 = 256 << 20;
+
+/// The log entries of each partition, in the order of their events. The range of an image starts at 0.
+pub(super) type EntryRanges = BTreeMap<PartitionId, Vec<RangeInclusive<LogIndex>>>;
 
 /// What holds for a whole chain, up to one manifest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -25,6 +32,12 @@ pub(super) struct ChainSummary {
     pub base_bytes: u64,
     /// That of the later events.
     pub change_bytes: u64,
+}
+
+impl ChainSummary {
+    pub fn count_bytes(&self) -> u64 {
+        self.base_bytes.saturating_add(self.change_bytes)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +54,18 @@ pub(super) struct Manifest {
     pub min_timestamp: CommitTimestamp,
     /// The partitions whose position has changed since the previous manifest.
     pub positions: Vec<(u16, Option<PartitionPosition>)>,
+    /// The entries that the objects hold. A manifest of release 0.2.0 ends before this field.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub entries: Option<EntryRanges>,
+}
+
+impl Manifest {
+    /// Returns whether the positions may be ahead of the objects, as in a full manifest of release 0.2.0.
+    /// The earlier manifests have events of `previous_bytes`.
+    pub fn may_omit_entries(&self, previous_bytes: u64) -> bool {
+        self.entries.is_none()
+            && self.summary.count_bytes().saturating_sub(previous_bytes) >= LEGACY_FULL_BYTES
+    }
 }
 
 /// The state of a chain after its last manifest.
@@ -50,6 +75,8 @@ pub(super) struct ChainEnd {
     pub checksum: u64,
     pub summary: ChainSummary,
     pub position: ResumePosition,
+    /// See [`Manifest::may_omit_entries`].
+    pub may_omit_entries: bool,
 }
 
 /// Reads the manifests `sequences` of `chain`, each with its checksum. Fails at one that does not continue
@@ -83,6 +110,39 @@ pub(super) fn read_manifests(
     })
 }
 
+/// Reads the manifest `sequence` of `chain`.
+pub(super) async fn read_manifest(
+    location: &Location,
+    chain: Chain,
+    sequence: u64,
+) -> Result<Manifest, BackupError> {
+    let manifest = read_manifests(location, chain, sequence..=sequence).try_next().await?;
+    Ok(manifest.expect("the range is not empty").0)
+}
+
+/// Returns the cluster of those `chains` whose first manifest is intact. Fails if they differ.
+pub(super) async fn read_cluster_id(
+    location: &Location,
+    chains: &[Chain],
+) -> Result<Option<ClusterId>, BackupError> {
+    let read_owner = |chain| async move { (chain, read_manifest(location, chain, 0).await) };
+    let mut manifests =
+        stream::iter(chains.to_vec()).map(read_owner).buffered(FULL_POSITION_PERIOD as usize);
+    let mut first_owner = None;
+    while let Some((chain, manifest)) = manifests.next().await {
+        let id = match manifest {
+            Err(BackupError::Damaged(_)) => continue,
+            manifest => manifest?.summary.cluster.id,
+        };
+        let (first_chain, first_id) = *first_owner.get_or_insert((chain, id));
+        if id != first_id {
+            let owners = (format!("{first_id} in {first_chain}"), format!("{id} in {chain}"));
+            return Err(BackupError::MixedClusters(owners.0, owners.1));
+        }
+    }
+    Ok(first_owner.map(|(_, id)| id))
+}
+
 /// Returns the end of `chain`, or `None` if it has no manifest.
 pub(super) async fn read_chain_end(
     location: &Location,
@@ -91,11 +151,14 @@ pub(super) async fn read_chain_end(
     let last_sequence = location.find_last_sequence(chain).await?;
     location.check_chain_end(chain, last_sequence).await?;
     let Some(last_sequence) = last_sequence else { return Ok(None) };
-    let first_sequence = last_sequence - last_sequence % FULL_POSITION_PERIOD;
+    let previous_sequence = last_sequence.saturating_sub(1);
+    let first_sequence = previous_sequence - previous_sequence % FULL_POSITION_PERIOD;
     let manifests: Vec<_> =
         read_manifests(location, chain, first_sequence..=last_sequence).try_collect().await?;
-    let &(Manifest { summary, reader_id, min_timestamp, .. }, checksum) =
-        &manifests[manifests.len() - 1];
+    let (&(ref last, checksum), earlier) = manifests.split_last().expect("the range is not empty");
+    let Manifest { summary, reader_id, min_timestamp, .. } = *last;
+    let may_omit_entries = last
+        .may_omit_entries(earlier.last().map_or(0, |(previous, _)| previous.summary.count_bytes()));
     let mut position = ResumePosition {
         min_timestamp,
         ..ResumePosition::new(reader_id, summary.cluster.partition_count)
@@ -105,5 +168,11 @@ pub(super) async fn read_chain_end(
             *stored = changed;
         }
     }
-    Ok(Some(ChainEnd { next_sequence: last_sequence + 1, checksum, summary, position }))
+    Ok(Some(ChainEnd {
+        next_sequence: last_sequence + 1,
+        checksum,
+        summary,
+        position,
+        may_omit_entries,
+    }))
 }

@@ -64,6 +64,11 @@ impl BackupMetrics {
         self.newest_cut_seconds.set(to_seconds(timestamp).max(self.newest_cut_seconds.get()));
     }
 
+    /// Lowers the newest cut to `timestamp`, because the later ones are lost.
+    pub(super) fn reset_newest_cut(&self, timestamp: CommitTimestamp) {
+        self.newest_cut_seconds.set(to_seconds(timestamp));
+    }
+
     pub(super) fn record_oldest_cut(&self, timestamp: CommitTimestamp) {
         self.oldest_cut_seconds.set(to_seconds(timestamp));
     }

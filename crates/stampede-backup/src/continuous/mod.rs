@@ -5,18 +5,23 @@
 //! written once its objects are durable, and never replaced, so a crash leaves a valid chain.
 
 mod chain;
+mod contiguity;
 mod extract;
 mod follow;
 mod location;
 mod manifest;
 mod metrics;
+#[cfg(test)]
+mod reader_tests;
+mod verify;
 
 use std::time::Duration;
 
 use chrono::{DateTime, SecondsFormat};
 use stampede_protocol::time::CommitTimestamp;
 
-pub use self::extract::extract_backup;
+pub use self::chain::MAX_MANIFEST_BYTES;
+pub use self::extract::{ExtractOptions, extract_backup};
 pub use self::follow::{FollowOptions, follow_cluster};
 pub use self::location::Location;
 pub use self::metrics::BackupMetrics;

@@ -59,6 +59,7 @@ impl StandbyBatch {
                 self.partitions[usize::from(id.0)].records.extend(records);
             }
             CaptureEvent::Cut(cut) => self.cut = Some(cut),
+            CaptureEvent::Entries(..) => {}
         }
     }
 

@@ -219,7 +219,7 @@ impl CaptureDriver {
                 CaptureEvent::ImageStarted(id) => _ = records.insert(*id, Default::default()),
                 CaptureEvent::Image(id, bytes) => records.entry(*id).or_default()[0].extend(bytes),
                 CaptureEvent::Log(id, bytes) => records.entry(*id).or_default()[1].extend(bytes),
-                CaptureEvent::Cut(_) => {}
+                CaptureEvent::Cut(_) | CaptureEvent::Entries(..) => {}
             }
         }
         let mut backup = Backup { images: Vec::new(), intent_count: 0 };

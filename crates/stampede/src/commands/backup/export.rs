@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use clap::Args;
-use stampede_backup::continuous::parse_time;
+use stampede_backup::continuous::{ExtractOptions, parse_time};
 use stampede_backup::{Backup, BackupError, ReportProgress, capture_backup, export_rows};
 use stampede_protocol::time::CommitTimestamp;
 
@@ -29,6 +29,9 @@ pub struct Arguments {
     /// Export a continuous backup as of this time, such as 2027-03-01T14:05:00Z [default: its end]
     #[arg(long, value_name = "TIME", requires = "input", value_parser = parse_time)]
     as_of: Option<CommitTimestamp>,
+    /// Use a continuous backup of release 0.2.0 although it may lack some commits
+    #[arg(long, requires = "input")]
+    accept_data_loss: bool,
     /// Export only this table, which needs only a read token; may be repeated
     #[arg(long = "table", value_name = "NAME")]
     tables: Vec<String>,
@@ -64,7 +67,12 @@ async fn open_or_capture_backup(
     report: ReportProgress<'_>,
 ) -> anyhow::Result<Arc<Backup>> {
     if let Some(path) = &arguments.input {
-        return open_backup(path, arguments.as_of, &arguments.tables, report).await;
+        let options = ExtractOptions {
+            timestamp: arguments.as_of,
+            tables: &arguments.tables,
+            is_gap_accepted: arguments.accept_data_loss,
+        };
+        return open_backup(path, options, report).await;
     }
     let options = arguments.cluster.to_client_options()?;
     let context = "cannot copy the cluster to a temporary file in TMPDIR";

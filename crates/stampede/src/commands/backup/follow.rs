@@ -8,7 +8,9 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::http::header::CONTENT_TYPE;
 use clap::Args;
-use stampede_backup::continuous::{BackupMetrics, FollowOptions, Location, follow_cluster};
+use stampede_backup::continuous::{
+    BackupMetrics, FollowOptions, Location, MAX_MANIFEST_BYTES, follow_cluster,
+};
 use stampede_client::ClientOptions;
 use stampede_server::ShutdownSignals;
 use tokio::net::TcpListener;
@@ -61,8 +63,11 @@ pub(super) async fn run_continuous_backup(
         let router = axum::Router::new().route("/metrics", axum::routing::get(get_metrics));
         tokio::spawn(axum::serve(listener, router).into_future());
     }
-    let options =
-        FollowOptions { base_interval: arguments.base_interval, retention: arguments.retention };
+    let options = FollowOptions {
+        base_interval: arguments.base_interval,
+        retention: arguments.retention,
+        max_manifest_bytes: MAX_MANIFEST_BYTES,
+    };
     let backup =
         async { follow_cluster(client_options, Location::open(output)?, options, metrics).await };
     tokio::select! {

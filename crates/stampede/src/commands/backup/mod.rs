@@ -17,9 +17,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use stampede_backup::continuous::{Location, extract_backup};
+use stampede_backup::continuous::{ExtractOptions, Location, extract_backup};
 use stampede_backup::{Backup, BackupError, ReportProgress, copy_backup};
-use stampede_protocol::time::CommitTimestamp;
 
 use crate::exit::UsageError;
 use crate::output::create_progress_bar;
@@ -38,19 +37,17 @@ fn create_progress_reporter() -> impl Fn(&'static str, u64, u64) + Sync {
     }
 }
 
-/// Opens a backup file, or the state at `time` of a continuous backup. Of that, only `tables` are needed
-/// unless they are empty.
+/// Opens a backup file, or the state of a continuous backup that `options` selects.
 async fn open_backup(
     path: &Path,
-    time: Option<CommitTimestamp>,
-    tables: &[String],
+    options: ExtractOptions<'_>,
     report: ReportProgress<'_>,
 ) -> anyhow::Result<Arc<Backup>> {
     let backup = async {
         if !Location::is_url(path) && !path.is_dir() {
             let file = open_seekable(path)?;
             ensure!(
-                time.is_none(),
+                options.timestamp.is_none(),
                 UsageError(
                     "it holds one cut; only the output of backup --follow holds other times"
                 )
@@ -59,8 +56,8 @@ async fn open_backup(
         }
         let file = tempfile::tempfile().context(TEMPORARY_FILE_CONTEXT)?;
         let result =
-            extract_backup(&Location::open(path)?, time, tables, file.try_clone()?, report).await;
-        if let Some(warning) = check_temporary_copy(result)? {
+            extract_backup(&Location::open(path)?, options, file.try_clone()?, report).await;
+        for warning in check_temporary_copy(result)? {
             _ = writeln!(io::stderr(), "warning: {warning}");
         }
         Ok(Backup::open(file, report)?)

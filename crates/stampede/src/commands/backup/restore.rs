@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use serde_json::json;
-use stampede_backup::continuous::{Location, format_time, parse_time};
+use stampede_backup::continuous::{ExtractOptions, Location, format_time, parse_time};
 use stampede_backup::restore_backup;
 use stampede_protocol::time::CommitTimestamp;
 
@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Restore a continuous backup up to this time, such as 2027-03-01T14:05:00Z [default: its end]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<CommitTimestamp>,
+    /// Use a continuous backup of release 0.2.0 although it may lack some commits
+    #[arg(long)]
+    accept_data_loss: bool,
     /// Only check the backup and show what it holds; needs no cluster
     #[arg(long)]
     verify_only: bool,
@@ -37,7 +40,12 @@ pub struct Arguments {
 /// Verifies a backup and loads it into an empty cluster.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (report, path) = (create_progress_reporter(), arguments.input.display());
-    let backup = open_backup(&arguments.input, arguments.until, &[], &report).await?;
+    let options = ExtractOptions {
+        timestamp: arguments.until,
+        tables: &[],
+        is_gap_accepted: arguments.accept_data_loss,
+    };
+    let backup = open_backup(&arguments.input, options, &report).await?;
     let time = backup.get_timestamp().map(format_time);
     let (action, row_count) = if arguments.verify_only {
         ("verified", backup.count_rows(&report).await?)

@@ -1,5 +1,7 @@
 //! `backup --follow`, `restore --until` and `export --as-of`.
 
+mod output_faults;
+
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::SystemTime;

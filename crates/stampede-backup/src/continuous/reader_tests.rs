@@ -1,0 +1,225 @@
+//! Reads synthetic chains.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::os::unix::ffi::OsStrExt;
+
+use stampede_protocol::frame::encode;
+use stampede_protocol::id::{ClusterId, LogIndex, PartitionId};
+use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
+use stampede_protocol::routing::ClusterInfo;
+use stampede_protocol::time::CommitTimestamp;
+use tempfile::TempDir;
+
+use super::location::{Chain, Object};
+use super::manifest::{ChainSummary, Manifest, read_chain_end};
+use super::{ExtractOptions, Location, extract_backup};
+use crate::capture::{CaptureEvent, Cut, PartitionPosition};
+use crate::{Backup, BackupError};
+
+const PARTITION: PartitionId = PartitionId(0);
+
+/// A chain of one partition.
+struct TestChain {
+    location: Location,
+    chain: Chain,
+    first_timestamp: CommitTimestamp,
+    summary: ChainSummary,
+    sequence: u64,
+    checksum: u64,
+    /// Whether the next manifests are those of release 0.2.0.
+    is_legacy: bool,
+}
+
+impl TestChain {
+    fn new(directory: &TempDir, number: u64, first_timestamp: u64) -> Self {
+        let cluster = ClusterInfo { id: ClusterId(7), partition_count: 1 };
+        Self {
+            location: Location::open(directory.path()).unwrap(),
+            chain: Chain(number),
+            first_timestamp: CommitTimestamp(first_timestamp),
+            summary: ChainSummary { cluster, timestamps: None, base_bytes: 0, change_bytes: 0 },
+            sequence: 0,
+            checksum: 0,
+            is_legacy: false,
+        }
+    }
+
+    /// Stores a record of each of `entries`, the position `index` and a cut at `timestamp`.
+    async fn append_manifest(
+        &mut self,
+        entries: RangeInclusive<LogIndex>,
+        index: LogIndex,
+        timestamp: u64,
+    ) {
+        let (mut records, mut content) = (Vec::new(), Vec::new());
+        let mutation = Mutation { space: Space::Metadata, group: b"x", sort_key: &[], value: None };
+        entries
+            .clone()
+            .for_each(|version| VersionedMutation { version, mutation }.write(&mut records));
+        encode(&mut content, &CaptureEvent::Log(PARTITION, records));
+        let changes = Object::encode(&content);
+        let path = self.chain.locate_changes(self.sequence, changes.checksum);
+        self.location.create_object(&path, &changes).await.unwrap();
+        let (min_timestamp, timestamp) = (self.first_timestamp, CommitTimestamp(timestamp));
+        self.summary.timestamps = Some([min_timestamp, timestamp]);
+        let manifest = Manifest {
+            sequence: self.sequence,
+            previous_checksum: self.checksum,
+            summary: self.summary,
+            object_checksums: vec![changes.checksum],
+            cut: Some((Cut { min_timestamp, timestamp, ..Cut::default() }, 1)),
+            reader_id: 1,
+            min_timestamp,
+            positions: vec![(PARTITION.0, Some(PartitionPosition { index, recovery_index: 0 }))],
+            entries: (!self.is_legacy).then(|| [(PARTITION, vec![entries])].into()),
+        };
+        content.clear();
+        encode(&mut content, &manifest);
+        content.truncate(content.len() - usize::from(self.is_legacy));
+        let object = Object::encode(&content);
+        let path = self.chain.locate_manifest(self.sequence);
+        self.location.create_object(&path, &object).await.unwrap();
+        (self.sequence, self.checksum) = (self.sequence + 1, object.checksum);
+    }
+}
+
+/// Returns the timestamp that `options` selects, and the warnings.
+async fn extract_with(
+    directory: &TempDir,
+    options: ExtractOptions<'_>,
+) -> Result<(u64, Vec<String>), BackupError> {
+    let (location, file) = (Location::open(directory.path())?, tempfile::tempfile()?);
+    let warnings = extract_backup(&location, options, file.try_clone()?, &|_, _, _| ()).await?;
+    Ok((Backup::open(file, &|_, _, _| ())?.get_timestamp().unwrap().0, warnings))
+}
+
+async fn extract_timestamp(
+    directory: &TempDir,
+    timestamp: Option<u64>,
+) -> Result<u64, BackupError> {
+    let options =
+        ExtractOptions { timestamp: timestamp.map(CommitTimestamp), ..Default::default() };
+    let (timestamp, warnings) = extract_with(directory, options).await?;
+    assert_eq!(warnings, [""; 0]);
+    Ok(timestamp)
+}
+
+/// Returns a location with a chain from 10 to `first_end`, and one from 20 to 25.
+async fn create_two_chains(first_end: u64) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let mut first = TestChain::new(&directory, 1, 10);
+    for index in 0..3 {
+        first.append_manifest(index..=index, index, first_end - 2 + index).await;
+    }
+    TestChain::new(&directory, 2, 20).append_manifest(0..=2, 2, 25).await;
+    directory
+}
+
+#[tokio::test]
+async fn missing_or_repeated_entries_and_a_wrong_position_are_damage() {
+    for (entries, index) in [(5..=6, 6), (3..=6, 6), (4..=6, 7), (4..=6, 5)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut chain = TestChain::new(&directory, 1, 10);
+        chain.append_manifest(0..=3, 3, 20).await;
+        chain.append_manifest(entries, index, 30).await;
+        for timestamp in [None, Some(25)] {
+            let error = extract_timestamp(&directory, timestamp).await.unwrap_err().to_string();
+            assert!(error.contains("breaks the log of partition 0"), "{error}");
+        }
+        assert_eq!(extract_timestamp(&directory, Some(20)).await.unwrap(), 20);
+    }
+}
+
+#[tokio::test]
+async fn entries_that_release_0_2_0_has_lost_after_a_full_manifest_are_reported() {
+    for (is_full, next_index, has_gap) in [(true, 7, true), (true, 4, false), (false, 7, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut chain = TestChain { is_legacy: true, ..TestChain::new(&directory, 1, 10) };
+        chain.append_manifest(0..=1, 1, 15).await;
+        chain.summary.change_bytes += (256 << 20) - u64::from(!is_full);
+        chain.append_manifest(2..=3, 6, 20).await;
+        let end = read_chain_end(&chain.location, chain.chain).await.unwrap().unwrap();
+        assert_eq!(end.may_omit_entries, is_full);
+        chain.append_manifest(next_index..=8, 8, 30).await;
+        chain.is_legacy = false;
+        chain.append_manifest(9..=9, 9, 40).await;
+
+        assert_eq!(extract_timestamp(&directory, Some(20)).await.unwrap(), 20);
+        match extract_timestamp(&directory, None).await {
+            Err(BackupError::PossibleGap(gaps)) => assert!(has_gap && gaps.contains("4 to 6")),
+            result => assert_eq!((result.unwrap(), has_gap), (40, false)),
+        }
+        let options = ExtractOptions { is_gap_accepted: true, ..Default::default() };
+        assert_eq!(extract_with(&directory, options).await.unwrap().1.len(), usize::from(has_gap));
+    }
+}
+
+#[tokio::test]
+async fn chain_that_ends_after_its_successor_holds_the_last_cut() {
+    let directory = create_two_chains(30).await;
+    assert_eq!(extract_timestamp(&directory, None).await.unwrap(), 30);
+    assert_eq!(extract_timestamp(&directory, Some(28)).await.unwrap(), 28);
+    let error = extract_timestamp(&directory, Some(31)).await.unwrap_err().to_string();
+    assert!(error.ends_with("00:00:00.000000030Z"), "{error}");
+    assert_eq!(extract_timestamp(&create_two_chains(22).await, None).await.unwrap(), 25);
+}
+
+#[tokio::test]
+async fn chains_of_two_clusters_restore_nothing() {
+    let directory = create_two_chains(22).await;
+    let mut foreign = TestChain::new(&directory, 3, 30);
+    foreign.summary.cluster.id = ClusterId(8);
+    foreign.append_manifest(0..=1, 1, 40).await;
+    for timestamp in [None, Some(15), Some(35)] {
+        let result = extract_timestamp(&directory, timestamp).await;
+        assert!(matches!(result, Err(BackupError::MixedClusters(..))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn unreadable_newest_chain_is_not_skipped() {
+    for name in ["", "/manifests", "/manifests/000000000000"] {
+        let directory = create_two_chains(22).await;
+        let path = directory.path().join(format!("base-00000002{name}"));
+        fs::rename(&path, directory.path().join("moved")).unwrap();
+        std::os::unix::fs::symlink("unmounted", &path).unwrap();
+        let error = extract_timestamp(&directory, None).await.unwrap_err().to_string();
+        assert!(error.contains("base-00000002"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn unrelated_files_are_ignored() {
+    let directory = create_two_chains(22).await;
+    for prefix in ["", "base-00000002", "base-00000002/changes", "base-00000002/manifests"] {
+        for name in [&b"\xfcbersicht.txt"[..], b"Icon\r", b"2027-01-09-notes.txt", b"base-00000009"]
+        {
+            fs::write(directory.path().join(prefix).join(OsStr::from_bytes(name)), "").unwrap();
+        }
+    }
+    assert_eq!(extract_timestamp(&directory, None).await.unwrap(), 25);
+}
+
+#[tokio::test]
+async fn interrupted_deletion_is_no_damage_and_its_repetition_removes_staging_files() {
+    let directory = create_two_chains(22).await;
+    let (location, path) =
+        (Location::open(directory.path()).unwrap(), directory.path().join("base-00000001"));
+    // A file in place of the changes fails the deletion after the manifests.
+    fs::rename(path.join("changes"), path.join("moved")).unwrap();
+    fs::write(path.join("changes"), "").unwrap();
+    location.delete_chain(Chain(1)).await.unwrap_err();
+    fs::remove_file(path.join("changes")).unwrap();
+    fs::rename(path.join("moved"), path.join("changes")).unwrap();
+    assert!(location.is_deleted(Chain(1)).await.unwrap());
+    assert_eq!(location.list_manifests(Chain(1)).await.unwrap(), BTreeSet::new());
+    let result = extract_timestamp(&directory, Some(15)).await;
+    assert!(matches!(result, Err(BackupError::TimeNotCovered { .. })), "{result:?}");
+
+    fs::write(path.join("changes/000000000003-0000000000000001#1"), "").unwrap();
+    location.delete_chain(Chain(1)).await.unwrap();
+    assert_eq!(location.list_chains().await.unwrap(), [Chain(2)]);
+}
