@@ -101,9 +101,7 @@ impl Diagnosis {
     /// `failure` must [name an operation](find_failed_operation).
     pub fn new(operations: &Transaction, failure: Failure) -> Self {
         let mut reads = create_earlier_reads(operations, &failure.error);
-        if let Some(operation) = find_failed_operation(operations, &failure.error) {
-            append_gets(&mut reads, &operation);
-        }
+        append_failure_reads(&mut reads, operations, &failure.error);
         Self { failure, batch: 0..reads.get_operation_count(), reads, first_error: None }
     }
 
@@ -168,9 +166,26 @@ impl Diagnosis {
     }
 }
 
-/// Appends a `get` of each row of `operation` to `reads`.
-pub(super) fn append_gets(reads: &mut Transaction, operation: &Operation) {
-    append_gets_of(reads, operation, operation.iterate_sort_keys());
+/// Appends to `reads` a `get` of each row on which the operation of `error` depends: its own, and the
+/// alternatives of each earlier `first_of` that may have changed one of them.
+pub(super) fn append_failure_reads(
+    reads: &mut Transaction,
+    operations: &Transaction,
+    error: &Error,
+) {
+    let Some((failed, index)) = find_failed_operation(operations, error).zip(error.operation_index)
+    else {
+        return;
+    };
+    let mut sort_keys = BTreeSet::from_iter(failed.iterate_sort_keys());
+    let choices = (operations.iterate().take(index as usize))
+        .filter(|operation| operation.is_first_of() && operation.group == failed.group);
+    for choice in Vec::from_iter(choices).into_iter().rev() {
+        if choice.iterate_sort_keys().any(|sort_key| sort_keys.contains(sort_key)) {
+            sort_keys.extend(choice.iterate_sort_keys());
+        }
+    }
+    append_gets_of(reads, &failed, sort_keys.into_iter());
 }
 
 fn append_gets_of<'a>(
@@ -212,8 +227,11 @@ pub(super) fn apply_operations<'a>(
         (0..).zip(operations.iterate()).filter(|(_, item)| !item.kind.is_range())
     {
         let mut result = Ok(());
-        for sort_key in operation.iterate_sort_keys() {
+        let mut sort_keys = operation.iterate_sort_keys();
+        while let Some(sort_key) = sort_keys.next() {
             let Some(row) = rows.get_mut(&(operation.group, sort_key)) else {
+                // The choice is unknown, and so is the state of the remaining alternatives.
+                sort_keys.for_each(|sort_key| _ = rows.remove(&(operation.group, sort_key)));
                 result = Ok(());
                 break;
             };

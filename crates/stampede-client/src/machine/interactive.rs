@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::limits::MAX_EXAMINED_BYTES;
 use stampede_protocol::operation::validate_operations;
 use stampede_protocol::{Consistency, Operation, OperationKind, OperationResult, Transaction};
 
 use super::abandoned_reads::ReadHandle;
 use super::diagnosis::{
-    Diagnosis, DiagnosisResult, append_gets, create_earlier_reads, find_failed_operation,
-    find_first_error,
+    Diagnosis, DiagnosisResult, append_failure_reads, create_earlier_reads, create_fallible_reads,
+    find_failed_operation, find_first_error,
 };
 use super::idempotency::{KeyClaim, Settlement, Verdict, create_function_failure};
 use super::requests::Session;
@@ -143,6 +144,14 @@ enum Phase {
         reads: Transaction,
         missing: Transaction,
     },
+    /// Fetches the `reads` of the last attempt at one instant, because it may not reserve them.
+    Prefetching {
+        reads: Transaction,
+    },
+    /// Validates the reads and fetches the rows on which a write can fail, and keeps the reservation.
+    Testing {
+        reads: Transaction,
+    },
     /// The first `check_count` operations validate the reads.
     Committing {
         check_count: u32,
@@ -161,6 +170,19 @@ enum Phase {
         settlement: Settlement,
         is_abort: bool,
     },
+}
+
+/// How an attempt shows that a write fails at an instant at which its reads are valid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum FailureProof {
+    /// It reads after the commit has failed.
+    #[default]
+    LaterRead,
+    /// It reads before the commit. A failed commit releases the reservation, so a busy row would
+    /// invalidate every later read.
+    EarlierRead,
+    /// The home orders the failure after the checks (R44), because the client cannot read the written rows.
+    OrderedCommit,
 }
 
 #[derive(Debug, Default)]
@@ -186,6 +208,7 @@ pub(super) struct InteractiveState {
     fetch_failure: Option<Failure>,
     /// The failure of a buffered write that a read has reported. An abort records it under the key.
     write_failure: Option<Failure>,
+    failure_proof: FailureProof,
     keeps_key_open: bool,
     phase: Phase,
     read_handle: ReadHandle,
@@ -244,9 +267,28 @@ impl InteractiveState {
         if writes.get_operation_count() == 0 && self.claim.is_none() && !self.needs_validation() {
             return self.finish(Ok(Commit::default()));
         }
+        if self.failure_proof == FailureProof::EarlierRead && !self.reserved_partitions.is_empty() {
+            let gets = create_fallible_reads(writes, u32::MAX);
+            if gets.get_operation_count() > 0 {
+                let mut reads = self.workspace.create_validation();
+                reads.append(&gets);
+                self.phase = Phase::Testing { reads: reads.clone() };
+                return match super::validate_length(&reads) {
+                    Ok(()) => Step::Fetch(reads),
+                    Err(error) => self.handle_result(Err(error.into())),
+                };
+            }
+        }
+        self.send_commit()
+    }
+
+    fn send_commit(&mut self) -> Step {
         let mut transaction = self.workspace.create_validation();
         let check_count = transaction.get_operation_count() as u32;
-        transaction.append_renumbered(writes);
+        transaction.append_renumbered(self.workspace.get_writes());
+        if self.failure_proof == FailureProof::OrderedCommit {
+            transaction.order_failures(check_count as usize);
+        }
         if let Some(claim) = &self.claim {
             claim.append_insert(&mut transaction, None);
         }
@@ -285,6 +327,10 @@ impl InteractiveState {
             (Phase::Reading { reads, missing }, result) => {
                 self.handle_fetch(&reads, &missing, result)
             }
+            (Phase::Prefetching { reads }, result) => {
+                result.into_iter().for_each(|rows| self.handle_reservation(&reads, &rows.results));
+                Step::Emit(InteractiveEvent::Restart)
+            }
             (Phase::Settling { mut settlement, is_abort }, result) => {
                 match settlement.handle_result(result) {
                     None => self.continue_settlement(settlement, is_abort),
@@ -302,6 +348,27 @@ impl InteractiveState {
                 if read_failure.error.code == ErrorCode::LimitExceeded =>
             {
                 self.continue_diagnosis(Diagnosis::new(self.workspace.get_writes(), failure))
+            }
+            (Phase::Testing { .. } | Phase::Confirming { .. }, Err(failure))
+                if self.failure_proof != FailureProof::OrderedCommit
+                    && matches!(
+                        failure.error.code,
+                        ErrorCode::PermissionDenied | ErrorCode::LimitExceeded
+                    ) =>
+            {
+                self.failure_proof = FailureProof::OrderedCommit;
+                self.send_commit()
+            }
+            (Phase::Testing { reads }, Ok(commit)) => {
+                let writes = self.workspace.get_writes();
+                match find_first_error(writes, &reads, &commit.results, MAX_EXAMINED_BYTES) {
+                    Ok(Some(error)) if find_failed_operation(writes, &error).is_some() => {
+                        self.finish_with_failure(error.into(), None)
+                    }
+                    // The commit reports an exceeded limit.
+                    Ok(_) => self.send_commit(),
+                    Err(error) => self.finish_with_failure(error.into(), None),
+                }
             }
             (Phase::Diagnosing(mut diagnosis), result) => {
                 match diagnosis.handle_result(self.workspace.get_writes(), result) {
@@ -322,8 +389,11 @@ impl InteractiveState {
                     &commit.results,
                     usize::MAX,
                 ) {
-                    Ok(Some(error)) => self.finish_with_failure(Failure { error, ..failure }, None),
-                    Ok(None) => Step::Reserve(None),
+                    // A later write may follow a failing one whose row was not read.
+                    Ok(Some(error)) if error.operation_index <= failure.error.operation_index => {
+                        self.finish_with_failure(Failure { error, ..failure }, None)
+                    }
+                    Ok(_) => Step::Reserve(None),
                     Err(error) => self.finish_with_failure(error.into(), None),
                 }
             }
@@ -373,7 +443,16 @@ impl InteractiveState {
         {
             return self.finish_with_failure(failure, Some(key_index));
         }
-        let earlier_reads = create_earlier_reads(self.workspace.get_writes(), error);
+        let writes = self.workspace.get_writes();
+        if self.failure_proof != FailureProof::OrderedCommit {
+            self.failure_proof = FailureProof::EarlierRead;
+        } else if let Some(write) = find_failed_operation(writes, error) {
+            if !write.lacks_returned_rows(error) {
+                return self.finish_with_failure(failure, None);
+            }
+            return self.confirm_failure(failure, &Transaction::new());
+        }
+        let earlier_reads = create_earlier_reads(writes, error);
         self.confirm_failure(failure, &earlier_reads)
     }
 
@@ -388,7 +467,7 @@ impl InteractiveState {
                     || !self.workspace.has_only_versioned_reads() =>
             {
                 reads.append(earlier_reads);
-                append_gets(&mut reads, &write);
+                append_failure_reads(&mut reads, self.workspace.get_writes(), &failure.error);
                 Phase::Confirming { reads: reads.clone(), failure, has_earlier_reads }
             }
             _ => Phase::Validating(Some(failure)),
@@ -439,6 +518,19 @@ impl InteractiveState {
             Phase::Reading { reads, .. } => self.resolve_reads(&reads),
             _ => Step::Emit(InteractiveEvent::Restart),
         }
+    }
+
+    /// Like [`Self::resume_attempt`], for a principal that may not reserve `reads`. One request reads them
+    /// at one instant, so an attempt that reads no other row and writes none needs no validation.
+    pub fn resume_without_reservation(&mut self, reads: Transaction) -> Step {
+        self.session = self.session.map(|session| Session { reservation: None, ..session });
+        self.reserved_partitions.clear();
+        (self.scheduler, self.has_unconfirmed_reads) = (None, false);
+        if matches!(self.phase, Phase::Reading { .. }) {
+            return self.resume_attempt();
+        }
+        self.phase = Phase::Prefetching { reads: reads.clone() };
+        Step::Validate(reads)
     }
 
     /// Ends a transaction that has no time to reserve its rows.

@@ -31,6 +31,8 @@ pub(super) struct PendingReservation<T> {
     remaining_count: usize,
     /// Whether those `Reserve`s are empty, and only wait for partitions without a reachable primary.
     is_probing: bool,
+    /// Whether a server has refused a reservation to the client's principal.
+    is_denied: bool,
     /// When the `Reserve`s were sent.
     reserve_time: Timestamp,
     /// When the current `Schedule` times out.
@@ -110,6 +112,7 @@ impl<T> ClientMachine<T> {
             reads,
             remaining_count: 0,
             is_probing: false,
+            is_denied: false,
             reserve_time: Timestamp::default(),
             schedule_cutoff: Timestamp::default(),
             schedule_retry_deadline: None,
@@ -248,11 +251,17 @@ impl<T> ClientMachine<T> {
         match answer {
             Answer::Success(_) if reads.get_operation_count() == 0 => {}
             Answer::Success(results) => pending.transaction.0.handle_reservation(reads, &results),
+            Answer::Failed(error) if error.code == ErrorCode::PermissionDenied => {
+                pending.is_denied = true;
+            }
             _ => pending.is_probing = false,
         }
         pending.remaining_count -= 1;
         if pending.remaining_count > 0 {
             self.reservations.insert(reservation, pending);
+        } else if pending.is_denied {
+            let step = pending.transaction.0.resume_without_reservation(pending.reads);
+            self.run_step(pending.token, pending.transaction, step);
         } else if std::mem::take(&mut pending.is_probing) {
             // The backlog of an outage resumes at once, and its scheduler may still be in an election.
             let now = self.executor.now;

@@ -64,18 +64,20 @@ impl Workspace {
     }
 
     /// A written row reads with its earlier version, but a server would test its new one. The check of
-    /// the read already tests the former. So this returns the condition on it, and a true one to send.
+    /// the read already tests the former. So this returns the condition on it, and what to send instead.
     fn translate_version_condition(
         &self,
         operation: &Operation,
-    ) -> Option<(Condition<'static>, Condition<'static>)> {
+    ) -> Option<(Condition<'static>, Option<Condition<'static>>)> {
         operation
             .iterate_conditions()
             .find(|condition| matches!(condition, Condition::Version(_)))?;
         if operation.is_first_of() || self.is_deleted(operation.group, operation.sort_key)? {
             return None;
         }
-        Some((Condition::Version(self.find_read_version(operation)?), Condition::Exists(true)))
+        // A row that was absent reads with version 0, whether or not a `first_of` has created it.
+        let version = self.find_read_version(operation)?;
+        Some((Condition::Version(version), (version != 0).then_some(Condition::Exists(true))))
     }
 
     /// Returns the committed version of the row of `operation`, if the attempt has read it.

@@ -171,6 +171,49 @@ fn condition_that_holds_whenever_the_reads_do_restarts_the_transaction() {
 }
 
 #[test]
+fn failed_insert_into_an_unreadable_table_is_confirmed_by_an_ordered_commit() {
+    let mut harness = Harness::new();
+    let mut transaction = begin_with_reads(&mut harness, TransactionOptions::default());
+    let mut insert = Transaction::new();
+    insert.insert(("owners", "k"), &Row::new());
+    transaction.write(&insert).unwrap();
+    harness.machine.commit(transaction, ());
+    let commit = harness.take_request();
+    harness.fail_condition(&commit, 2);
+    let confirmation = harness.take_request();
+    harness.refuse(&confirmation, ErrorCode::PermissionDenied);
+    let commit = harness.take_request();
+    let operations = iterate_operations(commit.get_execute().operations);
+    assert_eq!(Vec::from_iter(operations.map(|item| item.is_ordered())), [false, false, true]);
+    harness.fail_condition(&commit, 2);
+    let (_, InteractiveEvent::Finished(Err(failure))) = take_event(&mut harness) else {
+        panic!("expected a failure")
+    };
+    assert_eq!(failure.error.code, ErrorCode::ConditionFailed);
+}
+
+#[test]
+fn reader_that_may_not_reserve_reads_its_rows_in_one_request() {
+    let mut harness = Harness::new();
+    let transaction = begin_with_reads(&mut harness, TransactionOptions::default());
+    harness.machine.commit(transaction, ());
+    let validation = harness.take_request();
+    harness.fail_condition(&validation, 0);
+    let reserve = harness.take_request();
+    harness.refuse(&reserve, ErrorCode::PermissionDenied);
+    let read = harness.take_request();
+    assert_eq!((&*read.list_operations(), read.get_execute().reservation), ("get scan", None));
+    harness.commit(&read, &execute_reads(&Rows::new(), read.get_execute().operations));
+    let (transaction, InteractiveEvent::Restart) = take_event(&mut harness) else {
+        panic!("expected Restart")
+    };
+    let (transaction, _) =
+        run_read(&mut harness, transaction, &Rows::new(), |reads| reads.get(("t", "k")));
+    harness.machine.commit(transaction, ());
+    assert!(matches!(take_event(&mut harness).1, InteractiveEvent::Finished(Ok(_))));
+}
+
+#[test]
 fn abort_under_a_key_that_committed_is_a_replay() {
     let mut harness = Harness::new();
     let options = TransactionOptions::default().with_idempotency_key("checkout");

@@ -122,6 +122,24 @@ fn earlier_row_with_the_same_partition_key_is_read() {
 }
 
 #[test]
+fn alternatives_of_an_earlier_first_of_are_read_with_the_failed_row() {
+    let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
+    transaction.update_first_of("rows", "k", ["a", "b"]).set("value", 1).if_exists(true);
+    transaction.check(("rows", "k", "b")).if_field("value", Comparison::Eq, 0).return_on_failure();
+    let request = harness.execute(&transaction);
+    harness.fail_condition(&request, 1);
+    let (read, mut results) = (harness.take_request(), Vec::new());
+    let row = Row::new().with("value", 0);
+    for get in iterate_operations(read.get_execute().operations) {
+        let result = VersionedRow { row: row.to_ref(), version: 1 };
+        write_get_result(&mut results, (get.sort_key == b"b").then_some(result));
+    }
+    harness.commit(&read, &results);
+    let error = harness.take_outcome().unwrap_err().error;
+    assert_eq!((error.code, error.operation_index), (ErrorCode::ConditionFailed, Some(1)));
+}
+
+#[test]
 fn labelled_failure_takes_one_request_whose_later_rows_are_ordered() {
     let (mut harness, mut transaction) = (Harness::new(), Transaction::new());
     transaction.put(("carts", "ada"), &Row::new());

@@ -174,15 +174,15 @@ impl Transaction {
         self.bytes.extend_from_slice(operation.bytes);
     }
 
-    /// Appends a copy of `operation`, with the condition `new` in place of `old`.
+    /// Appends a copy of `operation`, with the condition `new`, or none, in place of `old`.
     pub fn push_with_replaced_condition(
         &mut self,
         operation: &Operation,
         old: Condition,
-        new: Condition,
+        new: Option<Condition>,
     ) {
-        let conditions =
-            operation.iterate_conditions().map(|other| if other == old { new } else { other });
+        let replace_condition = |other| if other == old { new } else { Some(other) };
+        let conditions = operation.iterate_conditions().filter_map(replace_condition);
         self.push_rewritten(operation, conditions, &ValueRef::Placeholder);
     }
 
@@ -266,6 +266,16 @@ impl Transaction {
             }
             offset += operation.bytes.len();
         }
+    }
+
+    /// Makes each fallible operation from `start_index` on [ordered](Operation::is_ordered).
+    pub fn order_failures(&mut self, start_index: usize) {
+        let (mut offset, mut offsets) = (0, Vec::new());
+        for (index, operation) in self.iterate().enumerate() {
+            offsets.extend((index >= start_index && operation.can_fail()).then_some(offset));
+            offset += operation.bytes.len();
+        }
+        offsets.into_iter().for_each(|offset| self.bytes[offset] |= ORDERED_FLAG);
     }
 
     /// Gives the last operation the label of the operation at `index` in `other`, if that has one.

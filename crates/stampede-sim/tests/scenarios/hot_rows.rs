@@ -1,5 +1,6 @@
 //! Contention on a few rows: everyone makes progress, and a sell-out is exact.
 
+mod failing_writes;
 mod passive_reads;
 mod recovery;
 mod reservation_deadlocks;

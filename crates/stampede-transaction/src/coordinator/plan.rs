@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 use stampede_protocol::error::Error;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::operation::{
-    iterate_operations, validate_operations, validate_operations_with, validate_placeholders,
+    OperationKind, iterate_operations, validate_operations, validate_operations_with,
+    validate_placeholders,
 };
 use stampede_protocol::result::{decode_failure_result, split_result};
 use stampede_store::prefetch::prefetch_elements;
@@ -252,7 +253,7 @@ impl Plan {
     pub fn iterate_fallible_partitions(&self, end_index: u32) -> impl Iterator<Item = PartitionId> {
         let operations = iterate_operations(self.get_request()).take(end_index as usize);
         operations
-            .filter(|operation| operation.can_fail())
+            .filter(|operation| operation.can_fail() || operation.kind == OperationKind::CheckRange)
             .map(|operation| PartitionId::from_key(operation.key, self.partition_count))
     }
 

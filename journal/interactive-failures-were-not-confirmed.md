@@ -1,0 +1,20 @@
+# Interactive transactions reported no failure, or a false one
+
+**Found by** model testers of holds, of recorded histories and of principals.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A write that failed after a `first_of` on its row reran the function over 1,000 times, or a true `check` was named as false | The client confirms a failure by applying the writes to rows that it reads at one instant. It read only the failed row, skipped the `first_of`, and went on as if that had changed nothing | It also reads the alternatives of each earlier `first_of` that may have changed the row. A skipped choice makes its remaining alternatives unknown. One-shot transactions with `return_on_failure` share both changes |
+| `{"version": 0}` on an absent row that a `first_of` had skipped failed as "exists = true is false" | The client replaced a version condition on a written row by `exists`, and counted every alternative as written | It drops the condition if the row was absent, because the check of the read already tests it |
+| A sold-out checkout that read a busy row ended with `timeout` after 76 to 208 attempts | The failed commit released the reservation, so the queued additions invalidated the confirming read every time | After an unconfirmed failure, the next attempt tests its writes while it still holds the reservation |
+| By the code, a failed `insert` into a table without `read` was reported as `permission_denied` | The confirming read needs that action | If the rows cannot be read, or exceed one response, the commit is sent with ordered writes (R44), whose failure needs no confirmation. The home now also awaits the checks of ranges |
+| A principal with only `read` got `permission_denied` from `transact` under contention | The retry named a reservation that the servers had refused | The retry fetches the earlier reads in one request, which needs no validation |
+
+**Tests.** The scenarios of `hot_rows::failing_writes`, and `failed_insert_into_an_unreadable_table_is_confirmed_by_an_ordered_commit`,
+`reader_that_may_not_reserve_reads_its_rows_in_one_request` and `alternatives_of_an_earlier_first_of_are_read_with_the_failed_row` of the client machine. Each failed without its fix.
+
+**Cost.** An attempt that follows an unconfirmed failure holds its reservation for one more round trip. A reader's retry logs a denied request, and one whose reads depend
+on busy rows can still need several attempts.
+
+**Rejected.** Ordering every commit would log an intent for each sold-out checkout, and cannot return a row that has pending additions. Testing before the commit alone
+fails for a principal that may insert but not read.
