@@ -50,6 +50,8 @@ struct PendingRead {
 
 struct Partition {
     progress: Progress,
+    /// The log index of the first records of the image.
+    image_start_index: Option<LogIndex>,
     /// The last entry that has been emitted.
     index: LogIndex,
     /// The last entry that a restart does not need again.
@@ -99,6 +101,7 @@ impl Capture {
                 progress: position.map_or(Progress::Copying, |position| {
                     Progress::Following(position.recovery_index)
                 }),
+                image_start_index: None,
                 index,
                 confirmed_index: index,
                 resolved_timestamp: None,
@@ -188,9 +191,11 @@ impl Capture {
                 self.discard_partition(id);
                 self.events.push_back(CaptureEvent::ImageStarted(id));
             }
-            (ImagePart::Records { mutations: [], .. }, Progress::Copying) => {}
-            (ImagePart::Records { mutations, .. }, Progress::Copying) => {
-                self.events.push_back(CaptureEvent::Image(id, mutations.to_vec()));
+            (ImagePart::Records { index, mutations }, Progress::Copying) => {
+                partition.image_start_index.get_or_insert(index);
+                if !mutations.is_empty() {
+                    self.events.push_back(CaptureEvent::Image(id, mutations.to_vec()));
+                }
             }
             (ImagePart::End(end), Progress::Copying) => {
                 partition.progress = Progress::Copied(end.position.epoch.get_lineage());
@@ -343,11 +348,12 @@ impl Capture {
         self.max_clock = self.max_clock.max(page.clock);
         self.cut.client_generation = self.cut.client_generation.max(page.client_generation);
         let partition = &mut self.partitions[usize::from(id.0)];
-        // A forced recovery may have lost entries that were emitted.
+        // A forced recovery may have lost entries that were emitted, and the entries before a promotion have
+        // the versions of another cluster. A stream can pass either barrier, so `partition.index` proves nothing.
         let is_same_log = match partition.progress {
             Progress::Following(recovery_index) => page.recovery_index == recovery_index,
             Progress::Copied(lineage) => {
-                page.recovery_index <= partition.index
+                Some(page.recovery_index) <= partition.image_start_index
                     && page.position.is_none_or(|position| position.epoch.get_lineage() == lineage)
             }
             Progress::Copying => false,
@@ -395,6 +401,7 @@ impl Capture {
     fn discard_partition(&mut self, id: PartitionId) {
         let partition = &mut self.partitions[usize::from(id.0)];
         (partition.progress, partition.resolved_timestamp) = (Progress::Copying, None);
+        partition.image_start_index = None;
         if let Some(read) = &mut partition.pending_read {
             read.is_obsolete = true;
         }
