@@ -143,7 +143,7 @@ def measure_standby(directory: str, options: argparse.Namespace, arguments: list
                 for group, start_time_s in zip(groups, start_times_s, strict=True)
             )
         start_time = time.monotonic()
-        for subcommand in [["standby", "promote"], ["put", "probes", "promoted", "{}"]]:
+        for subcommand in [["standby", "promote", "--force"], ["put", "probes", "promoted", "{}"]]:
             command = [EXECUTABLE, *subcommand, *standby.build_arguments()]
             subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
         promotion_s = time.monotonic() - start_time

@@ -4,6 +4,8 @@ use std::ops::{Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_version::ClusterVersion;
+use crate::frame::read_trailing_field;
 use crate::id::{ClientGeneration, ClusterId, LogIndex};
 use crate::log_read::{Cut, PartitionPosition};
 use crate::recovery::RestoreMetadata;
@@ -12,6 +14,9 @@ use crate::time::CommitTimestamp;
 /// The message with which a standby refuses a transaction.
 pub const STANDBY_REFUSAL_MESSAGE: &str =
     "the cluster is a standby, and refuses reads and writes until `stampede standby promote`";
+
+/// The group of the metadata record of [`StandbyRequest::SetSourceAddresses`].
+pub const SOURCE_ADDRESSES_GROUP: &[u8] = b"source addresses";
 
 /// A request to the primary of one partition. Each can be repeated, and is answered with a [`RoleReport`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,8 +37,20 @@ pub enum StandbyRequest<'a> {
     Open(Opening),
     /// Records that all partitions are open, and have raised their key floors.
     Complete,
-    /// Makes a serving partition refuse all transactions, or ends that.
+    /// Makes a serving partition refuse all transactions, or ends that. A claimed fence does not end.
     SetFenced(bool),
+    /// Makes an unclaimed fence permanent, and names the one cluster that may continue the partition. It needs
+    /// [`ClusterVersion::SECOND`].
+    ClaimFence {
+        /// See [`RoleReport::successor`].
+        successor: ClusterId,
+        /// The timestamp of the fence that the caller has seen. A later fence is not claimed.
+        max_timestamp: CommitTimestamp,
+    },
+    /// Ends the fence, even if it is claimed.
+    RemoveFence,
+    /// Stores the connection string of a standby's source. It needs [`ClusterVersion::SECOND`].
+    SetSourceAddresses(&'a str),
 }
 
 /// Names the process that fills a standby.
@@ -98,6 +115,15 @@ pub struct RoleReport {
     pub has_work: bool,
     /// What the last restore of the source has recorded, as far as it is applied.
     pub source_metadata: RestoreMetadata,
+    /// The active version of the primary, or 0 in release 0.2.0.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub cluster_version: ClusterVersion,
+    /// The cluster that has claimed the fence of the partition.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub successor: Option<ClusterId>,
+    /// The last value of [`StandbyRequest::SetSourceAddresses`]. It outlasts the promotion.
+    #[serde(deserialize_with = "read_trailing_field")]
+    pub source_addresses: Option<String>,
 }
 
 /// The replicated role of a partition.

@@ -14,7 +14,7 @@ use stampede_protocol::error::Error;
 use stampede_protocol::id::{LogIndex, PartitionId};
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::recovery::{RESTORE_TIME_GROUP, VERSION_CLOCK_GROUP};
-use stampede_protocol::standby::StandbyState;
+use stampede_protocol::standby::{SOURCE_ADDRESSES_GROUP, StandbyState};
 use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::{DATA_LOSS_GROUP, RECOVERY_GROUP, RESTORE_GROUP};
 use stampede_snapshot::{Snapshot, SnapshotError, find_cut_offset};
@@ -30,7 +30,7 @@ const SOURCE_INTENT_GROUP: &[u8] = b"standby intents";
 /// The source's records of [`LOCAL_GROUPS`]. The sort key of each is its group.
 const SOURCE_METADATA_GROUP: &[u8] = b"standby metadata";
 /// The metadata that describes a cluster and not its data.
-const LOCAL_GROUPS: [&[u8]; 11] = [
+const LOCAL_GROUPS: [&[u8]; 12] = [
     ROLE_GROUP,
     CHUNK_GROUP,
     RECOVERY_GROUP,
@@ -42,6 +42,7 @@ const LOCAL_GROUPS: [&[u8]; 11] = [
     AWAITING_RESTORE_GROUP,
     AWAITED_RESTORE_GROUP,
     LOG_READERS_GROUP,
+    SOURCE_ADDRESSES_GROUP,
 ];
 
 /// Gives up the cuts below `cut`, and takes one step toward the first entry above it.

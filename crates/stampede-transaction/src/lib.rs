@@ -48,7 +48,7 @@ pub use participant::FollowerCopy;
 pub use prefetch::{PrefetchTarget, Prefetcher, WINDOW_LENGTH};
 pub use service::{Departure, PartitionService};
 use stampede_protocol::time::Timestamp;
-pub use standby::{RoleChange, read_role};
+pub use standby::{RoleChange, check_image_source, read_role};
 pub use statistics::{Counters, Statistics};
 
 /// While anything is in progress, one timer with this period serves every timeout.

@@ -2,16 +2,18 @@
 //!
 //! This module answers the requests that change a role. [`stampede_standby`] applies the source's records.
 
+use serde::Deserialize;
 use stampede_feed::iterate_current_cursors;
 use stampede_metadata::{ROLE_GROUP, read_metadata, to_key};
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::error::{Error, ErrorCode};
-use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode};
-use stampede_protocol::id::LogIndex;
+use stampede_protocol::frame::{RELEASE_MISMATCH_HINT, decode, encode, read_trailing_field};
+use stampede_protocol::id::{ClusterId, LogIndex};
 use stampede_protocol::mutation::{Mutation, Space};
 use stampede_protocol::recovery::RestoreMetadata;
 use stampede_protocol::standby::{
-    Claim, Opening, PassiveRole, Promotion, Role, RoleReport, STANDBY_REFUSAL_MESSAGE, Stage,
-    StandbyPhase, StandbyRequest, StandbyState,
+    Claim, Opening, PassiveRole, Promotion, Role, RoleReport, SOURCE_ADDRESSES_GROUP,
+    STANDBY_REFUSAL_MESSAGE, Stage, StandbyPhase, StandbyRequest, StandbyState,
 };
 use stampede_protocol::transaction::TransactionRequest;
 use stampede_replication::MAX_FIRST_INDEX;
@@ -25,6 +27,18 @@ use crate::caller::Caller;
 use crate::context::Context;
 use crate::service::Timer;
 
+/// Exceeds the length of a connection string with 1,000 host names.
+const MAX_SOURCE_ADDRESS_BYTES: usize = 512 << 10;
+
+/// The record of [`ROLE_GROUP`]. A reader of the [`Role`] alone, such as a standby of 0.2.0, ignores the rest.
+#[derive(Clone, Default, PartialEq, Deserialize)]
+struct RoleRecord {
+    role: Role,
+    /// See [`RoleReport::successor`]. It is encoded only if present.
+    #[serde(deserialize_with = "read_trailing_field")]
+    successor: Option<ClusterId>,
+}
+
 /// What the worker must do after a [`StandbyRequest`].
 pub enum RoleChange {
     /// Abort the undecided work of the partition, and attach it again (R63).
@@ -37,6 +51,14 @@ pub enum RoleChange {
 /// Returns the role of the partition with `state`.
 pub fn read_role(state: &PartitionState) -> Role {
     read_metadata(state, ROLE_GROUP).unwrap_or_default()
+}
+
+/// Refuses a client's image of `state` if that is a standby, whose records yield no cut.
+pub fn check_image_source(state: &PartitionState) -> Result<(), Error> {
+    match read_role(state) {
+        Role::Standby(_) => Err(create_role_error(PassiveRole::Standby)),
+        _ => Ok(()),
+    }
 }
 
 /// Refuses `request` unless a partition with `role` answers it.
@@ -74,18 +96,24 @@ pub(crate) fn handle_request(
         create_invalid_error(format!("the standby request is malformed; {RELEASE_MISMATCH_HINT}"))
     })?;
     context.finish_entry();
-    let old_role = read_role(context.primary.get_state());
-    if let (StandbyRequest::Open(opening), Role::Standby(standby)) = (&request, &old_role) {
+    let old_record: RoleRecord =
+        read_metadata(context.primary.get_state(), ROLE_GROUP).unwrap_or_default();
+    if let (StandbyRequest::Open(opening), Role::Standby(standby)) = (&request, &old_record.role) {
         let change = prepare_opening(context.primary.get_state(), standby, opening)?;
         context.service.role_change = Some(Box::new(change));
         return Ok(());
     }
     let mut entry = ImportEntry::new(context.primary.get_next_index());
-    let role = apply_request(context, old_role.clone(), request, &mut entry)?;
+    let record = apply_request(context, old_record.clone(), request, &mut entry)?;
     let has_work = entry.is_incomplete();
-    if role != old_role {
-        entry.put_metadata(to_key(ROLE_GROUP), &encode_role(&role));
+    if record != old_record {
+        let mut value = encode_role(&record.role);
+        if record.successor.is_some() {
+            encode(&mut value, &record.successor);
+        }
+        entry.put_metadata(to_key(ROLE_GROUP), &value);
     }
+    let RoleRecord { role, successor } = record;
     context.policies.budget.charge_work(entry.write_to_log(&mut context.primary));
     if role.to_passive_role() != context.service.passive_role {
         context.service.passive_role = role.to_passive_role();
@@ -96,7 +124,18 @@ pub(crate) fn handle_request(
     let source_metadata = RestoreMetadata::from_records(|group| {
         replay::get_source_record(state, group).map_or(&[], |record| record.value)
     });
-    let report = RoleReport { role, is_empty: is_empty(context), has_work, source_metadata };
+    // A restored partition may have this record from its backup, where it names an earlier source.
+    let addresses = (state.get_store(Space::Metadata).get(to_key(SOURCE_ADDRESSES_GROUP)))
+        .filter(|_| matches!(role, Role::Standby(_) | Role::Promoted(_)));
+    let report = RoleReport {
+        role,
+        is_empty: is_empty(context),
+        has_work,
+        source_metadata,
+        cluster_version: context.messenger.view.cluster_version,
+        successor,
+        source_addresses: addresses.map(|record| String::from_utf8_lossy(record.value).into()),
+    };
     hold_value(context, caller, report);
     Ok(())
 }
@@ -104,10 +143,10 @@ pub(crate) fn handle_request(
 /// Adds the changes of `request` to `entry`, and returns the role that follows `role`.
 fn apply_request(
     context: &mut Context,
-    mut role: Role,
+    RoleRecord { mut role, mut successor }: RoleRecord,
     request: StandbyRequest,
     entry: &mut ImportEntry,
-) -> Result<Role, Error> {
+) -> Result<RoleRecord, Error> {
     match (request, &mut role) {
         (StandbyRequest::Claim(claim), Role::Serving) if is_empty(context) => {
             role = Role::Standby(Box::new(create_standby(claim)));
@@ -156,11 +195,40 @@ fn apply_request(
         (StandbyRequest::SetFenced(true), Role::Serving | Role::Promoted(_)) => {
             role = Role::Fenced(context.issue_timestamp());
         }
-        (StandbyRequest::SetFenced(false), Role::Fenced(_)) => role = Role::Serving,
+        (StandbyRequest::SetFenced(false), _) if let Some(successor) = successor => {
+            return Err(create_invalid_error(format!("cluster {successor} has claimed the fence")));
+        }
+        (StandbyRequest::SetFenced(false) | StandbyRequest::RemoveFence, Role::Fenced(_)) => {
+            (role, successor) = (Role::Serving, None);
+        }
+        (
+            StandbyRequest::ClaimFence { successor: claimant, max_timestamp },
+            Role::Fenced(fence),
+        ) if *fence <= max_timestamp => {
+            check_cluster_version(context)?;
+            successor.get_or_insert(claimant);
+        }
+        (StandbyRequest::SetSourceAddresses(addresses), Role::Standby(_)) => {
+            check_cluster_version(context)?;
+            if addresses.len() > MAX_SOURCE_ADDRESS_BYTES {
+                let message = format!("the addresses exceed {MAX_SOURCE_ADDRESS_BYTES} bytes");
+                return Err(create_invalid_error(message));
+            }
+            entry.put_metadata(to_key(SOURCE_ADDRESSES_GROUP), addresses.as_bytes());
+        }
         // The request is a repetition or does not apply. The report tells the caller which.
         _ => {}
     }
-    Ok(role)
+    Ok(RoleRecord { role, successor })
+}
+
+/// Refuses a record that release 0.2.0 would ignore (R37).
+fn check_cluster_version(context: &Context) -> Result<(), Error> {
+    if context.messenger.view.cluster_version < ClusterVersion::SECOND {
+        let message = "the request needs cluster version 2; run `stampede upgrade finalize`";
+        return Err(Error::new(ErrorCode::Unavailable, message));
+    }
+    Ok(())
 }
 
 fn stage_part(

@@ -5,6 +5,7 @@ pub mod commands;
 pub mod exit;
 pub mod json_error;
 pub mod output;
+pub mod source_arguments;
 
 use std::process::ExitCode;
 

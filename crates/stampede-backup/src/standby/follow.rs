@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use stampede_client::{Client, ClientOptions};
+use stampede_client::{Client, ClientOptions, ConnectionString};
 use stampede_protocol::error::Error;
 use stampede_protocol::routing::ClusterInfo;
 use tokio::time::{Instant, sleep};
@@ -65,7 +65,11 @@ async fn run_session(
     let mut next_batch = StandbyBatch::new(cluster.partition_count);
     let (mut last_cut, mut advanced_at, mut is_advancing) = (None, Instant::now(), false);
     let mut last_failure = None;
+    let (cluster_name, addresses) = (Some(source_name), source.addresses.clone());
+    let source_addresses =
+        ConnectionString { cluster_name, addresses, proxy_socket: None }.to_string();
     loop {
+        writer.store_source_addresses(&source_addresses).await?;
         let capture = stream.get_capture_mut();
         // The position includes the events from while the capture was paused.
         std::iter::from_fn(|| capture.poll_event()).for_each(|event| next_batch.add_event(event));

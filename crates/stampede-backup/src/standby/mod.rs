@@ -3,8 +3,10 @@
 //! [`follow_source`] passes the [capture](crate::capture) of the source to a [`StandbyWriter`]. All progress is
 //! stored in the standby's partitions, so [`promote_standby`] needs neither that process nor the source.
 
+mod fence;
 mod follow;
 mod promote;
+mod source_check;
 mod switchover;
 mod writer;
 
@@ -19,9 +21,13 @@ use stampede_protocol::standby::{Role, RoleReport, StandbyPhase, StandbyRequest,
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
+pub use self::fence::{remove_claimed_fence, set_fenced};
 pub use self::follow::follow_source;
 pub use self::promote::promote_standby;
-pub use self::switchover::{set_fenced, switch_over};
+pub use self::source_check::{
+    SourceState, check_source_for_promotion, check_source_for_retirement, fetch_source_addresses,
+};
+pub use self::switchover::switch_over;
 pub use self::writer::{StandbyBatch, StandbyWriter};
 use crate::BackupError;
 use crate::cluster::query_primary;
@@ -75,10 +81,43 @@ pub enum StandbyError {
     NotCaughtUp(Duration),
     /// A switchover failed after its first change.
     #[error(
-        "the source may be fenced; repeat the switchover, or run `stampede standby unfence` on the source if \
-         `stampede standby status` shows that the standby still follows"
+        "the source may be fenced; repeat the switchover, or run `stampede standby unfence` on the source"
     )]
     PartialSwitchover(#[source] Box<StandbyError>),
+    /// A standby has no fence.
+    #[error("the source is itself a standby")]
+    SourceIsStandby,
+    /// A promotion has made the fence permanent.
+    #[error(
+        "cluster {0} has claimed the fence of the source for its promotion, and only that cluster may continue it"
+    )]
+    FenceClaimed(ClusterId),
+    /// The fence that a command has seen no longer stands.
+    #[error("partition {0} of the source was unfenced while this command ran")]
+    FenceRemoved(PartitionId),
+    /// The source is at cluster version 1, which cannot store the claim of a fence.
+    #[error(
+        "the source cannot record a switchover before cluster version 2; upgrade its servers, and run \
+         `stampede upgrade finalize` on it"
+    )]
+    SourceNotUpgraded,
+    /// A partition of the source runs transactions, or may do so again.
+    #[error(
+        "the source is running, and its partition {0} is not fenced; stop its servers, or run \
+         `stampede standby fence` on it"
+    )]
+    SourceNotFenced(PartitionId),
+    /// The source answers the following process, but not this command.
+    #[error(
+        "the source is running, because the cut of the standby advances; stop its servers, or run \
+         `stampede standby fence` on it and pass its addresses as --source"
+    )]
+    CutAdvances,
+    /// A server at the addresses of the source has refused the inspection.
+    #[error(
+        "cannot check whether the source is fenced; pass --source, --source-token-file or --source-ca-file"
+    )]
+    SourceRefused(#[source] Box<StandbyError>),
     /// A request to a partition failed.
     #[error(transparent)]
     Partition(#[from] BackupError),
@@ -117,6 +156,11 @@ impl ClusterRoles {
             Role::Promoted(promotion) => Some(promotion.source),
             Role::Serving | Role::Fenced(_) => None,
         })
+    }
+
+    /// Returns the cluster that has claimed the fence of any partition.
+    pub fn find_successor(&self) -> Option<ClusterId> {
+        self.0.iter().find_map(|report| report.successor)
     }
 
     /// Returns whether any partition has stopped following for a promotion.

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use stampede_client::Client;
 use stampede_protocol::id::PartitionId;
-use stampede_protocol::standby::{Promotion, Role, StandbyRequest};
+use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::TransactionRequest;
 
-use super::{ClusterRoles, StandbyError, call_partitions, promote_standby};
+use super::fence::{check_successor, claim_fence, supports_claims};
+use super::{ClusterRoles, StandbyError, promote_standby, set_fenced};
 use crate::cluster::query_primary;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
@@ -20,28 +21,25 @@ pub async fn switch_over(source: &Client, standby: &Client) -> Result<Promotion,
     let roles = ClusterRoles::fetch_roles(standby).await?;
     roles.find_source().ok_or(StandbyError::NotAStandby)?;
     roles.check_source(source.get_cluster_id().await?)?;
+    let successor = standby.get_cluster_id().await?;
+    let source_roles = ClusterRoles::fetch_roles(source).await?;
+    check_successor(source_roles.0.iter(), successor)?;
+    if !source_roles.0.iter().all(supports_claims) {
+        return Err(StandbyError::SourceNotUpgraded);
+    }
     // The source keeps serving until the standby has shown that it follows.
     let unix_time = query_primary(source, PartitionId(0), TransactionRequest::GetUnixTime).await?;
     wait_for_cut(standby, CommitTimestamp::from_unix_time(unix_time)).await?;
     let switchover = async {
-        let fence = set_fenced(source, true).await?;
-        wait_for_cut(standby, fence.unwrap_or(CommitTimestamp::MAX)).await?;
-        promote_standby(standby, fence).await
+        let fence = set_fenced(source, true).await?.ok_or(StandbyError::SourceIsStandby)?;
+        wait_for_cut(standby, fence).await?;
+        let partitions = (0..source_roles.0.len() as u16).map(PartitionId);
+        claim_fence(source, partitions.collect(), successor, fence).await?;
+        let promotion = promote_standby(standby, Some(fence)).await?;
+        // The source may have served since an earlier promotion, after `unfence --force`.
+        Ok(Promotion { is_lossless: promotion.is_lossless && fence <= promotion.cut, ..promotion })
     };
     switchover.await.map_err(|error| StandbyError::PartialSwitchover(Box::new(error)))
-}
-
-/// Makes the cluster of `client` refuse all transactions, or ends that. If every partition is then fenced,
-/// returns a timestamp that no commit exceeds.
-pub async fn set_fenced(
-    client: &Client,
-    is_fenced: bool,
-) -> Result<Option<CommitTimestamp>, StandbyError> {
-    let roles = call_partitions(client, &StandbyRequest::SetFenced(is_fenced)).await?;
-    Ok(roles.iterate_roles().try_fold(CommitTimestamp::ZERO, |highest, role| match *role {
-        Role::Fenced(timestamp) => Some(highest.max(timestamp)),
-        _ => None,
-    }))
 }
 
 /// Waits until the cut of `standby` has reached `timestamp`, or is final.

@@ -3,12 +3,14 @@
 use std::time::{Duration, Instant};
 
 use stampede_client::Client;
+use stampede_protocol::cluster_version::ClusterVersion;
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::mutation::VersionedMutation;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::standby::{CaptureProgress, Claim, Role, RoleReport, Stage, StandbyRequest};
 use stampede_protocol::time::CommitTimestamp;
 
+use super::source_check::ADDRESS_PARTITION;
 use super::{
     ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports,
     has_promotion_begun,
@@ -122,6 +124,20 @@ impl StandbyWriter {
             position.partitions.push(state.position);
         }
         Ok((Self { client, session: claim.session, roles }, position))
+    }
+
+    /// Stores the connection string of the source in the standby, unless it is there or the standby's cluster
+    /// version is 1.
+    pub async fn store_source_addresses(&mut self, addresses: &str) -> Result<(), StandbyError> {
+        let report = &mut self.roles.0[usize::from(ADDRESS_PARTITION.0)];
+        if report.cluster_version >= ClusterVersion::SECOND
+            && report.source_addresses.as_deref() != Some(addresses)
+        {
+            let request = StandbyRequest::SetSourceAddresses(addresses);
+            report.source_addresses =
+                call_partition(&self.client, ADDRESS_PARTITION, &request).await?.source_addresses;
+        }
+        Ok(())
     }
 
     /// Makes `batch` durable, after whose events the capture is at `position`. Returns the cut at which the

@@ -9,7 +9,7 @@ use stampede_protocol::commit::CommitMessage;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{Frame, FrameError, RELEASE_MISMATCH_HINT};
 use stampede_protocol::id::{PartitionId, ServerId};
-use stampede_protocol::image::check_table_selection;
+use stampede_protocol::image::{ImageAction, check_table_selection};
 use stampede_protocol::membership::Member;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::peer::{Heartbeat, PeerMessage, Relay};
@@ -17,6 +17,7 @@ use stampede_protocol::recovery::ReplicaRequest;
 use stampede_protocol::time::Timestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_store::Key;
+use stampede_transaction::check_image_source;
 
 use super::admission::class::{Class, MetadataKind};
 use super::coverage_marks::Mark;
@@ -24,7 +25,7 @@ use super::forwarding::publish_response_key;
 use super::relay::relay_agent_message;
 use super::restore::handle_restore_request;
 use super::{LocalEvent, Worker};
-use crate::{ClientHandle, Destination, Environment, Origin};
+use crate::{ClientHandle, Destination, Environment, Origin, Replica};
 
 impl Worker {
     /// Reports whether much output waits for the socket of `client`. While it does, no worker of the
@@ -433,6 +434,9 @@ impl Worker {
                 return Ok(Some(ResponseBody::Comparison(status)));
             }
             RequestBody::Image(request) => {
+                if let ImageAction::Start { .. } | ImageAction::Resume(_) = request.action {
+                    check_client_image(&mut partition.replica)?;
+                }
                 let receiver = Destination::Client(client);
                 partition.replica.get_local_copy_mut().handle_image_request(
                     receiver,
@@ -443,6 +447,7 @@ impl Worker {
             }
             RequestBody::StartTableImage { stream_id, tables } => {
                 check_table_selection(&tables, client.principal)?;
+                check_client_image(&mut partition.replica)?;
                 let (receiver, context) =
                     (Destination::Client(client), &mut environment.borrow_context());
                 partition
@@ -522,4 +527,10 @@ fn create_address_error(partition: PartitionId, has_cluster: bool) -> Error {
     } else {
         Error::new(ErrorCode::Unavailable, "the server has not joined a cluster yet")
     }
+}
+
+/// Refuses a client's image of a standby. A copy that lags may still serve one, which a capture replaces (R59).
+fn check_client_image(replica: &mut Replica) -> Result<(), Error> {
+    replica.apply_deferred_entries();
+    check_image_source(replica.get_state())
 }

@@ -13,8 +13,8 @@ use super::activity::Activity;
 use super::headroom::predict_headroom;
 use super::problems::find_problems;
 use super::status::{
-    ClusterStatus, HotRow, InDoubtRow, MigrationStatus, PartitionState, PartitionStatus,
-    ServerState, ServerStatus,
+    ClusterStatus, HotRow, InDoubtRow, MigrationStatus, PartitionState, PartitionStatus, Problem,
+    ServerState, ServerStatus, Severity,
 };
 use crate::control::{PartitionLoad, PartitionReport, ServerDiagnostics, ServerReport, WorkerLoad};
 use crate::frame::read_trailing_field;
@@ -141,12 +141,14 @@ impl ClusterSnapshot {
     /// Derives the state of each partition and the totals of each server.
     pub fn into_status(mut self) -> ClusterStatus {
         let headroom = predict_headroom(&self);
-        let passive_role = self.partitions.iter().find_map(|partition| {
+        let passive_roles = Vec::from_iter(self.partitions.iter().filter_map(|partition| {
             let (move_id, _) = partition.report.as_ref()?.failure.as_ref()?;
             PASSIVE_ROLE_MOVE_IDS
                 .into_iter()
                 .find_map(|(role, id)| (id == *move_id).then_some(role))
-        });
+        }));
+        let fence_problem = check_fence(&passive_roles, self.partitions.len().saturating_sub(1));
+        let passive_role = passive_roles.first().copied().filter(|_| fence_problem.is_none());
         let to_entry = |server: ServerSnapshot| {
             let failover_count = self.failover_counts.get(&server.info.id).copied();
             let resident_bytes =
@@ -193,11 +195,21 @@ impl ClusterSnapshot {
             problems: Vec::new(),
             headroom,
         };
-        ClusterStatus {
-            problems: find_problems(&status, &self.diagnostics, &self.loading_servers),
-            ..status
-        }
+        let problems = find_problems(&status, &self.diagnostics, &self.loading_servers);
+        ClusterStatus { problems: fence_problem.into_iter().chain(problems).collect(), ..status }
     }
+}
+
+/// Reports a fence that only some of `partition_count` partitions have confirmed in `passive_roles`.
+fn check_fence(passive_roles: &[PassiveRole], partition_count: usize) -> Option<Problem> {
+    let fenced_count = passive_roles.iter().filter(|&&role| role == PassiveRole::Fenced).count();
+    (1..partition_count).contains(&fenced_count).then(|| Problem {
+        severity: Severity::Critical,
+        summary: format!("only {fenced_count} of {partition_count} partitions are known to be fenced"),
+        advice: "The others may still commit. Repeat the `stampede standby` command that was interrupted: \
+                 `fence`, `switchover` or `unfence`."
+            .to_owned(),
+    })
 }
 
 /// Sorts `rows` by descending rate and keeps the first [`HOT_ROW_COUNT`].

@@ -22,7 +22,9 @@ pub use self::feed::{
 pub(crate) use self::feed::{start_feed_call, wait_for_feed_results};
 pub use self::recover::{Recovery, recover_partition};
 pub use self::restore::RestoreStream;
-pub use self::standby::{StandbyDriver, start_promotion, start_switchover};
+pub use self::standby::{
+    StandbyDriver, start_checked_promotion, start_pair_command, start_promotion, start_switchover,
+};
 use crate::{LIVENESS_TIMEOUT, Simulation, Ticket};
 
 /// The index of the client that sends the operator's requests.

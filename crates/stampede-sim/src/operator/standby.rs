@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use stampede_backup::capture::ResumePosition;
 use stampede_backup::standby::{
-    StandbyBatch, StandbyError, StandbyWriter, promote_standby, switch_over,
+    StandbyBatch, StandbyError, StandbyWriter, check_source_for_promotion, promote_standby,
+    switch_over,
 };
+use stampede_client::Client;
 use stampede_protocol::routing::ClusterInfo;
 use stampede_protocol::standby::Promotion;
 use stampede_protocol::time::CommitTimestamp;
@@ -96,13 +98,13 @@ impl StandbyDriver {
         }
     }
 
-    /// Runs until the promotion of `ticket` has ended.
-    pub fn wait_for_promotion(
+    /// Runs until the promotion, or the other command, of `ticket` has ended.
+    pub fn wait_for_promotion<T>(
         &mut self,
         source: &mut Simulation,
         standby: &mut Simulation,
-        ticket: PromotionTicket,
-    ) -> Result<Promotion, StandbyError> {
+        ticket: CallTicket<T>,
+    ) -> T {
         let deadline = source.get_time().max(standby.get_time()) + 2 * LIVENESS_TIMEOUT;
         while !ticket.is_finished() && standby.get_time() < deadline {
             self.run_for(source, standby, STEP_DURATION);
@@ -141,7 +143,7 @@ impl StandbyDriver {
     }
 }
 
-/// Starts `standby promote`, after killing any earlier command.
+/// Starts `standby promote --force`, after killing any earlier command.
 pub fn start_promotion(standby: &mut Simulation) -> PromotionTicket {
     standby.restart_client(PROMOTION_CLIENT_INDEX, 0);
     standby.start_client_call(PROMOTION_CLIENT_INDEX, async |client| {
@@ -151,11 +153,32 @@ pub fn start_promotion(standby: &mut Simulation) -> PromotionTicket {
 
 /// Starts `standby switchover`, after killing any earlier command.
 pub fn start_switchover(source: &mut Simulation, standby: &mut Simulation) -> PromotionTicket {
+    start_pair_command(source, standby, async |source, standby| {
+        switch_over(&source, &standby).await
+    })
+}
+
+/// Starts `standby promote`, after killing any earlier command. It can reach the source if `has_addresses`.
+pub fn start_checked_promotion(
+    source: &mut Simulation,
+    standby: &mut Simulation,
+    has_addresses: bool,
+) -> PromotionTicket {
+    start_pair_command(source, standby, async move |source, standby| {
+        check_source_for_promotion(&standby, has_addresses.then_some(&source)).await?;
+        promote_standby(&standby, None).await
+    })
+}
+
+/// Starts `command` with a client of `source` and one of `standby`, after killing any earlier command.
+pub fn start_pair_command<F: Future<Output: Send> + Send + 'static>(
+    source: &mut Simulation,
+    standby: &mut Simulation,
+    command: impl FnOnce(Client, Client) -> F,
+) -> CallTicket<F::Output> {
     source.restart_client(PROMOTION_CLIENT_INDEX, 0);
     standby.restart_client(PROMOTION_CLIENT_INDEX, 0);
     let ticket = source.start_client_call(PROMOTION_CLIENT_INDEX, async |client| client);
     let source_client = source.wait_for_client_call(ticket);
-    standby.start_client_call(PROMOTION_CLIENT_INDEX, async move |client| {
-        switch_over(&source_client, &client).await
-    })
+    standby.start_client_call(PROMOTION_CLIENT_INDEX, |client| command(source_client, client))
 }

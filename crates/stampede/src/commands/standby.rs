@@ -1,14 +1,14 @@
 //! `stampede standby`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
 use stampede_backup::standby::{
-    ClusterRoles, follow_source, promote_standby, set_fenced, switch_over,
+    ClusterRoles, check_source_for_promotion, follow_source, promote_standby, remove_claimed_fence,
+    set_fenced, switch_over,
 };
 use stampede_protocol::standby::{Promotion, Role};
 use stampede_protocol::time::CommitTimestamp;
@@ -20,6 +20,7 @@ use super::backup::retire_source::RETIREMENT_NOTE;
 use super::server::logging::{LogFormat, install_logger};
 use crate::cluster_arguments::{ClusterArguments, parse_entry};
 use crate::output::{print_json, print_line};
+use crate::source_arguments::{SourceCheckArguments, SourceCredentials};
 
 /// The arguments of `standby`.
 #[derive(Args)]
@@ -37,16 +38,28 @@ enum Action {
     Status(SingleClusterArguments),
     /// Makes the standby serve its last cut. Later commits of the source are lost.
     ///
-    /// It needs neither the source nor the following process. If it is interrupted, repeat it.
-    Promote(SingleClusterArguments),
+    /// It needs neither the source nor the following process, but is refused while the source is known to run
+    /// without a fence. If it is interrupted, repeat it.
+    Promote {
+        #[command(flatten)]
+        source: SourceCheckArguments,
+        #[command(flatten)]
+        arguments: SingleClusterArguments,
+    },
     /// Fences the source, and promotes the standby once it has every commit.
     ///
     /// The following process must be running. If it is interrupted, repeat it.
     Switchover(ClusterPairArguments),
     /// Makes a source refuse all reads and writes.
     Fence(SingleClusterArguments),
-    /// Lets a fenced source serve again. Never do this once its standby is promoted.
-    Unfence(SingleClusterArguments),
+    /// Lets a fenced source serve again, unless a promotion has claimed the fence.
+    Unfence {
+        /// Also remove a claimed fence. If the cluster that has claimed it still exists, both accept writes
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        arguments: SingleClusterArguments,
+    },
 }
 
 #[derive(Args)]
@@ -70,24 +83,15 @@ struct ClusterPairArguments {
         help_heading = "Source"
     )]
     source: Vec<String>,
-    /// The certificate authority of the source, if it is not that of the standby
-    #[arg(long, value_name = "PATH", help_heading = "Source")]
-    source_ca_file: Option<PathBuf>,
-    /// The admin token of the source, if it is not that of the standby
-    #[arg(long, value_name = "PATH", help_heading = "Source")]
-    source_token_file: Option<PathBuf>,
+    #[command(flatten)]
+    credentials: SourceCredentials,
     #[command(flatten)]
     standby: SingleClusterArguments,
 }
 
 impl ClusterPairArguments {
     fn to_source_arguments(&self) -> ClusterArguments {
-        let ClusterArguments { ca_file, token_file, .. } = self.standby.cluster.clone();
-        ClusterArguments {
-            cluster: self.source.clone(),
-            ca_file: self.source_ca_file.clone().or(ca_file),
-            token_file: self.source_token_file.clone().or(token_file),
-        }
+        self.credentials.to_cluster_arguments(self.source.clone(), &self.standby.cluster)
     }
 }
 
@@ -96,8 +100,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.action {
         None => run_follower(&arguments.clusters).await,
         Some(Action::Status(arguments)) => print_status(&arguments).await,
-        Some(Action::Promote(arguments)) => {
-            let result = promote_standby(&arguments.cluster.connect().await?, None).await;
+        Some(Action::Promote { source, arguments }) => {
+            let result = run_promotion(&source, &arguments.cluster).await;
             print_promotion(result.context("cannot promote the standby")?, arguments.json)
         }
         Some(Action::Switchover(arguments)) => {
@@ -107,8 +111,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_promotion(result.context("cannot switch over")?, arguments.standby.json)
         }
         Some(Action::Fence(arguments)) => change_fence(&arguments, true).await,
-        Some(Action::Unfence(arguments)) => change_fence(&arguments, false).await,
+        Some(Action::Unfence { force, arguments }) => {
+            if force {
+                remove_claimed_fence(&arguments.cluster.connect().await?).await?;
+            }
+            change_fence(&arguments, false).await
+        }
     }
+}
+
+async fn run_promotion(
+    source: &SourceCheckArguments,
+    cluster: &ClusterArguments,
+) -> anyhow::Result<Promotion> {
+    let client = cluster.connect().await?;
+    source.run_check(&client, cluster, check_source_for_promotion).await?;
+    Ok(promote_standby(&client, None).await?)
 }
 
 async fn run_follower(arguments: &ClusterPairArguments) -> anyhow::Result<()> {
@@ -133,8 +151,11 @@ async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> 
     let (source, cut) = (roles.find_source(), roles.find_last_cut());
     let is_complete =
         |role: &Role| matches!(role, Role::Promoted(promotion) if promotion.is_complete);
+    let is_fenced = |role: &Role| matches!(role, Role::Fenced(_));
+    let successor = roles.find_successor();
     let state = match (source, cut) {
-        _ if roles.iterate_roles().any(|role| matches!(role, Role::Fenced(_))) => "fenced",
+        _ if roles.iterate_roles().all(is_fenced) => "fenced",
+        _ if roles.iterate_roles().any(is_fenced) => "partly_fenced",
         _ if roles.iterate_roles().all(is_complete) => "promoted",
         _ if roles.has_promotion_begun() => "promoting",
         (Some(_), Some(_)) => "following",
@@ -147,6 +168,7 @@ async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> 
         return print_json(&json!({
             "state": state,
             "source": source.map(|source| source.to_string()),
+            "successor": successor.map(|successor| successor.to_string()),
             "cut": cut.map(|cut| cut.0.to_string()),
             "cut_time": cut.map(format_time),
             "lag_seconds": lag,
@@ -155,6 +177,7 @@ async fn print_status(arguments: &SingleClusterArguments) -> anyhow::Result<()> 
     let lines = [
         Some(format!("state: {state}")),
         source.map(|source| format!("source: cluster {source}")),
+        successor.map(|successor| format!("successor: cluster {successor}")),
         cut.map(|cut| format!("last cut: {} (commit timestamp {})", format_time(cut), cut.0)),
         lag.map(|lag| format!("lag: {lag:.3} s")),
     ];

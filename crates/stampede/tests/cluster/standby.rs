@@ -55,7 +55,14 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
     })
     .await;
 
+    let promote = ["standby", "promote", "--cluster", &second_addresses];
+    assert_command_fails(&promote, "is not fenced").await;
+    let export = ["export", "--output", "-", "--cluster", &second_addresses];
+    assert_command_fails(&export, "is a standby").await;
+
     follower.kill().await.unwrap();
+    // The standby has stored the addresses of its source.
+    assert_command_fails(&promote, "is not fenced").await;
     first.kill_server(0);
     second.kill_server(1);
     let follower = spawn_follower(&first_addresses, &second_addresses);
@@ -78,6 +85,10 @@ async fn standby_is_promoted_without_its_source_and_then_switches_over_to_anothe
         assert_eq!(read_counter(&client, key).await, Ok(3));
     }
     assert_eq!(run_standby_command(&second, &["status"]).await["state"], "fenced");
-    run_standby_command(&second, &["unfence"]).await;
+    assert_command_fails(&["standby", "unfence", "--cluster", &second_addresses], "has claimed")
+        .await;
+    run_standby_command(&second, &["unfence", "--force"]).await;
+    let retirement = ["retire-source", "--cluster", &third.get_addresses().join(",")];
+    assert_command_fails(&retirement, "is not fenced").await;
     assert_eq!(read_counter(&second.connect().await, KEYS[0]).await, Ok(3));
 }

@@ -1,5 +1,8 @@
 //! A standby cluster, its promotion and the fence of its source (R61 to R63).
 
+mod captures;
+mod fences;
+
 use std::collections::BTreeSet;
 
 use rand::SeedableRng;

@@ -1,0 +1,77 @@
+//! The fence of a source, and its claim by the one cluster that continues it (R63).
+
+use stampede_client::Client;
+use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::id::{ClusterId, PartitionId};
+use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
+use stampede_protocol::time::CommitTimestamp;
+
+use super::{ClusterRoles, StandbyError, call_partition, call_partitions, collect_reports};
+
+/// Makes the cluster of `client` refuse all transactions, or ends that unless the fence is claimed. If every
+/// partition is then fenced, returns a timestamp that no commit exceeds.
+pub async fn set_fenced(
+    client: &Client,
+    is_fenced: bool,
+) -> Result<Option<CommitTimestamp>, StandbyError> {
+    let request = StandbyRequest::SetFenced(is_fenced);
+    if !is_fenced {
+        // A promotion may have claimed only the partitions that it could reach.
+        if let Some(successor) = ClusterRoles::fetch_roles(client).await?.find_successor() {
+            return Err(StandbyError::FenceClaimed(successor));
+        }
+        // `claim_fence` also starts here, so the command that loses a race changes nothing.
+        call_partition(client, PartitionId(0), &request).await?;
+    }
+    let roles = call_partitions(client, &request).await?;
+    Ok(roles.iterate_roles().try_fold(CommitTimestamp::ZERO, |highest, role| match *role {
+        Role::Fenced(timestamp) => Some(highest.max(timestamp)),
+        _ => None,
+    }))
+}
+
+/// Unfences the cluster of `client` if its fence is claimed. The caller states that the successor is destroyed.
+pub async fn remove_claimed_fence(client: &Client) -> Result<(), StandbyError> {
+    if ClusterRoles::fetch_roles(client).await?.find_successor().is_some() {
+        call_partitions(client, &StandbyRequest::RemoveFence).await?;
+    }
+    Ok(())
+}
+
+/// Returns whether the partition of `report` accepts [`StandbyRequest::ClaimFence`].
+pub(super) fn supports_claims(report: &RoleReport) -> bool {
+    report.cluster_version >= ClusterVersion::SECOND
+}
+
+/// Fails if another cluster than `successor` has claimed the fence in one of `reports`.
+pub(super) fn check_successor<'a>(
+    reports: impl Iterator<Item = &'a RoleReport>,
+    successor: ClusterId,
+) -> Result<(), StandbyError> {
+    (reports.filter_map(|report| report.successor).find(|&other| other != successor))
+        .map_or(Ok(()), |other| Err(StandbyError::FenceClaimed(other)))
+}
+
+/// Claims the fences of `partitions` of `source` for `successor`. Fails unless each still stands with at most
+/// `max_timestamp`. The first partition precedes the others, and so decides between concurrent commands.
+pub(super) async fn claim_fence(
+    source: &Client,
+    partitions: Vec<PartitionId>,
+    successor: ClusterId,
+    max_timestamp: CommitTimestamp,
+) -> Result<(), StandbyError> {
+    let request = &StandbyRequest::ClaimFence { successor, max_timestamp };
+    let claim_partition = |partition| async move {
+        let report = call_partition(source, partition, request).await?;
+        match report.successor {
+            Some(claimant) if claimant == successor => Ok(report),
+            Some(other) => Err(StandbyError::FenceClaimed(other)),
+            None => Err(StandbyError::FenceRemoved(partition)),
+        }
+    };
+    let mut claims = partitions.into_iter().map(claim_partition);
+    if let Some(first_claim) = claims.next() {
+        first_claim.await?;
+    }
+    collect_reports(claims.collect()).await.map(drop)
+}

@@ -1,0 +1,184 @@
+//! Refuses a promotion or a retirement while the source is known to run without a fence (R63, R67).
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use stampede_client::{Client, Target};
+use stampede_protocol::client::{RequestBody, ResponseBody};
+use stampede_protocol::error::ErrorCode;
+use stampede_protocol::frame::decode;
+use stampede_protocol::id::{ClusterId, PartitionId};
+use stampede_protocol::standby::{Role, RoleReport, StandbyRequest};
+use stampede_protocol::time::CommitTimestamp;
+use stampede_protocol::transaction::TransactionResponse;
+
+use super::fence::{check_successor, claim_fence, supports_claims};
+use super::{ClusterRoles, StandbyError, call_partition};
+use crate::cluster::run_with_timeout;
+use crate::error::create_response_error;
+
+/// The partition that stores the addresses of the source.
+pub(super) const ADDRESS_PARTITION: PartitionId = PartitionId(0);
+/// How long a command waits for the source's servers, and then for its partitions. A lost source costs this once.
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A cut that stands still for this long, five polls of the following process, counts as final.
+const CUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Exceeds the three cuts that can follow the end of a source: in two batches, and in the capture.
+const MIN_ADVANCE_COUNT: usize = 5;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a successful check has found.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceState {
+    /// The command continues an earlier one, or the cluster has no source.
+    Irrelevant,
+    /// The fence of every partition is claimed.
+    Claimed,
+    /// Every partition is fenced, but cluster version 1 cannot store a claim.
+    Fenced,
+    /// Some or all partitions have not answered.
+    Unknown,
+}
+
+/// Returns the connection string with which the following process has reached the source of `client`'s cluster.
+pub async fn fetch_source_addresses(client: &Client) -> Result<Option<String>, StandbyError> {
+    Ok(call_partition(client, ADDRESS_PARTITION, &StandbyRequest::Inspect).await?.source_addresses)
+}
+
+/// Precedes the unplanned promotion of `standby`, and claims the fences that it finds. `source` is a client of
+/// the source's addresses, if those are known.
+pub async fn check_source_for_promotion(
+    standby: &Client,
+    source: Option<&Client>,
+) -> Result<SourceState, StandbyError> {
+    let roles = ClusterRoles::fetch_roles(standby).await?;
+    let source_ids = [roles.find_source().ok_or(StandbyError::NotAStandby)?];
+    if roles.has_promotion_begun() {
+        return Ok(SourceState::Irrelevant);
+    }
+    let cut = roles.find_last_cut().ok_or(StandbyError::NoCut)?;
+    let (reports, is_advancing) =
+        tokio::join!(inspect_source(standby, source, &source_ids), is_cut_advancing(standby, cut));
+    let (reports, successor) = (reports?, standby.get_cluster_id().await?);
+    check_successor(reports.iter().flatten(), successor)?;
+    check_fenced(&reports)?;
+    if is_advancing? && !has_all_reports(&reports) {
+        return Err(StandbyError::CutAdvances);
+    }
+    claim_reported_fences(source, &reports, successor).await
+}
+
+/// Precedes [`retire_source`](crate::retire_source) on the cluster of `client`, and claims the source's fence.
+pub async fn check_source_for_retirement(
+    client: &Client,
+    source: Option<&Client>,
+) -> Result<SourceState, StandbyError> {
+    let target = Target::Primary(ADDRESS_PARTITION);
+    let source_ids: Vec<ClusterId> =
+        match client.call(target, &RequestBody::GetSourceClusters).await?.decode() {
+            ResponseBody::Transaction(TransactionResponse::Committed { results }) => {
+                decode(results).unwrap_or_default()
+            }
+            body => return Err(create_response_error(&body).into()),
+        };
+    if source_ids.is_empty() {
+        return Ok(SourceState::Irrelevant);
+    }
+    let reports = inspect_source(client, source, &source_ids).await?;
+    check_fenced(&reports)?;
+    // A server of the source runs, so an unavailable partition may return.
+    if let Some(index) = reports.iter().position(Option::is_none) {
+        return Err(StandbyError::SourceNotFenced(PartitionId(index as u16)));
+    }
+    // A source that another cluster has claimed does not commit again either.
+    let claimant = reports.iter().flatten().find_map(|report| report.successor);
+    claim_reported_fences(source, &reports, claimant.unwrap_or(client.get_cluster_id().await?))
+        .await
+}
+
+/// Returns the report of each partition of `source` that answers in time. The result is empty unless a server
+/// of one of `source_ids` answers. The timers are those of `client`.
+async fn inspect_source(
+    client: &Client,
+    source: Option<&Client>,
+    source_ids: &[ClusterId],
+) -> Result<Vec<Option<RoleReport>>, StandbyError> {
+    let Some(source) = source else { return Ok(Vec::new()) };
+    let identify_source = async {
+        match source.get_cluster_id().await {
+            Ok(id) if source_ids.contains(&id) => Ok(source.get_partition_count().await?),
+            // Another cluster has taken over the addresses, such as the promoted one.
+            Ok(_) => Ok(0),
+            Err(error) if error.code == ErrorCode::ClusterChanged => Ok(0),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let partition_count = query_source(client, identify_source).await?.unwrap_or(0);
+    let inspections = (0..partition_count).map(|partition| {
+        query_source(
+            client,
+            call_partition(source, PartitionId(partition), &StandbyRequest::Inspect),
+        )
+    });
+    join_all(inspections).await.into_iter().collect()
+}
+
+/// Returns the result of `query`, or `None` if the source is unavailable.
+async fn query_source<T>(
+    client: &Client,
+    query: impl Future<Output = Result<T, StandbyError>>,
+) -> Result<Option<T>, StandbyError> {
+    match run_with_timeout(client, SOURCE_TIMEOUT, query).await.transpose() {
+        Err(error) if error.is_transient() => Ok(None),
+        result => result.map_err(|error| StandbyError::SourceRefused(Box::new(error))),
+    }
+}
+
+/// Returns whether the following process keeps raising the cut of `standby` from `cut`.
+async fn is_cut_advancing(
+    standby: &Client,
+    mut cut: CommitTimestamp,
+) -> Result<bool, StandbyError> {
+    let runtime = standby.get_runtime();
+    let (mut advance_count, mut deadline) = (0, runtime.read_clock() + CUT_TIMEOUT);
+    while advance_count < MIN_ADVANCE_COUNT && runtime.read_clock() < deadline {
+        runtime.start_timer(POLL_INTERVAL).await;
+        let last_cut = ClusterRoles::fetch_roles(standby).await?.find_last_cut();
+        if let Some(last_cut) = last_cut.filter(|&last_cut| last_cut > cut) {
+            (cut, deadline) = (last_cut, runtime.read_clock() + CUT_TIMEOUT);
+            advance_count += 1;
+        }
+    }
+    Ok(advance_count == MIN_ADVANCE_COUNT)
+}
+
+fn has_all_reports(reports: &[Option<RoleReport>]) -> bool {
+    !reports.is_empty() && reports.iter().all(Option::is_some)
+}
+
+/// Fails if one of `reports` has no fence.
+fn check_fenced(reports: &[Option<RoleReport>]) -> Result<(), StandbyError> {
+    let is_unfenced = |report: &RoleReport| !matches!(report.role, Role::Fenced(_));
+    (reports.iter().position(|report| report.as_ref().is_some_and(is_unfenced)))
+        .map_or(Ok(()), |index| Err(StandbyError::SourceNotFenced(PartitionId(index as u16))))
+}
+
+/// Claims the fence of each partition in `reports` that can store a claim.
+async fn claim_reported_fences(
+    source: Option<&Client>,
+    reports: &[Option<RoleReport>],
+    successor: ClusterId,
+) -> Result<SourceState, StandbyError> {
+    let partitions = Vec::from_iter((reports.iter().zip(0..)).filter_map(|(report, partition)| {
+        report.as_ref().is_some_and(supports_claims).then_some(PartitionId(partition))
+    }));
+    let state = match has_all_reports(reports) {
+        true if partitions.len() == reports.len() => SourceState::Claimed,
+        true => SourceState::Fenced,
+        false => SourceState::Unknown,
+    };
+    if let Some(source) = source {
+        claim_fence(source, partitions, successor, CommitTimestamp::MAX).await?;
+    }
+    Ok(state)
+}

@@ -1,0 +1,218 @@
+//! Operator commands that are interrupted, repeated or out of order never leave two writable clusters (R63).
+
+use rand::Rng;
+use stampede_backup::standby::{
+    ClusterRoles, SourceState, check_source_for_retirement, remove_claimed_fence,
+};
+use stampede_protocol::cluster_version::ClusterVersion;
+use stampede_protocol::standby::PassiveRole;
+use stampede_sim::CallTicket;
+use stampede_sim::operator::{start_checked_promotion, start_pair_command};
+
+use super::*;
+
+/// The client of `fence`, `unfence` and `status`. The following process and the promotion have the others.
+const FENCE_CLIENT_INDEX: usize = 1;
+
+type FenceResult = Result<Option<CommitTimestamp>, StandbyError>;
+
+fn start_fence_change(simulation: &mut Simulation, is_fenced: bool) -> CallTicket<FenceResult> {
+    simulation.start_client_call(FENCE_CLIENT_INDEX, async move |client| {
+        set_fenced(&client, is_fenced).await
+    })
+}
+
+fn change_fence(simulation: &mut Simulation, is_fenced: bool) -> FenceResult {
+    let ticket = start_fence_change(simulation, is_fenced);
+    simulation.wait_for_client_call(ticket)
+}
+
+fn fetch_roles(simulation: &mut Simulation) -> ClusterRoles {
+    let ticket = simulation.start_client_call(FENCE_CLIENT_INDEX, async |client| {
+        ClusterRoles::fetch_roles(&client).await
+    });
+    simulation.wait_for_client_call(ticket).unwrap()
+}
+
+fn count_serving_partitions(simulation: &mut Simulation) -> usize {
+    fetch_roles(simulation).iterate_roles().filter(|role| role.to_passive_role().is_none()).count()
+}
+
+impl ClusterPair {
+    fn promote_with_check(&mut self, has_addresses: bool) -> Result<Promotion, StandbyError> {
+        let ticket = start_checked_promotion(&mut self.source, &mut self.standby, has_addresses);
+        self.driver.wait_for_promotion(&mut self.source, &mut self.standby, ticket)
+    }
+
+    fn check_retirement(&mut self) -> Result<SourceState, StandbyError> {
+        let ticket =
+            start_pair_command(&mut self.source, &mut self.standby, async |source, standby| {
+                check_source_for_retirement(&standby, Some(&source)).await
+            });
+        self.driver.wait_for_promotion(&mut self.source, &mut self.standby, ticket)
+    }
+}
+
+#[track_caller]
+fn assert_claimed<T: std::fmt::Debug>(result: Result<T, StandbyError>) {
+    assert!(matches!(result, Err(StandbyError::FenceClaimed(_))), "{result:?}");
+}
+
+#[test]
+fn switchover_fails_after_an_unfence_while_it_waits_for_the_cut() {
+    let mut pair = ClusterPair::new();
+    let ticket = start_switchover(&mut pair.source, &mut pair.standby);
+    let fence_count = intercept(&mut pair.source, Verdict::Deliver, |message| {
+        matches!(get_standby_request(message), Some(StandbyRequest::SetFenced(true)))
+    });
+    while fence_count.get() == 0 {
+        pair.run_for(1);
+    }
+    pair.kill_process();
+    pair.run_for(100);
+    assert_eq!(count_serving_partitions(&mut pair.source), 0);
+    change_fence(&mut pair.source, false).unwrap();
+    pair.start_process();
+    let result = pair.driver.wait_for_promotion(&mut pair.source, &mut pair.standby, ticket);
+    assert!(
+        matches!(&result, Err(StandbyError::PartialSwitchover(cause))
+        if matches!(**cause, StandbyError::FenceRemoved(_))),
+        "{result:?}"
+    );
+    assert_refused(&mut pair.standby, "is a standby");
+    pair.replicate_transfer();
+}
+
+#[test]
+fn claimed_fence_refuses_an_unfence_and_another_standby() {
+    let mut pair = ClusterPair::new();
+    assert!(pair.switch_over().unwrap().is_lossless);
+    pair.source.kill_server(pair.source.get_members(HOME)[0]);
+    assert_claimed(change_fence(&mut pair.source, false));
+
+    let mut other = ClusterPair::from_clusters(pair.source, create_cluster(Options::new(3, 4)));
+    assert_claimed(other.switch_over());
+    assert_claimed(other.promote_with_check(true));
+    assert_refused(&mut other.standby, "is a standby");
+    assert_refused(&mut other.source, "is fenced");
+}
+
+#[test]
+fn switchover_after_a_forced_unfence_is_not_lossless() {
+    let mut pair = ClusterPair::new();
+    assert!(pair.switch_over().unwrap().is_lossless);
+    assert!(pair.switch_over().unwrap().is_lossless);
+    let ticket = (pair.source)
+        .start_client_call(FENCE_CLIENT_INDEX, async |client| remove_claimed_fence(&client).await);
+    pair.source.wait_for_client_call(ticket).unwrap();
+    pair.commit_transfer();
+    assert!(!pair.switch_over().unwrap().is_lossless);
+}
+
+#[test]
+fn promotion_is_refused_until_the_running_source_is_fenced() {
+    let mut pair = ClusterPair::new();
+    assert!(matches!(pair.promote_with_check(false), Err(StandbyError::CutAdvances)));
+    pair.kill_process();
+    assert!(matches!(pair.promote_with_check(true), Err(StandbyError::SourceNotFenced(_))));
+    assert!(!fetch_roles(&mut pair.standby).has_promotion_begun());
+    change_fence(&mut pair.source, true).unwrap();
+    pair.promote_with_check(true).unwrap();
+    assert_claimed(change_fence(&mut pair.source, false));
+}
+
+#[test]
+fn promotion_right_after_the_loss_of_the_source_is_not_refused() {
+    let mut pair = ClusterPair::new();
+    pair.replicate_transfer();
+    pair.source.list_servers().into_iter().for_each(|server| pair.source.kill_server(server));
+    let start_time = pair.standby.get_time();
+    pair.promote_with_check(true).unwrap();
+    let duration = pair.standby.get_time() - start_time;
+    assert!(duration < to_millis(5000), "the promotion took {duration:?}");
+}
+
+#[test]
+fn retirement_is_refused_until_the_running_source_is_fenced() {
+    let mut pair = ClusterPair::new();
+    pair.promote_standby();
+    assert!(matches!(pair.check_retirement(), Err(StandbyError::SourceNotFenced(_))));
+    change_fence(&mut pair.source, true).unwrap();
+    assert_eq!(pair.check_retirement().unwrap(), SourceState::Claimed);
+    assert_claimed(change_fence(&mut pair.source, false));
+}
+
+#[test]
+fn source_at_cluster_version_1_refuses_a_switchover_and_stores_no_claim() {
+    let mut options = Options::new(1, 4);
+    options.settings.supported_versions.max = ClusterVersion::FIRST;
+    let mut pair =
+        ClusterPair::from_clusters(create_cluster(options), create_cluster(Options::new(2, 4)));
+    assert!(matches!(pair.switch_over(), Err(StandbyError::SourceNotUpgraded)));
+    pair.replicate_transfer();
+    change_fence(&mut pair.source, true).unwrap();
+    pair.promote_with_check(true).unwrap();
+    assert_eq!(fetch_roles(&mut pair.source).find_successor(), None);
+}
+
+#[test]
+fn status_reports_a_partial_fence() {
+    let mut simulation = create_cluster(Options::new(1, 4));
+    intercept(&mut simulation, Verdict::Drop, |message| {
+        message.partition == PARTICIPANT && get_standby_request(message).is_some()
+    });
+    assert!(change_fence(&mut simulation, true).is_err());
+    let status = simulation.fetch_cluster_status();
+    assert_eq!(status.passive_role, None);
+    assert!(status.problems[0].summary.contains("known to be fenced"), "{:?}", status.problems);
+    simulation.clear_filter();
+    change_fence(&mut simulation, true).unwrap();
+    simulation.run_for(to_millis(2000));
+    let status = simulation.fetch_cluster_status();
+    assert_eq!((status.passive_role, status.problems), (Some(PassiveRole::Fenced), vec![]));
+}
+
+/// Starts random commands, each of which kills the previous one of its kind, at random intervals.
+fn run_random_commands(pair: &mut ClusterPair, rng: &mut SmallRng) {
+    for _ in 0..12 {
+        match rng.random_range(0..8) {
+            0..3 => _ = start_switchover(&mut pair.source, &mut pair.standby),
+            3 => _ = start_checked_promotion(&mut pair.source, &mut pair.standby, true),
+            4 => pair.start_process(),
+            index => {
+                pair.source.restart_client(FENCE_CLIENT_INDEX, 0);
+                start_fence_change(&mut pair.source, index == 5);
+            }
+        }
+        // Delayed requests of an earlier command arrive among those of a later one.
+        let delayed_partition = PartitionId(rng.random_range(0..8));
+        pair.source.release_held_messages();
+        intercept(&mut pair.source, Verdict::Hold, move |message| {
+            message.partition == delayed_partition
+                && !matches!(get_standby_request(message), None | Some(StandbyRequest::Inspect))
+        });
+        pair.run_for(1 << rng.random_range(0..10));
+    }
+    pair.source.clear_filter();
+    pair.source.release_held_messages();
+}
+
+#[test]
+fn commands_in_random_order_leave_at_most_one_writable_cluster() {
+    for seed in 0..16 {
+        println!("seed {seed}");
+        let mut pair = ClusterPair::new();
+        pair.replicate_transfer();
+        run_random_commands(&mut pair, &mut SmallRng::seed_from_u64(seed));
+        pair.run_for(1000);
+        if fetch_roles(&mut pair.standby).has_promotion_begun() {
+            assert_eq!(count_serving_partitions(&mut pair.source), 0);
+        }
+        // No order of commands prevents a switchover.
+        pair.start_process();
+        pair.switch_over().unwrap();
+        assert_claimed(change_fence(&mut pair.source, false));
+        assert_eq!(count_serving_partitions(&mut pair.source), 0);
+        assert_eq!(read_balances(&mut pair.standby), [1; 2]);
+    }
+}

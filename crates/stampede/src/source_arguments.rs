@@ -1,0 +1,94 @@
+//! The flags with which a command reaches the source of the cluster in `--cluster`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use stampede_backup::standby::{SourceState, StandbyError, fetch_source_addresses};
+use stampede_client::Client;
+
+use crate::cluster_arguments::{ClusterArguments, parse_entry};
+
+/// The credentials of a source.
+#[derive(Args)]
+pub struct SourceCredentials {
+    /// The certificate authority of the source, if it is not that of --cluster
+    #[arg(long, value_name = "PATH", help_heading = "Source")]
+    source_ca_file: Option<PathBuf>,
+    /// The admin token of the source, if it is not that of --cluster
+    #[arg(long, value_name = "PATH", help_heading = "Source")]
+    source_token_file: Option<PathBuf>,
+}
+
+impl SourceCredentials {
+    /// Returns the arguments of the source at `addresses`. Absent credentials are those of `cluster`.
+    pub fn to_cluster_arguments(
+        &self,
+        addresses: Vec<String>,
+        cluster: &ClusterArguments,
+    ) -> ClusterArguments {
+        let ClusterArguments { ca_file, token_file, .. } = cluster.clone();
+        ClusterArguments {
+            cluster: addresses,
+            ca_file: self.source_ca_file.clone().or(ca_file),
+            token_file: self.source_token_file.clone().or(token_file),
+        }
+    }
+}
+
+/// The flags of a command that is safe only if the source is stopped or fenced.
+#[derive(Args)]
+pub struct SourceCheckArguments {
+    /// Where to check that the source is stopped or fenced [default: the --source of the following process]
+    #[arg(
+        long,
+        value_name = "NAME@HOST:PORT,...",
+        value_delimiter = ',',
+        value_parser = parse_entry,
+        help_heading = "Source"
+    )]
+    source: Vec<String>,
+    #[command(flatten)]
+    credentials: SourceCredentials,
+    /// Do not check the source. If it runs without a fence, both clusters accept writes
+    #[arg(long, conflicts_with = "source", help_heading = "Source")]
+    force: bool,
+}
+
+impl SourceCheckArguments {
+    /// Calls `check` with `client`, which belongs to `cluster`, and with a client of its source.
+    pub async fn run_check(
+        &self,
+        client: &Client,
+        cluster: &ClusterArguments,
+        check: impl AsyncFnOnce(&Client, Option<&Client>) -> Result<SourceState, StandbyError>,
+    ) -> anyhow::Result<()> {
+        if self.force {
+            return Ok(());
+        }
+        let addresses = match self.source.is_empty() {
+            true => Vec::from_iter(fetch_source_addresses(client).await?),
+            false => self.source.clone(),
+        };
+        let arguments = self.credentials.to_cluster_arguments(addresses, cluster);
+        let source = (!arguments.cluster.is_empty()).then(|| arguments.create_client());
+        let source = source.transpose().context("cannot use the addresses of the source")?;
+        let note = match check(client, source.as_ref()).await? {
+            SourceState::Irrelevant | SourceState::Claimed => return Ok(()),
+            SourceState::Fenced => {
+                "the source is fenced, but at cluster version 1 it cannot refuse `unfence`; never run that"
+                    .to_owned()
+            }
+            SourceState::Unknown if source.is_none() => {
+                "the source was not checked, because --source is absent and no addresses are stored".to_owned()
+            }
+            SourceState::Unknown => format!(
+                "the source, or a part of it, does not answer at {}; it must not serve clients again",
+                arguments.cluster.join(",")
+            ),
+        };
+        _ = writeln!(io::stderr(), "note: {note}");
+        Ok(())
+    }
+}
