@@ -176,7 +176,7 @@ impl<'a> Execution<'a> {
                 None => self.run_row_operation(source, &operation, false).map(drop),
             };
             if let Err(error) = result.and_then(|()| self.check_sizes(source, operation.kind)) {
-                self.keep_failed_accesses(operation.bytes);
+                self.keep_failed_accesses(operations, index);
                 return Err(error.with_operation_index(index));
             }
             index += 1;
@@ -260,6 +260,12 @@ impl<'a> Execution<'a> {
     /// Changes the mode of every access.
     pub fn override_mode(&mut self, mode: Mode) {
         self.accesses.iter_mut().for_each(|access| access.mode = mode);
+    }
+
+    /// Makes an [ordered failure](Self::has_ordered_failure) depend on the whole row `key`, which it has tested.
+    pub fn require_whole_row(&mut self, key: Key<'a>, hash: GroupHash) {
+        self.select_row(key, hash);
+        self.accesses[self.current_index].mode = Mode::Read;
     }
 
     /// Gives the existing rows that an intent replaces its index as their version, which is then known
@@ -495,15 +501,19 @@ impl<'a> Execution<'a> {
         if self.has_placeholders && kind.is_write() { self.check_bound_length() } else { Ok(()) }
     }
 
-    /// Keeps the accesses on which the failure of the encoded `operation` depends.
+    /// Keeps the accesses on which the failure of the one of `operations` at `index` depends.
     #[cold]
-    fn keep_failed_accesses(&mut self, mut operation: &[u8]) {
-        let operation = Operation::read(&mut operation).expect("the operation has run");
+    fn keep_failed_accesses(&mut self, operations: &[u8], index: u32) {
+        let mut executed = iterate_operations(operations).take(index as usize + 1);
+        let operation = executed.clone().last().expect("the operation has run");
         self.has_ordered_failure = operation.is_ordered();
         self.has_failed = !self.has_ordered_failure;
         // The intent of a failure must hold its accesses. A rerun of its operations would take their write locks.
         [self.has_large_update, self.has_placeholders] = [false; _];
-        if self.has_failed && operation.is_first_of() {
+        // Whether a `first_of` has changed the failed row depends on the other rows of its group (R41).
+        if self.has_failed
+            && executed.any(|other| other.is_first_of() && other.group == operation.group)
+        {
             self.accesses.retain(|access| access.key.group == operation.group);
         } else if self.has_failed {
             self.accesses.swap(0, self.current_index);

@@ -90,7 +90,9 @@ pub(crate) fn evaluate_operations<'a>(
                 context.policies.budget.logged_bytes += sizes.sum::<usize>() as u64;
                 Evaluation::Ready
             }
-            Err(error) => Evaluation::Failed(attach_returned_rows(context, operations, error)),
+            Err(error) => Evaluation::Failed(attach_returned_rows(
+                context, execution, operations, requester, error,
+            )),
         };
     }
     Evaluation::Deferred
@@ -98,8 +100,16 @@ pub(crate) fn evaluate_operations<'a>(
 
 /// Adds the rows that the failed operation asks for to its `error`. Beside pending additions, a stored row may
 /// be no state of the serial order. The client then reads it, so that the additions need not take turns.
+///
+/// The home reports a failed vote at a later instant, so its intent must keep those rows unchanged (R44).
 #[cold]
-fn attach_returned_rows(context: &Context, operations: &[u8], error: Error) -> Error {
+fn attach_returned_rows<'a>(
+    context: &Context,
+    execution: &mut Execution<'a>,
+    operations: &'a [u8],
+    requester: &Requester,
+    error: Error,
+) -> Error {
     let operation =
         error.operation_index.and_then(|index| iterate_operations(operations).nth(index as usize));
     let Some(operation) = operation.filter(|operation| operation.lacks_returned_rows(&error))
@@ -107,13 +117,21 @@ fn attach_returned_rows(context: &Context, operations: &[u8], error: Error) -> E
         return error;
     };
     let (rows, group) = (context.primary.get_state().get_store(Space::Rows), operation.group);
-    let requester = Requester { partition: context.service.partition, ..Requester::default() };
+    let reader = Requester { partition: context.service.partition, ..Requester::default() };
+    let needs_locks = execution.has_ordered_failure() && requester.keeps_locks;
     let is_final = |sort_key| {
         let read = Access::new(Key { group, sort_key }, rows.hash_group(group), Mode::Read);
-        context.locks.is_row_free(&read, &requester)
+        // If it passed an older waiter, each wound would be followed by the same intent.
+        context.locks.is_row_free(&read, &reader)
+            && (!needs_locks || context.locks.can_take_lock(&read, requester))
     };
     if !operation.iterate_sort_keys().all(is_final) {
         return error;
+    }
+    if needs_locks {
+        for sort_key in operation.iterate_sort_keys() {
+            execution.require_whole_row(Key { group, sort_key }, rows.hash_group(group));
+        }
     }
     operation.attach_returned_rows(error, |sort_key| {
         Some(RowRef::from_trusted_bytes(decode_row(rows.get(Key { group, sort_key })?.value).row))

@@ -111,6 +111,16 @@ impl LockManager {
         self.test_holders(access, requester) == Verdict::Free
     }
 
+    /// Returns whether `requester` may take the mode of `access`, given the holders and the older waiters.
+    pub fn can_take_lock(&self, access: &Access, requester: &Requester) -> bool {
+        let (group, extent) = requester.locate_access(access);
+        let mut is_free = true;
+        self.table.visit_extent(group, extent, |id| {
+            is_free &= self.table[id].test_mode(access.mode, requester) == Verdict::Free;
+        });
+        is_free
+    }
+
     /// Tests the mode of `access` against the intents, and the reservations but that of `requester`.
     pub fn test_holders(&self, access: &Access, requester: &Requester) -> Verdict {
         let (group, extent) = requester.locate_access(access);

@@ -3,7 +3,7 @@
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::{Comparison, Transaction};
 
-use super::Shop;
+use super::{Shop, WAREHOUSES};
 use crate::support::*;
 
 #[test]
@@ -29,6 +29,25 @@ fn alternative_with_a_pending_restock_is_not_skipped() {
         shop.simulation.wait_for_transaction(ticket).unwrap();
         assert_eq!(shop.read_stock(), [0, north_count]);
     }
+}
+
+#[test]
+fn failure_after_a_choice_waits_for_a_pending_restock_of_the_skipped_row() {
+    let mut shop = Shop::new([0, 2]);
+    shop.commit_without_applying(&shop.create_addition("restock", 2));
+    let mut basket = Transaction::new();
+    for warehouses in [&WAREHOUSES[..], &WAREHOUSES[1..]] {
+        let mut sale = match warehouses {
+            [warehouse] => basket.update(("stock", &shop.item, *warehouse)),
+            _ => basket.update_first_of("stock", &shop.item, warehouses),
+        };
+        sale.if_field("available", Comparison::Gte, 2).add("available", -2);
+    }
+    let ticket = shop.start_transaction(&basket);
+    shop.simulation.run_for(to_millis(20));
+    shop.release_commits();
+    shop.simulation.wait_for_transaction(ticket).unwrap();
+    assert_eq!(shop.read_stock(), [0, 0]);
 }
 
 #[test]

@@ -1,8 +1,13 @@
 //! R44, and `return_on_failure`.
 
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+
+use stampede_protocol::commit::CommitBody;
 use stampede_protocol::id::PartitionId;
+use stampede_protocol::peer::PeerMessage;
 use stampede_protocol::{Comparison, Row, Transaction};
-use stampede_sim::Verdict;
+use stampede_sim::{Body, Verdict};
 
 use super::Shop;
 use crate::support::*;
@@ -70,6 +75,46 @@ fn returned_row_includes_a_commit_that_is_not_applied_yet() {
     shop.release_commits();
     let error = shop.simulation.wait_for_transaction(ticket).unwrap_err().error;
     assert_eq!(error.get_row(), Some(&Row::new().with("available", 2)));
+}
+
+#[test]
+fn row_in_a_failed_vote_stays_unchanged_until_the_home_has_tested_its_operations() {
+    let mut shop = Shop::new([50, 0]);
+    let (shopper, item) = (shop.shopper.clone(), shop.item.clone());
+    let mut upgrade = shop.create_order("upgrade", Row::new());
+    upgrade.check(("orders", &shopper, "payment")).if_exists(true).set_label("unpaid");
+    upgrade
+        .update(("stock", &item, "east"))
+        .if_field("available", Comparison::Gte, 100)
+        .add("available", -100)
+        .set_label("low_balance")
+        .return_on_failure();
+    let vote_count = Rc::new(Cell::new(0));
+    let shared_count = Rc::clone(&vote_count);
+    let first_attempt = OnceCell::new();
+    shop.simulation.set_filter(move |message| match &message.body {
+        Body::Peer(PeerMessage::Commit(_, commit))
+            if matches!(commit.body, CommitBody::Prepared { .. })
+                && *first_attempt.get_or_init(|| commit.attempt) == commit.attempt =>
+        {
+            shared_count.set(shared_count.get() + 1);
+            Verdict::Hold
+        }
+        _ => Verdict::Deliver,
+    });
+    let ticket = shop.start_transaction(&upgrade);
+    wait_for_count(&mut shop.simulation, &vote_count, 1);
+    let payment = shop.simulation.start_transaction(0, &shop.create_addition("payment", -10));
+    shop.simulation.run_for(to_millis(5));
+    shop.release_commits();
+    let failure = shop.simulation.wait_for_transaction(ticket).unwrap_err();
+    let balance = failure.error.get_row().and_then(|row| row.get_integer("available"));
+    assert!(
+        matches!((failure.label.as_deref(), balance), (Some("unpaid"), None) | (_, Some(40))),
+        "label {:?}, balance {balance:?}",
+        failure.label
+    );
+    shop.simulation.wait_for_transaction(payment).unwrap();
 }
 
 /// Returns the mean latency of rejections of a sold-out item in [`HOME`], beside checkouts of their other item.
