@@ -286,11 +286,20 @@ impl<'a> Access<'a> {
     }
 
     /// Records the changes of the update `operation` of `row` as additions, or else locks the row.
+    ///
+    /// Other additions change the length of the row after the admission, so with `is_intent` it does not count.
+    /// An intent that was admitted with the lock then adds too, and new additions still wait for it.
     #[inline(always)]
-    pub(super) fn claim_changes(&mut self, operation: &Operation<'a>, row: RowRef) {
+    pub(super) fn claim_changes(
+        &mut self,
+        operation: &Operation<'a>,
+        row: RowRef,
+        is_intent: bool,
+    ) {
         let mut remainder = row;
+        let max_bytes = if is_intent { usize::MAX } else { MAX_ESCROW_ROW_BYTES };
         let mut is_shared =
-            self.mode == Mode::Add && (1..=MAX_ESCROW_ROW_BYTES).contains(&row.as_bytes().len());
+            self.mode == Mode::Add && (1..=max_bytes).contains(&row.as_bytes().len());
         let mut changes = operation.iterate_changes();
         // `all` would not be inlined.
         while is_shared && let Some((field, change)) = changes.next() {

@@ -262,6 +262,11 @@ impl<'a> Execution<'a> {
         self.accesses.iter_mut().for_each(|access| access.mode = mode);
     }
 
+    /// Makes [`Access::write_record`] encode the deltas of every addition, whatever the length of its row.
+    pub fn encode_additions_as_deltas(&mut self) {
+        self.accesses.iter_mut().for_each(|access| access.logs_after_image = false);
+    }
+
     /// Makes an [ordered failure](Self::has_ordered_failure) depend on the whole row `key`, which it has tested.
     pub fn require_whole_row(&mut self, key: Key<'a>, hash: GroupHash) {
         self.select_row(key, hash);
@@ -374,7 +379,7 @@ impl<'a> Execution<'a> {
         let change = match operation.kind {
             OperationKind::Update => {
                 examine_row()?;
-                access.claim_changes(operation, row);
+                access.claim_changes(operation, row, source.is_intent);
                 let is_large = row.as_bytes().len() > MAX_SMALL_ROW_BYTES;
                 self.has_large_update |= is_large;
                 access.logs_after_image |= is_large;

@@ -11,9 +11,11 @@ use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
 use stampede_protocol::operation::validate_logged_operations;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_state::{AccessRecord, IntentBody, LogRecord};
+use stampede_state::{AccessRecord, IntentBody, LogRecord, PartitionState};
 
-use crate::{Snapshot, SnapshotError, copy_key, decode_log_record, select_operations};
+use crate::{
+    Snapshot, SnapshotError, copy_key, decode_log_record, execute_intent, select_operations,
+};
 
 /// What an entry after the cut has logged for a commit at or below it.
 #[derive(Default)]
@@ -57,6 +59,7 @@ impl Snapshot {
     /// Takes the `records` of the next whole entries after the image, and applies those that precede the
     /// cut. No timestamp in the image exceeds `cut`, and the entries must go on until it is resolved.
     pub fn apply_log(&mut self, records: &[u8], cut: CommitTimestamp) -> Result<(), SnapshotError> {
+        self.tail.cut_timestamp = cut;
         let cut_offset = match self.late_commits {
             None => find_cut_offset(records, cut).unwrap_or(records.len()),
             Some(_) => 0,
@@ -92,12 +95,14 @@ impl Snapshot {
     }
 
     /// Stores the keys of `commit`, and returns its encoded accesses. Its intent has `index` and `body`.
+    /// An excerpt passes the `whole_state` that it stems from.
     pub(super) fn compute_late_accesses(
         &mut self,
         body: IntentBody,
         index: LogIndex,
         tables: &[String],
         commit: LateCommit,
+        whole_state: Option<&PartitionState>,
     ) -> Result<Vec<u8>, SnapshotError> {
         let operations = match body {
             IntentBody::Accesses(accesses) => return Ok(accesses.to_vec()),
@@ -105,7 +110,8 @@ impl Snapshot {
         };
         validate_logged_operations(operations)?;
         // An addition to a large row is logged as an after-image, which may include additions above the cut.
-        let additions = self.execute_intent(
+        let additions = execute_intent(
+            whole_state.unwrap_or(&self.state),
             &select_operations(operations, tables),
             index,
             self.read_clock_ms()?,

@@ -1,13 +1,14 @@
 //! Settles a cut of a partition that is too large to copy: that of a standby (R62).
 //!
-//! An *excerpt* is a snapshot with only the pending intents and what their settlement reads.
+//! An *excerpt* is a snapshot with only the pending intents and the rows that they may write. Their
+//! operations also depend on other rows, such as those of a scan, and so run again on the whole state.
 
 use stampede_feed::Feeds;
 use stampede_metadata::{CLOCK_GROUP, to_key};
 use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::operation::{iterate_keys, validate_logged_operations};
+use stampede_protocol::operation::validate_logged_operations;
 use stampede_protocol::time::CommitTimestamp;
 use stampede_replication::DATA_LOSS_GROUP;
 use stampede_state::{
@@ -18,7 +19,7 @@ use stampede_store::{Key, Record};
 use crate::{Snapshot, SnapshotError};
 
 impl Snapshot {
-    /// Adds `intents`, whose versions are their indexes, and the records of `state` that they depend on.
+    /// Adds `intents`, whose versions are their indexes, and the records of `state` that they may change.
     pub fn load_excerpt(
         &mut self,
         state: &PartitionState,
@@ -33,17 +34,12 @@ impl Snapshot {
             state.get_store(Space::Metadata).get(to_key(CLOCK_GROUP)),
         );
         for intent in intents {
-            let mut operations: &[u8] = &[];
             if let Some(Intent { body: IntentBody::Operations(bytes), .. }) =
                 Intent::decode(intent.value)
             {
                 validate_logged_operations(bytes)?;
-                operations = bytes;
             }
-            for key in Intent::iterate_written_keys(intent.value).chain(
-                iterate_keys(operations)
-                    .map(|key| Key { group: key.group, sort_key: key.sort_key }),
-            ) {
+            for key in Intent::iterate_written_keys(intent.value) {
                 let packed =
                     Fingerprint::from_key(key).and_then(|key| state.get_keys().find_key(key));
                 self.copy_record(Space::Rows, packed.map(PackedKey::to_record));
@@ -70,7 +66,7 @@ impl Snapshot {
         }
         self.apply_log_record(0, LogRecord::Timestamp(cut))?;
         self.apply_log(suffix, cut)?;
-        self.settle_with_feeds(&Default::default(), &[], Feeds::load(state, 0))?;
+        self.settle_with_feeds(&Default::default(), &[], Feeds::load(state, 0), Some(state))?;
         let is_result = |&VersionedMutation { mutation, .. }: &VersionedMutation| {
             mutation.space != Space::Metadata || mutation.group.starts_with(CHANGE_GROUP_PREFIX)
         };

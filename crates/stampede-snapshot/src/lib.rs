@@ -195,17 +195,19 @@ impl Snapshot {
         committed: &BTreeSet<CommittedIntent>,
         tables: &[String],
     ) -> Result<(), SnapshotError> {
-        self.settle_with_feeds(committed, tables, Feeds::load(&self.state, 0))
+        self.settle_with_feeds(committed, tables, Feeds::load(&self.state, 0), None)
     }
 
+    /// An excerpt passes the `whole_state` that it stems from.
     fn settle_with_feeds(
         &mut self,
         committed: &BTreeSet<CommittedIntent>,
         tables: &[String],
         mut feeds: Option<Box<Feeds>>,
+        whole_state: Option<&PartitionState>,
     ) -> Result<(), SnapshotError> {
         let (clock_ms, intents) = (self.read_clock_ms()?, self.state.take_intents());
-        let mut max_timestamp = self.state.get_max_timestamp();
+        let (mut max_timestamp, mut discarded) = (self.state.get_max_timestamp(), Vec::new());
         for (index, payload) in intents.iterate() {
             let Intent { header: IntentHeader { home, attempt, vote, .. }, body } =
                 Intent::decode(payload).ok_or(SnapshotError::Invalid(Space::Intents))?;
@@ -224,7 +226,8 @@ impl Snapshot {
             {
                 max_timestamp = max_timestamp.max(commit.timestamp);
                 let stamp = CommitStamp { timestamp: commit.timestamp, home, vote };
-                let accesses = self.compute_late_accesses(body, index, tables, commit)?;
+                let accesses =
+                    self.compute_late_accesses(body, index, tables, commit, whole_state)?;
                 self.apply_intent(&accesses, index, stamp, id, feeds.as_deref_mut());
             } else if let Some(&CommittedIntent { timestamp, ref bindings, .. }) =
                 committed.range(first..=last).next()
@@ -234,7 +237,8 @@ impl Snapshot {
                     IntentBody::Accesses(accesses) => accesses,
                     IntentBody::Operations(operations) => {
                         validate_logged_operations(operations)?;
-                        &self.execute_intent(
+                        &execute_intent(
+                            &self.state,
                             &select_operations(operations, tables),
                             index,
                             clock_ms,
@@ -246,9 +250,11 @@ impl Snapshot {
                 let stamp = CommitStamp { timestamp, home, vote };
                 self.apply_intent(accesses, index, stamp, id, feeds.as_deref_mut());
             } else {
-                self.discard_intent(payload, index);
+                discarded.push((index, payload));
             }
         }
+        // This changes versions, on which the choice of a committed `first_of` may depend.
+        discarded.into_iter().for_each(|(index, payload)| self.discard_intent(payload, index));
         if self.late_commits.as_ref().is_some_and(|commits| !commits.is_empty()) {
             return Err(SnapshotError::Invalid(Space::Intents));
         }
@@ -364,40 +370,42 @@ impl Snapshot {
         let record = self.state.get_store(Space::Metadata).get(to_key(CLOCK_GROUP));
         record.map_or(Ok(0), |record| decode(record.value))
     }
+}
 
-    /// Returns the selected accesses of the `operations` of the intent `index`, encoded.
-    fn execute_intent(
-        &self,
-        operations: &[u8],
-        index: LogIndex,
-        clock_ms: u64,
-        bindings: Option<&Bindings>,
-        is_selected: fn(&&Access) -> bool,
-    ) -> Result<Vec<u8>, Error> {
-        let rows = self.state.get_store(Space::Rows);
-        let source = Source {
-            rows,
-            keys: self.state.get_keys(),
-            key_retention: DEFAULT_KEY_RETENTION,
-            overdue_ranges: self.state.get_overdue_ranges(),
-            write_version: index,
-            clock_ms,
-            is_intent: true,
-            is_budget_exhausted: false,
-        };
-        let (mut results, mut accesses) = (Vec::new(), Vec::new());
-        let mut execution = Execution::new(&mut results);
-        execution.run_operations(&source, operations)?;
-        if let Some(bindings) = bindings.filter(|_| execution.has_placeholders()) {
-            execution.bind_placeholders(bindings);
-        }
-        execution
-            .get_accesses()
-            .iter()
-            .filter(is_selected)
-            .for_each(|access| access.write_record(&mut accesses, Some(index)));
-        Ok(accesses)
+/// Returns the selected accesses of the `operations` of the intent `index`, encoded. `state` holds every
+/// row that they read. Additions are deltas, because the source may have applied them in another order.
+fn execute_intent(
+    state: &PartitionState,
+    operations: &[u8],
+    index: LogIndex,
+    clock_ms: u64,
+    bindings: Option<&Bindings>,
+    is_selected: fn(&&Access) -> bool,
+) -> Result<Vec<u8>, Error> {
+    let rows = state.get_store(Space::Rows);
+    let source = Source {
+        rows,
+        keys: state.get_keys(),
+        key_retention: DEFAULT_KEY_RETENTION,
+        overdue_ranges: state.get_overdue_ranges(),
+        write_version: index,
+        clock_ms,
+        is_intent: true,
+        is_budget_exhausted: false,
+    };
+    let (mut results, mut accesses) = (Vec::new(), Vec::new());
+    let mut execution = Execution::new(&mut results);
+    execution.run_operations(&source, operations)?;
+    if let Some(bindings) = bindings.filter(|_| execution.has_placeholders()) {
+        execution.bind_placeholders(bindings);
     }
+    execution.encode_additions_as_deltas();
+    execution
+        .get_accesses()
+        .iter()
+        .filter(is_selected)
+        .for_each(|access| access.write_record(&mut accesses, Some(index)));
+    Ok(accesses)
 }
 
 fn copy_key(key: Key) -> [Vec<u8>; 2] {

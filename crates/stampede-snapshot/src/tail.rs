@@ -7,16 +7,22 @@ use std::collections::BTreeMap;
 
 use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::VersionedMutation;
+use stampede_protocol::time::CommitTimestamp;
 use stampede_state::LogRecord;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The distance from the cut to the versions of rows that may differ from the source's. It exceeds what the
 /// source can have logged. A restore skips 2^43 indexes, which is this plus [`MAX_TAIL_ENTRY_COUNT`].
 const DIVERGED_VERSION_OFFSET: u64 = (1 << 43) - MAX_TAIL_ENTRY_COUNT;
 const MAX_TAIL_ENTRY_COUNT: u64 = 1 << 36;
+/// Each cut starts its diverged versions at one of this many offsets.
+const CUT_OFFSET_COUNT: u64 = MAX_TAIL_ENTRY_COUNT / 2;
 
 /// What a tail says about the intents at its cut.
 pub(super) struct Tail {
     cut_index: LogIndex,
+    /// Zero for a marker.
+    pub cut_timestamp: CommitTimestamp,
     /// The entry that has resolved each intent, by the index of the intent.
     resolution_indexes: BTreeMap<LogIndex, LogIndex>,
     diverged_count: u64,
@@ -24,7 +30,12 @@ pub(super) struct Tail {
 
 impl Tail {
     pub fn new(cut_index: LogIndex) -> Self {
-        Self { cut_index, resolution_indexes: BTreeMap::new(), diverged_count: 0 }
+        Self {
+            cut_index,
+            cut_timestamp: CommitTimestamp::ZERO,
+            resolution_indexes: BTreeMap::new(),
+            diverged_count: 0,
+        }
     }
 
     pub fn apply_record(&mut self, record: VersionedMutation) {
@@ -45,9 +56,14 @@ impl Tail {
     }
 
     /// Returns a version above all of the source and all earlier results.
+    ///
+    /// Another cut of the same log has other rows, and may have the same or a close `cut_index`. The hash of
+    /// the cut separates their versions, and is the same in each repetition of a promotion (R62).
     pub fn issue_diverged_version(&mut self) -> LogIndex {
         self.diverged_count += 1;
-        self.cut_index.saturating_add(DIVERGED_VERSION_OFFSET + self.diverged_count)
+        let cut_offset = xxh3_64_with_seed(&self.cut_timestamp.0.to_le_bytes(), self.cut_index)
+            % CUT_OFFSET_COUNT;
+        self.cut_index.saturating_add(DIVERGED_VERSION_OFFSET + cut_offset + self.diverged_count)
     }
 }
 

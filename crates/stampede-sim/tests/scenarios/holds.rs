@@ -4,6 +4,7 @@ mod choices;
 mod expiry;
 mod failures;
 mod placeholders;
+mod serial_replay;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
