@@ -112,6 +112,7 @@ pub struct Execution<'a> {
     index: Option<Box<AccessIndex<'a>>>,
     /// The access of the operation that runs, or that failed.
     current_index: usize,
+    /// At least the length of all after-images, once their placeholders are bound.
     staged_bytes: usize,
     /// The rows that conditions and updates have traversed, which [`MAX_EXAMINED_BYTES`] bounds.
     examined_bytes: usize,
@@ -336,7 +337,7 @@ impl<'a> Execution<'a> {
         }
         if let (Staged::Added, Some((row, _))) = (&access.staged, stored) {
             access.build_after_image(row);
-            self.staged_bytes += row.row.len();
+            self.staged_bytes += access.staged.get_length();
         }
         let staged = std::mem::replace(&mut access.staged, Staged::Unchanged);
         let current = match staged {
@@ -440,6 +441,7 @@ impl<'a> Execution<'a> {
             self.examined_bytes += EXAMINED_BYTES_PER_STAGED_ROW + access.key.sort_key.len();
             if let (Staged::Added, Some(record)) = (&access.staged, source.rows.get(access.key)) {
                 access.build_after_image(decode_row(record.value));
+                self.staged_bytes += access.staged.get_length();
             }
         }
         let mut range = KeyRange { start: scan.start.to_vec(), end: scan.end.map(<[u8]>::to_vec) };
@@ -459,9 +461,7 @@ impl<'a> Execution<'a> {
         let is_read =
             |access: &Access| is_staged(access) && range.contains_key(access.key.sort_key);
         for access in self.accesses.iter_mut().filter(|access| is_read(access)) {
-            if std::mem::replace(&mut access.mode, Mode::Write) == Mode::Add {
-                self.staged_bytes += access.staged.get_length();
-            }
+            access.mode = Mode::Write;
             access.is_version_reported |= operation.kind == OperationKind::Scan;
         }
         if is_exact {

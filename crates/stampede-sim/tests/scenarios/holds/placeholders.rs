@@ -3,11 +3,12 @@
 use stampede_client::TransactionOptions;
 use stampede_protocol::error::ErrorCode;
 use stampede_protocol::limits::{MAX_RETAINED_RESULT_BYTES, MAX_ROW_BYTES};
-use stampede_protocol::{Comparison, Placeholder, Row, Transaction};
+use stampede_protocol::operation::OnExpire;
+use stampede_protocol::{Comparison, Placeholder, Row, Scan, Transaction};
 use stampede_sim::Options;
 use stampede_sim::operator::RestoreStream;
 
-use super::Shop;
+use super::{Shop, WAREHOUSES};
 use crate::support::*;
 
 /// Asserts that the order and the hold "1" are bound alike, and that the hold returns its unit to north.
@@ -68,6 +69,36 @@ fn restore_binds_an_intent_of_its_backup() {
         }
     }
     assert_hold_is_bound(&mut shop);
+}
+
+#[test]
+fn deletions_of_other_rows_do_not_hide_a_row_that_binding_would_make_too_large() {
+    for has_scan in [false, true] {
+        let Shop { mut simulation, item, .. } = Shop::new([1, 0]);
+        let (hold_key, large_key) = (("holds", &item, "1"), ("rows", &item));
+        let mut setup = Transaction::new();
+        let on_expire = OnExpire::new().with_update("stock", "x".repeat(1000), [("available", 1)]);
+        let hold = Row::new().with("count", 0).with("note", &*"x".repeat(1000));
+        setup.put(hold_key, &hold).set_ttl_ms(60_000).set_on_expire(&on_expire);
+        simulation.execute(0, &setup).unwrap();
+
+        let mut transaction = Transaction::new();
+        transaction
+            .update_first_of("stock", &item, WAREHOUSES)
+            .if_exists(true)
+            .add("available", -1);
+        transaction.put(large_key, &Row::new().with("note", &*"x".repeat(MAX_ROW_BYTES - 100)));
+        transaction.update(hold_key).add("count", 1);
+        if has_scan {
+            transaction.scan("holds", &item, &Scan { start: b"2".into(), ..Scan::default() });
+        } else {
+            transaction.update(hold_key).add("count", 1);
+        }
+        transaction.delete(hold_key);
+        transaction.update(large_key).set("warehouse", Placeholder::Chosen(0));
+        let error = simulation.execute(0, &transaction).unwrap_err().error;
+        assert_eq!(error.code, ErrorCode::LimitExceeded, "{error}");
+    }
 }
 
 #[test]
