@@ -279,10 +279,10 @@ fn cuts_and_feeds_equal_the_serial_order_where_changes_begin_to_hold_their_rows(
 
 #[test]
 fn cuts_and_feeds_equal_the_serial_order_where_additions_begin_to_log_after_images() {
-    (0..6).for_each(|seed| _ = check_history(seed, 4 << 10, 6, true));
+    (0..20).for_each(|seed| _ = check_history(seed, 4 << 10, 6, true));
 }
 
 #[test]
 fn cuts_and_feeds_equal_the_serial_order_where_additions_begin_to_lock_their_rows() {
-    (0..6).for_each(|seed| _ = check_history(seed, 128 << 10, 3, true));
+    (0..10).for_each(|seed| _ = check_history(seed, 128 << 10, 3, true));
 }
