@@ -14,7 +14,7 @@ use crate::{FeedContext, FeedSlot, Feeds};
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
 
 impl FeedSlot {
-    /// Takes one bounded step, and sets the deadline of the next. `is_server_full` means that the server
+    /// Adds one bounded step to the open entry, and sets the deadline of the next. `is_server_full` means that the server
     /// is at its memory or disk limit.
     pub fn enforce_retention(
         &mut self,
@@ -38,7 +38,6 @@ impl FeedSlot {
             context.effects.dropped_change_count +=
                 feeds.count_lost_changes().saturating_sub(previous_lost_count);
             context.effects.work_bytes += std::mem::take(&mut feeds.work_bytes);
-            context.primary.finish_entry();
         }
         self.set_feeds(Some(feeds));
         context.effects.retention_deadline = deadline;

@@ -118,6 +118,16 @@ impl Context<'_> {
         self.primary.finish_entry();
     }
 
+    /// Closes the open entry, if any, with a new timestamp, so that no earlier cut includes it (R32). The entry
+    /// holds no commit and no intent.
+    pub fn finish_dated_entry(&mut self) {
+        if self.primary.is_entry_open() {
+            let timestamp = self.issue_timestamp();
+            self.primary.open_entry().write_timestamp(timestamp);
+            self.primary.finish_entry();
+        }
+    }
+
     #[inline(always)]
     pub fn send_message(&mut self, address: Address, message: ImmediateMessage) {
         self.messenger.send_message(self.service, address, message);

@@ -185,6 +185,7 @@ impl Engine {
         let (.., mut context) = self.split_roles(partition);
         if context.service.passive_role != Some(PassiveRole::Standby) {
             expiry::log_clock_if_used(&mut context);
+            context.finish_dated_entry();
         }
         context.finish_entry();
     }
@@ -235,20 +236,20 @@ impl Engine {
             }
             TransactionRequest::RecordKeyLoss => {
                 keys::record_loss(context);
-                context.finish_entry();
+                context.finish_dated_entry();
                 bulk_requests::hold_value(context, caller, ());
                 Ok(())
             }
             TransactionRequest::RaiseKeyFloor(unix_ms) => {
                 keys::raise_floor(context, unix_ms);
-                context.finish_entry();
+                context.finish_dated_entry();
                 let has_rows = context.primary.get_state().has_user_rows();
                 bulk_requests::hold_value(context, caller, has_rows);
                 Ok(())
             }
             TransactionRequest::RetireSource(unix_ms) => {
                 let has_changed = keys::retire_source(context, unix_ms);
-                context.finish_entry();
+                context.finish_dated_entry();
                 bulk_requests::hold_value(context, caller, has_changed);
                 Ok(())
             }
@@ -262,7 +263,7 @@ impl Engine {
             }
             TransactionRequest::RecordImport => {
                 keys::record_earlier_loss(context);
-                context.finish_entry();
+                context.finish_dated_entry();
                 bulk_requests::hold_value(context, caller, ());
                 Ok(())
             }

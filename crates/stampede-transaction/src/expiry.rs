@@ -160,6 +160,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     for [group, sort_key] in &overdue_rows {
         delete_overdue_row(context, Key { group, sort_key }, &requester, &mut blocked);
     }
+    context.primary.finish_entry();
     if blocked.enqueue_sweep(context) {
         context.service.advance_timer(Timer::Expiry, context.now + Duration::from_millis(1));
     }
@@ -174,7 +175,7 @@ pub(crate) fn sweep_overdue_rows(context: &mut Context) {
     } else {
         context.primary.get_state().get_overdue_ranges().take();
     }
-    context.primary.finish_entry();
+    context.finish_dated_entry();
 }
 
 /// Visits the next packed keys, and deletes those that are overdue. No lock can protect one, because a
@@ -211,7 +212,7 @@ pub(crate) fn sweep_overdue_keys(context: &mut Context) {
             .round_up_to_phase(SWEEP_PERIOD, context.service.partition)
     };
     context.service.advance_timer(Timer::KeyExpiry, deadline);
-    context.primary.finish_entry();
+    context.finish_dated_entry();
 }
 
 /// Adds the deletion of the overdue row `key`, unless it is already deleted, to the open entry. A row with

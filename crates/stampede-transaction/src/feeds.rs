@@ -83,7 +83,7 @@ pub(crate) fn handle_request(
     if context.service.feeds.count_tables() > table_count {
         end_sharing(context);
     }
-    context.primary.finish_entry();
+    context.finish_dated_entry();
     results
 }
 
@@ -98,6 +98,7 @@ pub(crate) fn enforce_retention(context: &mut Context) {
     call_feeds(context, |feeds, context| {
         feeds.enforce_retention(context, is_budget_exhausted, is_server_full)
     });
+    context.finish_dated_entry();
 }
 
 /// Runs `call` on the feeds of the primary, and applies its [`FeedEffects`].

@@ -51,6 +51,7 @@ pub(crate) fn handle_log_read(
         (caller.client.principal.get_precedence(), request.reader_id),
         request.retained_index,
     )?;
+    context.finish_dated_entry();
     context.finish_entry();
     // A timestamp that is far ahead makes the servers exchange their clocks, and only delays the cut.
     adopt_min_timestamp(context, request.min_timestamp).ok();

@@ -87,6 +87,11 @@ impl<'a> PrimaryHandle<'a> {
         EntryWriter::new(&mut self.copy.state, payload, index, commit_index)
     }
 
+    /// Returns whether records were added since the last [`Self::finish_entry`].
+    pub fn is_entry_open(&self) -> bool {
+        self.copy.log.is_entry_open()
+    }
+
     /// Closes the open entry, if any. Returns the index of the last entry.
     #[inline]
     pub fn finish_entry(&mut self) -> LogIndex {

@@ -15,6 +15,7 @@ mod forced_elections;
 mod restores;
 mod standby;
 mod table_scans;
+mod undated_changes;
 
 use crate::support::*;
 

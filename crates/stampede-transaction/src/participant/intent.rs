@@ -318,7 +318,12 @@ pub(super) fn log_intent(
             access.write_record(output, Some(index));
         }
     });
+    let logged_ms = context.service.expiry.logged_ms;
     watch_expiring_rows(context, execution);
+    // No cut below the vote needs the intent, and none may have its reading of the clock (R32).
+    if context.service.expiry.logged_ms != logged_ms {
+        context.primary.open_entry().write_timestamp(header.vote);
+    }
     context.finish_entry();
     context.statistics.counters.intent_count += 1;
     LoggedIntent { index, has_operations }
