@@ -3,6 +3,7 @@
 mod crashed_cluster;
 mod false_conditions;
 mod format_5;
+mod format_6;
 mod future_uuids;
 
 use std::fs;

@@ -21,6 +21,7 @@ use super::format_5::{
     FORMAT_5_FIXTURE, audit_inventory_feed, audit_keys, audit_keys_from_before_the_upgrade,
     audit_ledger_feed,
 };
+use super::format_6::FORMAT_6_FIXTURE;
 use crate::backup::export_lines;
 use crate::feeds::drain_feed;
 use crate::harness::{TEST_TIMEOUT, TestCluster, run_on_cluster, wait_until};
@@ -71,7 +72,7 @@ fn read_checkouts(fixture: &str) -> Vec<SentCheckout> {
     text.lines().map(parse_line).collect()
 }
 
-fn select_numbers(fixture: &str, states: &[&str]) -> BTreeSet<usize> {
+pub fn select_numbers(fixture: &str, states: &[&str]) -> BTreeSet<usize> {
     let checkouts = read_checkouts(fixture).into_iter();
     checkouts.filter(|sent| states.contains(&&*sent.state)).map(|sent| sent.number).collect()
 }
@@ -127,7 +128,7 @@ fn replace_addresses(fixture: &str, path: &Path, cluster: &TestCluster) {
 }
 
 /// Asserts that the rows reflect whole checkouts only, and returns the numbers of those.
-async fn audit_rows(cluster: &TestCluster) -> BTreeSet<usize> {
+pub async fn audit_rows(cluster: &TestCluster) -> BTreeSet<usize> {
     let lines = export_lines(cluster, &[]).await;
     let rows: Vec<Value> = lines.iter().map(|line| serde_json::from_str(line).unwrap()).collect();
     let select_rows = |table: &'static str| rows.iter().filter(move |row| row["table"] == table);
@@ -242,6 +243,11 @@ async fn crashed_cluster_of_format_5_opens_whole() {
     check_upgrade(FORMAT_5_FIXTURE, install_fixture(FORMAT_5_FIXTURE).await).await;
 }
 
+#[tokio::test]
+async fn crashed_cluster_of_format_6_opens_whole() {
+    check_upgrade(FORMAT_6_FIXTURE, install_fixture(FORMAT_6_FIXTURE).await).await;
+}
+
 /// Kills all servers during the first checkpoint cycle, and again once images have replaced the old segments.
 async fn check_interrupted_conversion(fixture: &str) {
     let cluster = TestCluster::start_with(|options| {
@@ -341,4 +347,9 @@ async fn backup_of_format_2_is_restored_whole() {
 #[tokio::test]
 async fn backup_of_format_3_is_restored_whole() {
     check_restore(FORMAT_5_FIXTURE).await;
+}
+
+#[tokio::test]
+async fn backup_of_format_4_is_restored_whole() {
+    check_restore(FORMAT_6_FIXTURE).await;
 }

@@ -1,0 +1,79 @@
+//! The continuous backup and the standby of release 0.2.0 open, and continue from their source.
+
+use std::collections::BTreeSet;
+use std::process::Stdio;
+
+use stampede_client::{Row, Transaction};
+use tokio::process::{Child, Command};
+
+use super::FIXTURE_DIRECTORY;
+use super::crashed_cluster::{audit_rows, install_fixture, select_numbers, start_empty_cluster};
+use crate::harness::{EXECUTABLE, TestCluster, run_command, run_on_cluster, wait_until};
+
+pub const FORMAT_6_FIXTURE: &str = "release-0.2.0";
+const STANDBY_FIXTURE: &str = "release-0.2.0/standby";
+/// The continuous backup and the standby had stored the checkouts below this number.
+const COPIED_CHECKOUT_COUNT: usize = 300;
+
+async fn start_fixture(fixture: &str) -> TestCluster {
+    let mut cluster = install_fixture(fixture).await;
+    cluster.restart_all_and_wait().await;
+    cluster
+}
+
+fn spawn_command(cluster: &TestCluster, arguments: &[&str]) -> Child {
+    let mut command = Command::new(EXECUTABLE);
+    command.args(arguments).args(["--cluster", &cluster.get_addresses().join(",")]);
+    command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+async fn restore_orders(location: &str) -> BTreeSet<usize> {
+    let cluster = start_empty_cluster().await;
+    run_on_cluster(&cluster, &["restore", "--input", location]).await;
+    audit_rows(&cluster).await
+}
+
+#[tokio::test]
+async fn continuous_backup_is_restored_and_continued() {
+    let directory = tempfile::tempdir().unwrap();
+    let location = format!("{}/continuous", directory.path().display());
+    let fixture = format!("{FIXTURE_DIRECTORY}/{FORMAT_6_FIXTURE}/continuous");
+    assert!(Command::new("cp").args(["-r", &fixture, &location]).status().await.unwrap().success());
+    assert!(restore_orders(&location).await.is_superset(&(0..COPIED_CHECKOUT_COUNT).collect()));
+
+    let source = start_fixture(FORMAT_6_FIXTURE).await;
+    let orders = audit_rows(&source).await;
+    let mut backup = spawn_command(&source, &["backup", "--follow", "--output", &location]);
+    let mut marker = Transaction::new();
+    marker.put(("markers", "last"), &Row::new());
+    source.connect().await.execute(&marker).await.unwrap();
+    wait_until("the backup has the marker", async || {
+        let arguments = ["export", "--input", &location, "--table", "markers", "--output", "-"];
+        !run_command(&arguments).await.stdout.is_empty()
+    })
+    .await;
+    backup.kill().await.unwrap();
+    drop(source);
+    assert_eq!(restore_orders(&location).await, orders);
+}
+
+#[tokio::test]
+async fn standby_is_promoted_without_its_source() {
+    let standby = start_fixture(STANDBY_FIXTURE).await;
+    run_on_cluster(&standby, &["standby", "promote"]).await;
+    assert!(audit_rows(&standby).await.is_superset(&(0..COPIED_CHECKOUT_COUNT).collect()));
+}
+
+#[tokio::test]
+async fn standby_continues_and_switches_over() {
+    let source = start_fixture(FORMAT_6_FIXTURE).await;
+    let standby = start_fixture(STANDBY_FIXTURE).await;
+    let (orders, addresses) = (audit_rows(&source).await, source.get_addresses().join(","));
+    assert!(orders.is_superset(&select_numbers(FORMAT_6_FIXTURE, &["saved", "acknowledged"])));
+    let _follower = spawn_command(&standby, &["standby", "--source", &addresses]);
+    for cluster in [&source, &standby] {
+        run_on_cluster(cluster, &["upgrade", "finalize"]).await;
+    }
+    run_on_cluster(&standby, &["standby", "switchover", "--source", &addresses]).await;
+    assert_eq!(audit_rows(&standby).await, orders);
+}
