@@ -1,13 +1,12 @@
 //! The groups of the metadata records that need no module of their own.
 
 use stampede_protocol::handshake::AccessLevel;
+pub use stampede_protocol::image::CLOCK_GROUP;
 
 /// The metadata record of the restore that the partition awaits, an `Option<u64>`.
 pub const AWAITED_RESTORE_GROUP: &[u8] = b"awaited_restore";
 /// The metadata record that says whether the partition awaits a restore. The image replaces it.
 pub const AWAITING_RESTORE_GROUP: &[u8] = b"awaiting_restore";
-/// The metadata record of the partition's clock in ms, a `u64`.
-pub const CLOCK_GROUP: &[u8] = b"clock";
 /// The metadata record of the readers that have a lease, a `Vec<ReaderName>`.
 pub const LOG_READERS_GROUP: &[u8] = b"log_readers";
 /// The group of the metadata record that holds the [`Role`](stampede_protocol::standby::Role).

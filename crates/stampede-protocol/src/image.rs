@@ -12,6 +12,8 @@ use crate::limits::MAX_TABLE_NAME_BYTES;
 use crate::membership::Configuration;
 use crate::principal::Principal;
 
+/// The metadata record of the partition's clock in ms, a `u64`. An image of some tables holds no other.
+pub const CLOCK_GROUP: &[u8] = b"clock";
 /// The most tables that an image can be limited to.
 pub const MAX_IMAGE_TABLE_COUNT: usize = 64;
 

@@ -190,7 +190,14 @@ impl<'a> PageReader<'a> {
         let ScanBounds { min_timestamp, inserted_range } = &mut cursor.bounds;
         let min_timestamp = *min_timestamp.get_or_insert(state.get_max_timestamp());
         let source = RowSource { store, pending_rows, min_timestamp, positions };
-        let mut pass = own_position.map_or_else(Cursor::default, |(_, position)| {
+        let own_position = own_position.map(|(_, position)| position);
+        // A client can edit its cursor, and one from 0.2.0 can name a group of another table.
+        let table_position =
+            own_position.filter(|position| is_in_table(position.group, self.check.table));
+        let mut pass = own_position.map_or_else(Cursor::default, |position| {
+            if table_position.is_none() {
+                return Cursor::from_last_key(position.get_key());
+            }
             if let Some(range) = InsertedRange::find(context, position.get_key(), min_timestamp)
                 && inserted_range
                     .as_ref()
@@ -202,9 +209,10 @@ impl<'a> PageReader<'a> {
             Cursor::from_last_key(position.get_key()).with_group_end(group_end)
         });
         inserted_range.take_if(|range| {
-            own_position.is_none_or(|(_, position)| !range.is_ahead(position.get_key()))
+            table_position.is_none_or(|position| !range.is_ahead(position.get_key()))
         });
-        let last_key = self.read_rows(&source, &mut pass, inserted_range.as_ref());
+        let start_key = own_position.map(Position::get_key);
+        let last_key = self.read_rows(&source, &mut pass, start_key, inserted_range.as_ref());
         self.examined_bytes +=
             source.pending_rows.work_bytes + context.history.history.take_work_bytes();
         if self.is_waiting {
@@ -278,16 +286,27 @@ impl<'a> PageReader<'a> {
         }
     }
 
-    /// Continues `pass`. Returns the group and the sort key at which the page ends, unless the pass is complete.
+    /// Continues `pass` after `start_key`. Returns the group and the sort key at which the page ends, unless the
+    /// pass is complete. That group is in the scanned table, because the client can read its cursor.
     fn read_rows(
         &mut self,
         source: &RowSource,
         pass: &mut Cursor,
+        start_key: Option<Key>,
         skipped_range: Option<&InsertedRange>,
     ) -> Option<[Vec<u8>; 2]> {
         let (check, mut last_key, mut reached_range) = (self.check, None, None);
         let group_end = pass.get_group_end().map(<[u8]>::to_vec);
-        source.store.visit_tables(&[encode_table_prefix(check.table)], pass, |record| {
+        let copy_key = |key: Key| [key.group, key.sort_key].map(<[u8]>::to_vec);
+        // Rows from the end of the starting group are progress too.
+        let mut last_row_key = start_key.filter(|_| self.examined_bytes > 0).map(copy_key);
+        let prefix = encode_table_prefix(check.table);
+        source.store.visit_tables(&[&prefix], pass, |record| {
+            if record.key.group.starts_with(&prefix) {
+                let [group, sort_key] = last_row_key.get_or_insert_default();
+                record.key.group.clone_into(group);
+                record.key.sort_key.clone_into(sort_key);
+            }
             reached_range = skipped_range.filter(|range| range.contains_key(record.key));
             if reached_range.is_none() {
                 self.visit_record(source, record);
@@ -295,9 +314,17 @@ impl<'a> PageReader<'a> {
                     return ControlFlow::Continue(());
                 }
             }
-            last_key = Some([record.key.group, record.key.sort_key].map(<[u8]>::to_vec));
+            last_key = Some(copy_key(record.key));
             ControlFlow::Break(())
         });
+        if let Some([other_group, _]) = last_key.take_if(|[group, _]| !group.starts_with(&prefix)) {
+            let [group, sort_key] = last_row_key.unwrap_or_else(|| {
+                [find_absent_group(source.store, prefix, start_key, &other_group), Vec::new()]
+            });
+            *pass = Cursor::from_last_key(Key { group: &group, sort_key: &sort_key })
+                .with_group_end(Some(&sort_key));
+            return Some([group, sort_key]);
+        }
         let Some(range) = reached_range else { return last_key };
         // The position must leave the range, where further inserts would follow it.
         let [group, mut sort_key] = last_key?;
@@ -341,6 +368,27 @@ impl<'a> PageReader<'a> {
 /// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write.
 pub fn compute_ttl_ms(expiry_ms: u64, clock_ms: u64, is_retained: impl FnOnce() -> bool) -> u64 {
     if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_retained().into() }
+}
+
+/// Returns a group with `prefix` in the last quarter of the hashes between `start_key` and `end_group`. The
+/// page has spent its whole budget in that range, so this takes about four tries for each page of a scan.
+fn find_absent_group(
+    store: &Store,
+    mut prefix: Vec<u8>,
+    start_key: Option<Key>,
+    end_group: &[u8],
+) -> Vec<u8> {
+    let hash_group = |group: &[u8]| store.hash_group(group).to_bits();
+    let (start, end) = (start_key.map_or(0, |key| hash_group(key.group)), hash_group(end_group));
+    let (hashes, prefix_length) = (end - (end - start) / 4..end, prefix.len());
+    for number in 0_u64.. {
+        prefix.truncate(prefix_length);
+        prefix.extend(number.to_le_bytes());
+        if hashes.contains(&hash_group(&prefix)) {
+            break;
+        }
+    }
+    prefix
 }
 
 fn is_in_table(group: &[u8], table: &[u8]) -> bool {

@@ -10,18 +10,17 @@
 
 use std::collections::VecDeque;
 
-use stampede_protocol::feed::CHANGE_GROUP_PREFIX;
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::image::CLOCK_GROUP;
 use stampede_protocol::mutation::{Mutation, Space, VersionedMutation};
-use stampede_protocol::operation::split_group;
-use stampede_protocol::table_scan::SCAN_ORDERS_GROUP;
+use stampede_protocol::operation::{iterate_operations, split_group};
 use stampede_protocol::time::CommitTimestamp;
 
 use crate::change_buffers::encode_change_group;
 use crate::cursor::StateCursor;
 use crate::import::decode_import;
 use crate::log_record::LogRecord;
-use crate::{PartitionState, to_versioned_mutation};
+use crate::{AccessRecord, Intent, IntentBody, PartitionState, to_versioned_mutation};
 
 /// A chunk ends once it has skipped this many rows, even if it is empty.
 const MAX_SKIPPED_ROW_COUNT: usize = 8 << 10;
@@ -155,28 +154,58 @@ pub fn write_image_changes(index: LogIndex, mut payload: &[u8], output: &mut Vec
     }
 }
 
-/// Returns those of the image `records` that a snapshot of `tables` needs: their rows, the intents and
-/// decisions that may still change them, and the metadata except queued changes and hash keys.
+/// Returns what a snapshot of `tables` needs of the image `records`: their rows, the parts of intents that
+/// concern them, the timestamps and the clock. A reader of only those tables may receive the result.
 pub fn select_table_records(records: &[u8], tables: &[String]) -> Vec<u8> {
     let is_selected = |group: &[u8]| {
         split_group(group)
             .is_some_and(|(table, _)| tables.iter().any(|name| name.as_bytes() == table))
     };
-    let is_needed = |record: &VersionedMutation| match record.mutation.space {
-        Space::Rows => match LogRecord::from_image(record.mutation) {
-            Some(LogRecord::Access(access)) => is_selected(access.key.group),
-            _ => is_selected(record.mutation.group),
-        },
-        Space::Intents | Space::Decisions => true,
-        Space::Metadata => {
-            !record.mutation.group.starts_with(CHANGE_GROUP_PREFIX)
-                && record.mutation.group != SCAN_ORDERS_GROUP
-        }
-        _ => false,
-    };
     let mut selected = Vec::new();
-    for record in VersionedMutation::iterate(records).map_while(Result::ok).filter(is_needed) {
-        record.write(&mut selected);
+    for record in VersionedMutation::iterate(records).map_while(Result::ok) {
+        let is_needed = match LogRecord::from_image(record.mutation) {
+            Some(LogRecord::Mutation(Mutation { space: Space::Rows, group, .. })) => {
+                is_selected(group)
+            }
+            Some(LogRecord::Mutation(Mutation { space: Space::Metadata, group, .. })) => {
+                group == CLOCK_GROUP
+            }
+            Some(LogRecord::Access(access)) => is_selected(access.key.group),
+            Some(LogRecord::Intent(payload)) => {
+                if let Some(intent) = Intent::decode(payload) {
+                    let part = encode_intent_part(intent, is_selected);
+                    write_image_changes(record.version, &part, &mut selected);
+                }
+                false
+            }
+            Some(LogRecord::Commit(_) | LogRecord::Abort(_) | LogRecord::Timestamp(_)) => true,
+            _ => false,
+        };
+        if is_needed {
+            record.write(&mut selected);
+        }
     }
     selected
+}
+
+/// Returns the log record of `intent` without its transaction id, and with only the groups that `is_selected`.
+fn encode_intent_part(intent: Intent, is_selected: impl Fn(&[u8]) -> bool) -> Vec<u8> {
+    let (mut bytes, mut payload, mut record) = (Vec::new(), Vec::new(), Vec::new());
+    let body = match intent.body {
+        IntentBody::Accesses(accesses) => {
+            let accesses = AccessRecord::iterate(accesses);
+            accesses
+                .filter(|item| is_selected(item.key.group))
+                .for_each(|item| item.write(&mut bytes));
+            IntentBody::Accesses(&bytes)
+        }
+        IntentBody::Operations(operations) => {
+            let operations = iterate_operations(operations).filter(|item| is_selected(item.group));
+            bytes.extend(operations.flat_map(|operation| operation.bytes));
+            IntentBody::Operations(&bytes)
+        }
+    };
+    Intent { body, ..intent }.write(&mut payload);
+    LogRecord::Intent(&payload).write(&mut record);
+    record
 }

@@ -120,7 +120,7 @@ impl<'a> Operation<'a> {
         match old {
             None => Ok(delta),
             Some(ValueRef::Integer(old)) => {
-                old.checked_add(delta).ok_or_else(|| self.create_overflow_error(field, old, delta))
+                old.checked_add(delta).ok_or_else(|| self.create_overflow_error(field, delta))
             }
             Some(other) => Err(self.create_type_error(field, other, "add")),
         }
@@ -167,13 +167,14 @@ impl<'a> Operation<'a> {
         Error { rows: Some(Arc::new(ReturnedRows(rows))), ..error }
     }
 
-    /// Returns the error for an `add` whose sum is not a 64-bit integer.
+    /// Returns the error for an `add` whose sum is not a 64-bit integer. It omits the stored value, which
+    /// the caller may have no permission to read.
     #[cold]
-    pub fn create_overflow_error(&self, field: &[u8], value: i64, delta: i64) -> Error {
+    pub fn create_overflow_error(&self, field: &[u8], delta: i64) -> Error {
         let field = quote_bytes(field);
         self.create_error(
             ErrorCode::InvalidRequest,
-            format_args!("add of {delta} to field {field} = {value} overflows a 64-bit integer"),
+            format_args!("add of {delta} to field {field} overflows a 64-bit integer"),
         )
     }
 

@@ -98,8 +98,8 @@ fn update_errors_name_the_field() {
     let overflow = apply(Some(&row), |t| _ = t.update(KEY).add("count", 1)).unwrap_err();
     assert_eq!(
         overflow.to_string(),
-        "invalid_request: update in table \"stock\", key \"sku-7\": add of 1 to field \"count\" = \
-         9223372036854775807 overflows a 64-bit integer"
+        "invalid_request: update in table \"stock\", key \"sku-7\": add of 1 to field \"count\" \
+         overflows a 64-bit integer"
     );
     let wrong_type = apply(Some(&row), |t| _ = t.update(KEY).append("name", &[1])).unwrap_err();
     assert!(wrong_type.message.ends_with("cannot append to field \"name\", whose type is string"));

@@ -6,8 +6,11 @@ use stampede_protocol::commit::CommitBody;
 use stampede_protocol::frame::{decode, decode_next, encode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::limits::MAX_CONDITION_COUNT;
+use stampede_protocol::log_read::LogRead;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::placeholder::Placeholder;
 use stampede_protocol::table_scan::{PageRow, PartitionPage, TableScanRequest};
+use stampede_protocol::time::CommitTimestamp;
 use stampede_protocol::transaction::{TransactionRequest, TransactionResponse};
 use stampede_protocol::{Comparison, Row, RowRef, Transaction};
 use stampede_sim::{Options, Simulation, Verdict};
@@ -38,6 +41,124 @@ fn neither_a_cursor_nor_a_table_snapshot_contains_the_hash_key() {
         for bytes in [cursor, &select_table_records(&image, &[TABLE.to_owned()])] {
             assert!(bytes.windows(hash_key.len()).all(|window| window != hash_key));
         }
+    }
+}
+
+fn contains_text(bytes: &[u8], text: &str) -> bool {
+    bytes.windows(text.len()).any(|window| window == text.as_bytes())
+}
+
+#[test]
+fn cursor_holds_no_key_of_another_table() {
+    let mut simulation = create_cluster(Options { partition_count: 1, ..Options::new(1, 3) });
+    // Some of these tables share the hash class of `TABLE`, so their groups use up the budget of a page.
+    for batch_index in 0..40 {
+        let mut puts = Transaction::new();
+        for index in 0..4000 {
+            let (table, key) =
+                (format!("other-{}", index % 64), format!("secret-{batch_index}-{index}"));
+            puts.put((&*table, &key, "secret"), &Row::new());
+        }
+        simulation.execute(1, &puts).unwrap();
+    }
+    for row_count in [0, 100] {
+        for index in 0..row_count {
+            let (mut put, name) = (Transaction::new(), format!("{index:03}"));
+            put.put((TABLE, &name, &name), &Row::new());
+            simulation.execute(1, &put).unwrap();
+        }
+        let (mut check, mut cursor, mut rows, mut page_count) =
+            (Transaction::new(), vec![], vec![], 0);
+        check.check((TABLE, ""));
+        while page_count == 0 || !cursor.is_empty() {
+            rows.extend(try_read_page(&mut simulation, HOME, &check, &mut cursor).unwrap());
+            assert!(!contains_text(&cursor, "secret"), "{}", cursor.escape_ascii());
+            page_count += 1;
+        }
+        rows.sort_by(|first, second| first.0.cmp(&second.0));
+        let expected = (0..row_count).map(|index| (format!("{index:03}").into_bytes(), Row::new()));
+        assert_eq!(rows, Vec::from_iter(expected));
+        assert!((2..20).contains(&page_count), "{page_count} pages");
+    }
+}
+
+#[test]
+fn edited_cursor_reveals_no_sort_key_of_another_table() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let (key, other_table) = (simulation.find_key(PARTICIPANT), TABLE.to_uppercase());
+    let put_row = |simulation: &mut Simulation, sort_key| {
+        let mut put = Transaction::new();
+        put.put((&*other_table, &key, sort_key), &Row::new());
+        simulation.execute(1, &put).unwrap();
+    };
+    ["b-secret", "d-secret"].into_iter().for_each(|sort_key| put_row(&mut simulation, sort_key));
+    simulation.execute(1, &create_large_puts(&simulation, &["a", "b"], 60_000)).unwrap();
+    let mut cursor = Vec::new();
+    read_page(&mut simulation, PARTICIPANT, &mut cursor);
+    put_row(&mut simulation, "c");
+    // Some of these rows follow the other table in the pass, and end the next page.
+    for number in 0..20 {
+        let (mut put, key) = (Transaction::new(), format!("filler-{number}"));
+        put.put((TABLE, &key), &Row::new().with("text", &*"x".repeat(300_000)));
+        simulation.execute(1, &put).unwrap();
+    }
+    let offset = cursor.windows(TABLE.len()).position(|window| window == TABLE.as_bytes()).unwrap();
+    cursor[offset..][..TABLE.len()].make_ascii_uppercase();
+    read_page(&mut simulation, PARTICIPANT, &mut cursor);
+    assert!(!cursor.is_empty() && !contains_text(&cursor, "secret"), "{}", cursor.escape_ascii());
+}
+
+#[test]
+fn log_of_one_table_holds_nothing_of_another() {
+    let mut simulation = create_cluster(Options::new(1, 3));
+    let keys = [HOME, PARTICIPANT].map(|partition| simulation.find_key(partition));
+    let mut transactions = [Transaction::new(), Transaction::new()];
+    for key in &keys {
+        transactions[0].put((TABLE, key), &Row::new().with("name", "public"));
+        transactions[0].put(("cards", key, "secret-a"), &Row::new().with("number", "secret"));
+        // The placeholder makes the intent hold operations, and the decision the chosen sort key.
+        transactions[1].update_first_of("cards", key, ["secret-a"]).set("used", 1).if_exists(true);
+        transactions[1].update(("cards", key, "secret-b")).set("card", Placeholder::Chosen(0));
+    }
+    let mut after_indexes = [0; 2];
+    for (key, after_index) in keys.iter().zip(&mut after_indexes) {
+        let mut put = Transaction::new();
+        put.put((TABLE, key), &Row::new());
+        put.get((TABLE, key));
+        let commit = simulation.execute(1, &put).unwrap();
+        *after_index = commit.decode_results(&put).unwrap()[1].get_version().unwrap();
+    }
+    let read_log = |simulation: &mut Simulation, partition, after_index| {
+        let (mut request, tables) = (Vec::new(), vec![TABLE.to_owned()]);
+        let read = LogRead {
+            reader_id: 1,
+            after_index,
+            retained_index: after_index,
+            max_bytes: 1 << 20,
+            min_timestamp: CommitTimestamp::ZERO,
+            tables,
+        };
+        encode(&mut request, &read);
+        let body = RequestBody::Transaction(TransactionRequest::ReadLog(&request));
+        let response = simulation.call(Target::Primary(partition), &body).unwrap();
+        let ResponseBody::Transaction(TransactionResponse::Committed { results }) =
+            response.decode()
+        else {
+            panic!("the read failed: {:?}", response.decode());
+        };
+        results.to_vec()
+    };
+    let positions = [(HOME, after_indexes[0]), (PARTICIPANT, after_indexes[1])];
+    // The first read takes a lease on the log.
+    positions
+        .iter()
+        .for_each(|&(partition, index)| _ = read_log(&mut simulation, partition, index));
+    transactions.iter().for_each(|item| drop(simulation.execute(1, item).unwrap()));
+    simulation.run_for(to_millis(10));
+    for (partition, index) in positions {
+        let page = read_log(&mut simulation, partition, index);
+        let is_filtered = contains_text(&page, "public") && !contains_text(&page, "secret");
+        assert!(is_filtered, "{}", page.escape_ascii());
     }
 }
 
