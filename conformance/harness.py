@@ -1,4 +1,4 @@
-"""Runs servers behind relays that can lose responses, and the driver of each language."""
+"""Runs servers behind relays that can lose messages, and the driver of each language."""
 
 import contextlib
 import json
@@ -36,14 +36,18 @@ class Relay:
         self.listener = socket.create_server((RELAY_HOST, 0))
         self.port: int = self.listener.getsockname()[1]
         self.loses_responses = False
+        self.loses_requests = False
+        self.trigger: bytes | None = None
+        self.lost_bytes = b""
         self._damaged_connections: set[socket.socket] = set()
         self._lock = threading.Lock()
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def restore_responses(self) -> None:
-        """Forward responses again, and close the connections that have lost some."""
+        """Forward everything again, and close the connections that have lost something."""
         with self._lock:
-            self.loses_responses = False
+            self.loses_responses = self.loses_requests = False
+            self.trigger, self.lost_bytes = None, b""
             while self._damaged_connections:
                 with contextlib.suppress(OSError):
                     self._damaged_connections.pop().shutdown(socket.SHUT_RDWR)
@@ -58,17 +62,24 @@ class Relay:
         address = (SERVER_HOST, self.port)
         with contextlib.suppress(OSError), caller, socket.create_connection(address) as server:
             is_driver = DRIVER_TOKEN.encode() in caller.recv(4096, socket.MSG_PEEK)
-            upload = threading.Thread(target=self._copy_bytes, args=[caller, server, False])
+            upload = threading.Thread(
+                target=self._copy_bytes, args=[caller, server, is_driver, True]
+            )
             upload.start()
-            self._copy_bytes(server, caller, is_driver)
+            self._copy_bytes(server, caller, is_driver, False)
             upload.join()
 
-    def _copy_bytes(self, source: socket.socket, target: socket.socket, is_lossy: bool) -> None:
+    def _copy_bytes(
+        self, source: socket.socket, target: socket.socket, is_lossy: bool, is_upload: bool
+    ) -> None:
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 with self._lock:
-                    if is_lossy and self.loses_responses:
+                    if is_lossy and is_upload and self.trigger and self.trigger in data:
+                        self.loses_responses = True
+                    if is_lossy and (self.loses_requests if is_upload else self.loses_responses):
+                        self.lost_bytes += data
                         self._damaged_connections.add(target)
                         continue
                 target.sendall(data)
@@ -96,15 +107,30 @@ class Cluster:
         self._servers[index] = self._start_server(self.relays[index].port)
 
     @contextlib.contextmanager
-    def lose_responses(self) -> Iterator[None]:
-        """Deliver the requests of drivers, but not the responses."""
+    def lose_responses(self, after_request: bytes | None = None) -> Iterator[None]:
+        """Deliver the requests of drivers, but not the responses.
+
+        With `after_request`, a relay begins with the first request that contains these bytes.
+        """
         for relay in self.relays:
-            relay.loses_responses = True
+            relay.loses_responses, relay.trigger = after_request is None, after_request
         try:
             yield
         finally:
             for relay in self.relays:
                 relay.restore_responses()
+
+    @contextlib.contextmanager
+    def lose_requests(self) -> Iterator[None]:
+        """Deliver nothing that drivers send."""
+        for relay in self.relays:
+            relay.loses_requests = True
+        with self.lose_responses():
+            yield
+
+    def has_lost_bytes(self, content: bytes) -> bool:
+        """Return whether a relay has discarded `content` since it last forwarded everything."""
+        return any(content in relay.lost_bytes for relay in self.relays)
 
     def close(self) -> None:
         """End the servers and the relays."""

@@ -4,12 +4,13 @@ import contextlib
 import json
 import math
 import signal
+import subprocess
 import time
 import uuid
 
 import pytest
 import stampede
-from harness import DRIVER_COMMANDS, DRIVER_TOKEN, Cluster, run_driver, run_local_cluster
+from harness import BINARY, DRIVER_COMMANDS, DRIVER_TOKEN, Cluster, run_driver, run_local_cluster
 from stampede import Transaction
 
 REQUEST_TIMEOUT_MS = 1500
@@ -192,8 +193,9 @@ def test_cancelled_read_loses_no_write(start_scenario, cluster, client, table):
     assert (client.get(table, "account"), client.get(table, "order")) == (DEBITED, {})
 
 
-def test_wrapped_transient_error_leaves_the_key_open(run_scenario, client, table):
-    assert run_scenario("fail_function", "transient") == ["own_error", "ok", "ok"]
+@pytest.mark.parametrize("cause", ["transient", "timeout", "connection"])
+def test_wrapped_transient_error_leaves_the_key_open(run_scenario, client, table, cause):
+    assert run_scenario("fail_function", cause) == ["own_error", "ok", "ok"]
     assert client.get(table, "account") == DEBITED
 
 
@@ -202,11 +204,81 @@ def test_permanent_error_closes_the_key(run_scenario, client, table):
     assert client.get(table, "account") is None
 
 
-# In Rust, the compiler warns of a write whose result is ignored.
-@pytest.mark.parametrize("language", [name for name in DRIVER_COMMANDS if name != "rust"])
-def test_attempt_with_an_invalid_write_commits_nothing(run_scenario, client, table):
-    assert run_scenario("ignore_invalid_write") == ["invalid_request"]
+@pytest.mark.parametrize("invalid_part", ["table", "value"])
+def test_attempt_with_an_invalid_write_commits_nothing(run_scenario, client, table, invalid_part):
+    assert run_scenario("ignore_invalid_write", invalid_part) == ["invalid_request"]
     assert client.get(table, "account") is None
+
+
+@pytest.mark.parametrize("language", ["node", "go"])
+def test_error_of_a_cancelled_function_leaves_the_key_open(run_scenario, client, table):
+    assert run_scenario("cancel_function") == ["own_error", "ok"]
+    assert client.get(table, "account") == DEBITED
+
+
+@pytest.mark.parametrize("language", ["python", "node"])
+def test_generator_function_is_rejected_and_leaves_the_key_open(run_scenario, client, table):
+    assert run_scenario("pass_generator") == ["own_error", "ok"]
+    assert client.get(table, "account") == DEBITED
+
+
+def test_crash_of_a_function_on_stale_reads_repeats_it(run_scenario, client, table):
+    client.execute(Transaction().put(table, "cart", row={"order": 1}).put(table, "1", row={}))
+    assert run_scenario("read_stale_reference") == ["ok"]
+    assert client.get(table, "account") == DEBITED
+
+
+def test_functions_may_hold_a_lock_across_a_read(run_scenario, client, table):
+    run_scenario("read_under_lock", 200)
+    assert client.get(table, "account") == {"balance": -30 * 200}
+
+
+def test_empty_list_removes_the_expiry_updates(run_scenario, cluster, client, table):
+    on_expire = [stampede.ExpiryUpdate(table, "lamp", add={"available": 2})]
+    client.execute(Transaction().put(table, "lamp", "hold", row={}, ttl=600, on_expire=on_expire))
+    run_scenario("clear_expiry_updates")
+    hold = json.loads(cluster.run_command("scan-table", table))
+    assert hold["row"] == {"quantity": 0}
+    assert not hold.get("on_expire")
+
+
+def test_unknown_age_of_a_key_is_not_zero(run_scenario):
+    assert run_scenario("query_without_age") == ["expired"]
+
+
+# Rust has no conversion for such a value.
+@pytest.mark.parametrize("language", [name for name in DRIVER_COMMANDS if name != "rust"])
+def test_object_with_private_fields_is_rejected(run_scenario, client, table):
+    assert run_scenario("put_object") == ["rejected"]
+    assert client.get(table, "order") is None
+
+
+@pytest.mark.parametrize("language", ["go"])
+def test_parsed_json_numbers_are_stored_as_numbers(run_scenario, client, table):
+    assert run_scenario("put_json_numbers") == ["ok", "invalid_request"]
+    assert repr(client.get(table, "order")) == repr({"count": 2**53 + 1, "price": 2.0})
+
+
+# The options of the other languages are no objects of the application.
+@pytest.mark.parametrize("language", ["node"])
+def test_inherited_options_apply_and_misplaced_ones_are_rejected(run_scenario, client, table):
+    assert run_scenario("pass_option_objects") == ["condition_failed", "ok", "ok", "own_error"]
+    assert client.get(table, "account") == DEBITED
+
+
+@pytest.mark.parametrize("language", ["java"])
+def test_every_call_ends_with_its_outcome_on_a_small_executor(run_scenario, client, table):
+    assert run_scenario("use_small_executor", 200) == ["retryable", "ok", "invalid_request"]
+    assert client.get(table, "account") == {"balance": -30 * 401}
+
+
+@pytest.mark.parametrize("language", ["java"])
+def test_commit_whose_results_exceed_the_heap_reports_its_id(run_scenario, client, table):
+    for index in range(4):
+        client.execute(Transaction().put(table, "lamp", str(index), row={"data": "x" * 900_000}))
+    kind, transaction_id, later_kind = run_scenario("exhaust_heap", JAVA_TOOL_OPTIONS="-Xmx64m")
+    assert (kind, later_kind) == ("outcome_unknown", "ok")
+    assert client.get_status(transaction_id=transaction_id).status == "committed"
 
 
 def test_function_that_outlasts_its_timeout_commits_nothing(run_scenario, client, table):
@@ -231,7 +303,7 @@ def lose_commit_response(start_scenario, cluster, client, table):
     return lose_commit_response
 
 
-@pytest.mark.parametrize("mode", ["one_shot", "interactive", "failing"])
+@pytest.mark.parametrize("mode", ["one_shot", "interactive", "failing", "unprintable"])
 def test_resends_after_a_lost_response_commit_once(lose_commit_response, client, table, mode):
     with lose_commit_response(mode) as driver:
         time.sleep(1.5 * REQUEST_TIMEOUT_MS / 1000)
@@ -257,6 +329,50 @@ def test_call_of_a_closed_client_reports_its_key(lose_commit_response, client, m
 def test_cancelled_call_reports_its_key(lose_commit_response, client, mode):
     with lose_commit_response(mode, command="cancel") as driver:
         assert_commit_is_unknown(driver, client)
+
+
+@pytest.mark.parametrize("language", ["node", "go"])
+def test_call_that_a_busy_process_cancels_reports_its_key(lose_commit_response, client):
+    with lose_commit_response("interactive", command="block_and_cancel") as driver:
+        assert_commit_is_unknown(driver, client)
+
+
+@pytest.mark.parametrize("mode", ["one_shot", "interactive"])
+def test_cancelled_write_cannot_follow_a_later_write(
+    start_scenario, cluster, client, table, language, mode
+):
+    driver = start_scenario("cancel_write", mode)
+    driver.expect_line("ready")
+    with cluster.lose_requests():
+        driver.send_line()
+        driver.expect_line("started")
+        wait_until(lambda: cluster.has_lost_bytes(b"cancelled_order"))
+        driver.send_line()
+        driver.expect_line("cancelled")
+    lines = driver.read_remaining_lines()
+    assert client.get(table, "cart") == {"quantity": 2}
+    assert client.get(table, "cancelled_order") is None
+    # Only a signal or a context cancels a call without discarding its result.
+    if language in ["node", "go"]:
+        kind, query_kind, transaction_id = lines
+        assert kind == query_kind == "outcome_unknown"
+        assert client.get_status(transaction_id=transaction_id).status == "aborted"
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_command_prints_its_key(cluster, client, table, signal_number):
+    command = [BINARY, "put", table, "account", "{}", "--json", "--timeout-ms=60000"]
+    variables = {"STAMPEDE_CLUSTER": cluster.addresses, "STAMPEDE_TOKEN": DRIVER_TOKEN}
+    with (
+        cluster.lose_responses(after_request=table.encode()),
+        subprocess.Popen(command, env=variables, stdout=subprocess.PIPE) as process,
+    ):
+        wait_until(lambda: client.get(table, "account") is not None)
+        process.send_signal(signal_number)
+        output = process.communicate()[0]
+    assert process.returncode == 5
+    key = json.loads(output)["idempotency_key"]
+    assert client.get_status(idempotency_key=key).status == "committed"
 
 
 def assert_commit_is_unknown(driver, client):

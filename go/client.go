@@ -225,7 +225,9 @@ func startCall(ctx context.Context, method string, options *Options) *encoder {
 		e.writeFlag("until_settled", options.UntilSettled)
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		e.writeName("max_timeout_ms").writeValue(time.Until(deadline).Milliseconds())
+		// The wall clock may have been set since the context was created.
+		now := time.Now()
+		e.writeName("deadline_unix_us").writeValue(now.Add(deadline.Sub(now)).UnixMicro())
 	}
 	return e
 }

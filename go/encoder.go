@@ -2,10 +2,12 @@ package stampede
 
 import (
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"math"
 	"reflect"
 	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -150,6 +152,21 @@ func (e *encoder) writeFloat(value float64) {
 	}
 }
 
+// writeNumber writes an integer, or a float if number has a fraction or an exponent.
+func (e *encoder) writeNumber(number json.Number) {
+	var value any
+	var err error
+	if strings.ContainsAny(string(number), ".eE") {
+		value, err = number.Float64()
+	} else {
+		value, err = number.Int64()
+	}
+	if err != nil {
+		e.recordError("json.Number %.40q is not a 64-bit integer or float", string(number))
+	}
+	e.writeValue(value)
+}
+
 func (e *encoder) writeValue(value any) {
 	if e.depth > maxDepth {
 		e.recordError("a value is nested more than %d levels deep", maxDepth)
@@ -160,11 +177,14 @@ func (e *encoder) writeValue(value any) {
 	e.depth++
 	reflected := reflect.ValueOf(value)
 	placeholder, isPlaceholder := value.(Placeholder)
+	number, isNumber := value.(json.Number)
 	switch kind := reflected.Kind(); {
 	case value == nil:
 		e.writeRaw("null")
-	case isPlaceholder:
+	case isPlaceholder && placeholder != Placeholder{}:
 		e.writeRaw(placeholder.json)
+	case isNumber:
+		e.writeNumber(number)
 	case kind == reflect.String:
 		e.writeString(reflected.String())
 	case kind == reflect.Bool:

@@ -125,6 +125,9 @@ type Put struct {
 type Insert Put
 
 // Update changes fields, and creates the row if it is absent.
+//
+// A nil OnExpire keeps the expiry updates of the row, and an empty one removes them. A nil FirstOf selects the row
+// of SortKey, and an empty one is invalid. So start a list that may stay empty with make, not with nil.
 type Update struct {
 	Table, Key, SortKey string
 	// FirstOf holds sort keys in place of SortKey. The update applies to the first row whose conditions hold.
@@ -162,6 +165,9 @@ func (o Insert) writeMembers(e *encoder) { e.writePut("insert", Put(o)) }
 func (o Update) writeMembers(e *encoder) {
 	e.writeCheck("update", Check{o.Table, o.Key, o.SortKey, o.If, o.Label, o.ReturnOnFailure})
 	e.writeExpiry(o.Key, o.TTL, o.OnExpire)
+	if o.OnExpire != nil && len(o.OnExpire) == 0 {
+		e.writeName("on_expire").writeRaw("[]")
+	}
 	if o.FirstOf != nil && len(o.FirstOf) == 0 {
 		e.recordError("FirstOf is empty: at least 1 sort key is required")
 	}

@@ -107,7 +107,7 @@ func (s *session) sendRequest(ctx context.Context, request *encoder) (*response,
 		select {
 		case text = <-channel:
 		case <-ctx.Done():
-			s.releaseRequest(id)
+			s.cancelRequest(id)
 			text = <-channel
 		}
 	}
@@ -118,7 +118,12 @@ func (s *session) sendRequest(ctx context.Context, request *encoder) (*response,
 	return result, err
 }
 
-// releaseRequest cancels the request id, or discards its attempt or scan.
+// cancelRequest makes the request id, or the call of its attempt, end as at its timeout.
+func (s *session) cancelRequest(id uint64) {
+	s.submitMessage(0, startChildMessage("cancel", id).finishMessage())
+}
+
+// releaseRequest discards the attempt or the scan of the request id.
 func (s *session) releaseRequest(id uint64) {
 	s.nativeMutex.RLock()
 	defer s.nativeMutex.RUnlock()

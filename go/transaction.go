@@ -22,33 +22,67 @@ type Transaction struct {
 
 // Transact runs logic as an interactive transaction.
 //
-// It runs again whenever a row that it read has changed, so it should have no other side effects. Its error is
-// returned only if its reads were consistent. If the Commit is a replay, discard what its last run computed.
+// It runs again whenever a row that it read has changed, so it should have no other side effects. Its error or
+// panic reaches the caller only if its reads were consistent. If the Commit is a replay, discard what its last run
+// computed.
 func (c *Client) Transact(ctx context.Context, options *Options, logic func(*Transaction) error) (Commit, error) {
 	request := startCall(ctx, "begin", options)
 	if options != nil && (options.RetainResults || options.Consistency != "") {
 		request.recordError("RetainResults and Consistency apply only to Execute")
 	}
-	step, err := c.sendRequest(ctx, request)
-	var attemptID uint64
-	var logicError error
-	// This ends the attempt if logic panics.
-	defer func() { c.session.releaseRequest(attemptID) }()
-	for err == nil && step.AttemptCount > 0 {
-		attemptID = step.requestID
-		attempt := &Transaction{AttemptCount: step.AttemptCount, client: c, id: attemptID}
-		if logicError = logic(attempt); logicError == nil {
-			logicError = checkContext(ctx)
+	call := interactiveCall{client: c, logic: logic}
+	call.step, call.err = c.sendRequest(ctx, request)
+	// This ends the next attempt if logic calls runtime.Goexit.
+	defer func() {
+		if call.hasAttempt() {
+			c.session.releaseRequest(call.step.requestID)
 		}
-		step, err = c.session.sendRequest(ctx, attempt.encodeEnd(logicError))
+	}()
+	for call.hasAttempt() {
+		call.runAttempt(ctx)
 	}
-	if err != nil {
-		return Commit{}, err
+	if call.err != nil {
+		return Commit{}, call.err
 	}
-	if step.Commit == nil {
-		return Commit{}, logicError
+	if call.step.Commit == nil {
+		return Commit{}, call.logicError
 	}
-	return step.decodeCommit(), nil
+	return call.step.decodeCommit(), nil
+}
+
+// interactiveCall holds the state of Transact.
+type interactiveCall struct {
+	client *Client
+	logic  func(*Transaction) error
+	// step and err are the result of the last request.
+	step            *response
+	err, logicError error
+}
+
+func (c *interactiveCall) hasAttempt() bool { return c.err == nil && c.step.AttemptCount > 0 }
+
+// runAttempt runs logic and ends its attempt. A panic continues only where an error would be returned.
+func (c *interactiveCall) runAttempt(ctx context.Context) {
+	attempt := &Transaction{AttemptCount: c.step.AttemptCount, client: c.client, id: c.step.requestID}
+	var request *encoder
+	defer func() {
+		isPanicking := request == nil
+		if isPanicking {
+			attempt.KeepKeyOpen()
+			request = attempt.encodeEnd(errors.New("the function panicked"))
+		}
+		if ctx.Err() != nil {
+			c.client.session.cancelRequest(attempt.id)
+		}
+		c.step, c.err = c.client.session.sendRequest(ctx, request)
+		if isPanicking && (c.err != nil || c.hasAttempt() || c.step.Commit != nil) {
+			_ = recover()
+		}
+	}()
+	if c.logicError = c.logic(attempt); c.logicError == nil {
+		c.logicError = checkContext(ctx)
+	}
+	request = attempt.encodeEnd(c.logicError)
 }
 
 // Read runs any number of Get and Scan operations in one request.
@@ -103,7 +137,7 @@ func (t *Transaction) encodeEnd(logicError error) *encoder {
 	request.writeText("error_message", strings.ToValidUTF8(logicError.Error(), "?"))
 	var failure *Error
 	if errors.As(logicError, &failure) {
-		request.writeText("error_code", failure.Code)
+		request.writeText("error_code", strings.ToValidUTF8(failure.Code, "?"))
 	}
 	return request
 }

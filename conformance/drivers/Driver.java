@@ -1,13 +1,19 @@
+import java.math.BigDecimal;
+import java.net.UnknownHostException;
+import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Scanner;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -89,6 +95,14 @@ public final class Driver {
               Map.entry("cancel_read", Driver::cancelRead),
               Map.entry("fail_function", Driver::failFunction),
               Map.entry("ignore_invalid_write", Driver::ignoreInvalidWrite),
+              Map.entry("cancel_write", Driver::cancelWrite),
+              Map.entry("read_stale_reference", Driver::readStaleReference),
+              Map.entry("read_under_lock", Driver::readUnderLock),
+              Map.entry("clear_expiry_updates", Driver::clearExpiryUpdates),
+              Map.entry("query_without_age", Driver::queryWithoutAge),
+              Map.entry("put_object", Driver::putObject),
+              Map.entry("use_small_executor", Driver::useSmallExecutor),
+              Map.entry("exhaust_heap", Driver::exhaustHeap),
               Map.entry("outlast_timeout", Driver::outlastTimeout),
               Map.entry("pay_until_settled", Driver::payUntilSettled),
               Map.entry("run_checkouts", Driver::runCheckouts));
@@ -262,7 +276,10 @@ public final class Driver {
   private void failFunction() {
     Function<InteractiveTransaction, CompletableFuture<Void>> runAttempt = transaction -> {
       transaction.write(createDebit("account"));
-      var cause = argument.equals("transient") ? new RetryableException("timeout", "") : null;
+      Exception cause = Map.of(
+          "transient", new RetryableException("timeout", ""),
+          "timeout", new HttpTimeoutException(""),
+          "connection", new UnknownHostException()).get(argument);
       throw new IllegalStateException("unpaired " + Character.MIN_SURROGATE, cause);
     };
     CallOptions options = CallOptions.DEFAULT.withIdempotencyKey(client.generateKey("").join());
@@ -272,9 +289,108 @@ public final class Driver {
   }
 
   private void ignoreInvalidWrite() {
+    Operation write = argument.equals("value")
+        ? Operation.put(locateRow("order"), Map.of("note", "" + Character.MIN_SURROGATE))
+        : Operation.delete(RowKey.of("$reserved", "key"));
     printOutcome(client.transact(transaction -> bufferDebit(transaction)
-        .thenRun(() -> transaction.write(Operation.delete(RowKey.of("$reserved", "key"))))
+        .thenRun(() -> transaction.write(write))
         .exceptionally(error -> null)));
+  }
+
+  private Operation createCart(int quantity) {
+    return Operation.put(locateRow("cart"), Map.of("quantity", quantity));
+  }
+
+  private void cancelWrite() {
+    var order = List.of(createCart(1), Operation.put(locateRow("cancelled_order"), Map.of()));
+    client.execute(List.of(Operation.delete(locateRow("absent"))), UNTIL_SETTLED).join();
+    scanTable();
+    synchronizeWithSuite("ready");
+    CompletableFuture<?> call = argument.equals("one_shot")
+        ? client.execute(order)
+        : client.transact(transaction -> DONE.thenRun(() -> order.forEach(transaction::write)));
+    synchronizeWithSuite("started");
+    call.cancel(false);
+    synchronizeWithSuite("cancelled");
+    client.execute(List.of(createCart(2))).join();
+  }
+
+  private void readStaleReference() {
+    printOutcome(client.transact(transaction -> {
+      Object order = transaction.get(locateRow("cart")).join().get("order");
+      if (order.equals(1L)) {
+        var replacement = List.of(
+            Operation.put(locateRow("cart"), Map.of("order", 2)),
+            Operation.delete(locateRow("1")),
+            Operation.put(locateRow("2"), Map.of()));
+        client.execute(replacement).join();
+      }
+      Objects.requireNonNull(transaction.get(locateRow(order.toString())).join());
+      return bufferDebit(transaction);
+    }));
+  }
+
+  private synchronized CompletableFuture<Void> debitAfterRead(InteractiveTransaction transaction) {
+    transaction.get(locateRow("price")).join();
+    return bufferDebit(transaction);
+  }
+
+  private void readUnderLock() {
+    runTasks(index -> client.transact(this::debitAfterRead));
+  }
+
+  private void clearExpiryUpdates() {
+    Operation update = Operation.update(RowKey.of(table, "lamp", "hold")).set("quantity", 0);
+    client.execute(List.of(update.setTtl(Duration.ofMinutes(10)).clearExpiryUpdates())).join();
+  }
+
+  private void queryWithoutAge() {
+    printStatus(client.getStatus(new IdempotencyKey("key-" + table, "", null), null));
+  }
+
+  private void putObject() {
+    try {
+      var row = Map.of("total", new BigDecimal("9.99"));
+      client.execute(List.of(Operation.put(locateRow("order"), row))).join();
+    } catch (IllegalArgumentException error) {
+      printLine("rejected");
+    }
+  }
+
+  /** Overfills an executor with ARGUMENT calls of each kind, blocks it, and shuts it down. */
+  private void useSmallExecutor() {
+    var executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(64));
+    try (var other = new Client(ClientOptions.DEFAULT.withExecutor(executor))) {
+      runTasks(index -> other.execute(List.of(createDebit("account")), UNTIL_SETTLED));
+      runTasks(index -> other.transact(this::debitAfterRead, UNTIL_SETTLED));
+      CallOptions options = CallOptions.DEFAULT.withTimeout(Duration.ofMillis(200));
+      Runnable waitForFunction = () -> printOutcome(other.transact(this::bufferDebit, options));
+      CompletableFuture.runAsync(waitForFunction, executor).join();
+      executor.shutdown();
+      printOutcome(other.execute(List.of(createDebit("account")), UNTIL_SETTLED));
+      printOutcome(other.transact(this::bufferDebit, UNTIL_SETTLED));
+    }
+  }
+
+  /** Commits a debit with large results while the heap is full, and another one afterward. */
+  private void exhaustHeap() {
+    var debit = List.of(createDebit("account"));
+    client.execute(debit).join();
+    var blocks = new ArrayList<byte[]>(4096);
+    try {
+      while (true) {
+        blocks.add(new byte[64 << 10]);
+      }
+    } catch (OutOfMemoryError error) {
+      for (int index = 0; index < 48; index++) {
+        blocks.remove(blocks.size() - 1);
+      }
+    }
+    var call = client.execute(List.of(debit.get(0), Operation.scan(table, Key.of("lamp"))));
+    call.exceptionally(error -> null).join();
+    blocks.clear();
+    printLine(((StampedeException) printOutcome(call)).getTransactionId());
+    printOutcome(client.execute(debit));
   }
 
   private void outlastTimeout() {
@@ -288,6 +404,15 @@ public final class Driver {
     if (counter.incrementAndGet() > 1 && argument.equals("failing")) {
       transaction.keepKeyOpen();
       throw new IllegalStateException();
+    }
+    if (counter.get() > 1 && argument.equals("unprintable")) {
+      transaction.keepKeyOpen();
+      throw new IllegalStateException() {
+        @Override
+        public String getMessage() {
+          throw new UnsupportedOperationException();
+        }
+      };
     }
     return bufferDebit(transaction);
   }

@@ -14,6 +14,7 @@ const ERROR_KINDS = new Map<unknown, string>([
   [stampede.OutcomeUnknownError, "outcome_unknown"],
   [stampede.RetryableError, "retryable"],
   [RangeError, "own_error"],
+  [TypeError, "own_error"],
 ]);
 const IN_STOCK = [{ field: "available", gte: 1 }];
 
@@ -189,8 +190,12 @@ const scenarios: Record<string, () => Promise<void>> = {
   async fail_function() {
     const runAttempt = (transaction: InteractiveTransaction) => {
       debitAccount(transaction);
-      const cause = argument === "transient" && new stampede.RetryableError("timeout", "");
-      throw new RangeError("unpaired \ud800", { cause });
+      const causes: Record<string, unknown> = {
+        transient: new stampede.RetryableError("timeout", ""),
+        timeout: new DOMException("", "TimeoutError"),
+        connection: Object.assign(new Error(), { code: "EHOSTUNREACH" }),
+      };
+      throw new RangeError("unpaired \ud800", { cause: causes[argument] });
     };
     const idempotencyKey = await client.generateKey();
     await printOutcome(client.transact(runAttempt, { idempotencyKey, untilSettled: true }));
@@ -201,12 +206,133 @@ const scenarios: Record<string, () => Promise<void>> = {
   async ignore_invalid_write() {
     const runAttempt = (transaction: InteractiveTransaction) => {
       try {
-        debitAccount(transaction).delete("$reserved", "key");
+        debitAccount(transaction);
+        if (argument === "value")
+          transaction.put(table, "order", { row: { note: undefined as never } });
+        transaction.delete("$reserved", "key");
       } catch {
         return;
       }
     };
     await printOutcome(client.transact(runAttempt));
+  },
+
+  async cancel_write() {
+    const addOrder = <T extends stampede.WriteBuffer>(transaction: T) =>
+      transaction
+        .put(table, "cart", { row: { quantity: 1 } })
+        .put(table, "cancelled_order", { row: {} });
+    await openConnections();
+    await synchronizeWithSuite("ready");
+    const controller = new AbortController();
+    const { signal } = controller;
+    const call =
+      argument === "one_shot"
+        ? client.execute(addOrder(new Transaction()), { signal })
+        : client.transact(addOrder, { signal });
+    await synchronizeWithSuite("started");
+    controller.abort();
+    await Promise.allSettled([call]);
+    const query = client.getStatus({ idempotencyKey: `key-${table}`, signal });
+    await Promise.allSettled([query]);
+    await synchronizeWithSuite("cancelled");
+    const transactionId = (await printOutcome(call))?.transactionId;
+    await client.execute(new Transaction().put(table, "cart", { row: { quantity: 2 } }));
+    await printOutcome(query);
+    console.log(transactionId);
+  },
+
+  async cancel_function() {
+    const controller = new AbortController();
+    const { signal } = controller;
+    const runAttempt = () => {
+      controller.abort(new RangeError("shutting down"));
+      signal.throwIfAborted();
+    };
+    const idempotencyKey = await client.generateKey();
+    await printOutcome(client.transact(runAttempt, { idempotencyKey, signal }));
+    await printOutcome(client.transact(bufferDebit, { idempotencyKey }));
+  },
+
+  async pass_generator() {
+    function* runAttempt(transaction: InteractiveTransaction) {
+      yield debitAccount(transaction);
+    }
+    const idempotencyKey = await client.generateKey();
+    await printOutcome(client.transact(runAttempt, { idempotencyKey }));
+    await printOutcome(client.transact(bufferDebit, { idempotencyKey }));
+  },
+
+  async read_stale_reference() {
+    const runAttempt = async (transaction: InteractiveTransaction) => {
+      const cart = await transaction.get(table, "cart");
+      if (cart?.order === 1) {
+        const replacement = new Transaction()
+          .put(table, "cart", { row: { order: 2 } })
+          .delete(table, "1");
+        await client.execute(replacement.put(table, "2", { row: {} }));
+      }
+      Object.keys((await transaction.get(table, `${cart?.order}`)) as object);
+      debitAccount(transaction);
+    };
+    await printOutcome(client.transact(runAttempt));
+  },
+
+  async read_under_lock() {
+    let lock: Promise<unknown> = Promise.resolve();
+    const runAttempt = async (transaction: InteractiveTransaction) => {
+      await (lock = lock.then(() => transaction.get(table, "price")));
+      debitAccount(transaction);
+    };
+    await runTasks(() => client.transact(runAttempt));
+  },
+
+  async clear_expiry_updates() {
+    const options = { sortKey: "hold", set: { quantity: 0 }, ttlMs: 600_000, onExpire: [] };
+    await client.execute(new Transaction().update(table, "lamp", options));
+  },
+
+  async query_without_age() {
+    const idempotencyKey = { name: `key-${table}`, scope: "" };
+    console.log((await client.getStatus({ idempotencyKey, ageMs: null as never })).status);
+  },
+
+  async put_object() {
+    class Money {
+      readonly #cents = 999;
+      get cents() {
+        return this.#cents;
+      }
+    }
+    try {
+      await client.execute(
+        new Transaction().put(table, "order", { row: { total: new Money() as never } }),
+      );
+    } catch (error) {
+      if (error instanceof TypeError) console.log("rejected");
+    }
+  },
+
+  /** Passes a condition and a key as getters of classes, and a key to the constructor of a transaction. */
+  async pass_option_objects() {
+    class Reservation {
+      add = { balance: -30 };
+      get conditions() {
+        return IN_STOCK;
+      }
+    }
+    class Checkout {
+      get idempotencyKey() {
+        return `key-${table}`;
+      }
+    }
+    await printOutcome(
+      client.execute(new Transaction().update(table, "account", new Reservation())),
+    );
+    await printOutcome(client.execute(debitAccount(new Transaction()), new Checkout()));
+    await printOutcome(client.execute(debitAccount(new Transaction()), new Checkout()));
+    const pay = async (options: object) => client.execute(debitAccount(new Transaction(options)));
+    await printOutcome(pay({ idempotency_key: `key-${table}` }));
   },
 
   async outlast_timeout() {
@@ -224,6 +350,10 @@ const scenarios: Record<string, () => Promise<void>> = {
         transaction.keepKeyOpen();
         throw new RangeError();
       }
+      if (runCount > 1 && argument === "unprintable") {
+        transaction.keepKeyOpen();
+        throw Object.assign(new RangeError(), { message: Symbol() });
+      }
       debitAccount(transaction);
     };
     await openConnections();
@@ -237,7 +367,10 @@ const scenarios: Record<string, () => Promise<void>> = {
     );
     const command = await synchronizeWithSuite("started");
     if (command === "close") client.close();
-    if (command === "cancel") controller.abort();
+    // The next attempt begins while the event loop is blocked.
+    if (command === "block_and_cancel")
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1.5 * Number(defaultTimeoutMs));
+    if (command?.endsWith("cancel")) controller.abort();
     const error = await outcome;
     if (error) console.log(error.idempotencyKey?.name);
   },

@@ -1,12 +1,15 @@
 """The scenarios of the conformance suite in Python. Every other driver has the same ones.
 
+Some also have scenarios for a feature that only their language has.
 Usage: driver SCENARIO TABLE ARGUMENT TIMEOUT_MS. The last is the default timeout of the client.
 """
 
 import asyncio
 import contextlib
+import errno
 import sys
-from collections.abc import Awaitable
+from collections.abc import AsyncIterator, Awaitable
+from fractions import Fraction
 
 import stampede
 from stampede import AsyncInteractiveTransaction, StampedeError, Transaction
@@ -25,12 +28,19 @@ scenario, table, argument, timeout_ms = sys.argv[1:]
 client = stampede.AsyncClient(timeout=int(timeout_ms) / 1000)
 
 
+class UnprintableError(LookupError):
+    """An error whose description fails."""
+
+    def __repr__(self) -> str:
+        raise ValueError
+
+
 async def print_outcome(request: Awaitable[object]) -> StampedeError | None:
     """Print "ok", the kind of the error of `request`, or "own_error". Return that error."""
     try:
         await request
         print("ok")
-    except LookupError:
+    except (LookupError, TypeError):
         print("own_error")
     except StampedeError as error:
         print(ERROR_KINDS[type(error)])
@@ -217,8 +227,12 @@ async def fail_function() -> None:
 
     async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
         debit_account(transaction)
-        cause = stampede.RetryableError("timeout", "") if argument == "transient" else None
-        raise LookupError from cause
+        causes = {
+            "transient": stampede.RetryableError("timeout", ""),
+            "timeout": TimeoutError(),
+            "connection": OSError(OSError(errno.EHOSTUNREACH, "")),
+        }
+        raise LookupError from causes.get(argument)
 
     key = await client.generate_key()
     await print_outcome(client.transact(run_attempt, idempotency_key=key, until_settled=True))
@@ -232,9 +246,90 @@ async def ignore_invalid_write() -> None:
     async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
         debit_account(transaction)
         with contextlib.suppress(stampede.InvalidRequestError):
+            if argument == "value":
+                transaction.put(table, "order", row={"count": 2**64})
             await transaction.delete("$reserved", "key").get(table, "cart")
 
     await print_outcome(client.transact(run_attempt))
+
+
+async def cancel_write() -> None:
+    """Cancel a write in the way that ARGUMENT names once it is sent, and overwrite its row."""
+
+    def add_order(transaction: Transaction | AsyncInteractiveTransaction) -> None:
+        transaction.put(table, "cart", row={"quantity": 1}).put(table, "cancelled_order", row={})
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        add_order(transaction)
+
+    await open_connections()
+    await synchronize_with_suite("ready")
+    add_order(order := Transaction())
+    call = client.execute(order) if argument == "one_shot" else client.transact(run_attempt)
+    task = asyncio.ensure_future(call)
+    await synchronize_with_suite("started")
+    task.cancel()
+    await asyncio.wait([task])
+    await synchronize_with_suite("cancelled")
+    await client.execute(Transaction().put(table, "cart", row={"quantity": 2}))
+
+
+async def pass_generator() -> None:
+    """Pass a function whose call does not run its body, and resend under the same key."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> AsyncIterator[None]:
+        debit_account(transaction)
+        yield
+
+    key = await client.generate_key()
+    await print_outcome(client.transact(run_attempt, idempotency_key=key))  # type: ignore[arg-type]
+    await print_outcome(client.transact(buffer_debit, idempotency_key=key))
+
+
+async def read_stale_reference() -> None:
+    """Replace a row between the read of the reference to it and its own, and crash without it."""
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        cart = await transaction.get(table, "cart") or {}
+        if cart["order"] == 1:
+            replacement = Transaction().put(table, "cart", row={"order": 2}).delete(table, "1")
+            await client.execute(replacement.put(table, "2", row={}))
+        assert await transaction.get(table, str(cart["order"])) is not None
+        debit_account(transaction)
+
+    await print_outcome(client.transact(run_attempt))
+
+
+async def read_under_lock() -> None:
+    """In each of ARGUMENT transactions, hold one lock while waiting for a read."""
+    lock = asyncio.Lock()
+
+    async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
+        async with lock:
+            await transaction.get(table, "price")
+        debit_account(transaction)
+
+    await asyncio.gather(*(client.transact(run_attempt) for _ in range(int(argument))))
+
+
+async def clear_expiry_updates() -> None:
+    """Update a hold with an empty list of expiry updates."""
+    update = Transaction().update(table, "lamp", "hold", set={"quantity": 0}, ttl=600, on_expire=[])
+    await client.execute(update)
+
+
+async def query_without_age() -> None:
+    """Print the status of an unused undated key, whose age is the language's null."""
+    key = stampede.IdempotencyKey(f"key-{table}", scope="")
+    print((await client.get_status(idempotency_key=key, age=None)).status)
+
+
+async def put_object() -> None:
+    """Write an object whose fields are private."""
+    try:
+        await client.execute(Transaction().put(table, "order", row={"total": Fraction(999, 100)}))
+    except TypeError:
+        print("rejected")
 
 
 async def outlast_timeout() -> None:
@@ -248,7 +343,7 @@ async def outlast_timeout() -> None:
 
 
 async def pay_until_settled() -> None:
-    """Debit in the way that ARGUMENT names. "failing" has a transient error in each resend."""
+    """Debit in the way that ARGUMENT names. "failing" and "unprintable" fail in each resend."""
     run_count = 0
 
     async def run_attempt(transaction: AsyncInteractiveTransaction) -> None:
@@ -257,6 +352,9 @@ async def pay_until_settled() -> None:
         if argument == "failing" and run_count > 1:
             transaction.keep_key_open()
             raise LookupError
+        if argument == "unprintable" and run_count > 1:
+            transaction.keep_key_open()
+            raise UnprintableError
         debit_account(transaction)
 
     await open_connections()

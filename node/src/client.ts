@@ -1,5 +1,7 @@
 /** The client and its interactive transactions. */
 
+import { types } from "node:util";
+
 import {
   type IdempotencyKey,
   type JsonFailure,
@@ -15,9 +17,10 @@ import {
   type ScanOptions,
   Transaction,
   WriteBuffer,
+  encodeOperation,
   encodeOptions,
-  requireObject,
 } from "./operations.js";
+import { readNumber, readOptions, rejectUnknownOptions } from "./options.js";
 import {
   Commit,
   type FeedPage,
@@ -48,7 +51,7 @@ export interface ClientOptions {
 }
 
 export interface Cancellable {
-  /** Ends the wait. A transaction then fails with `OutcomeUnknownError`, because it may still commit. */
+  /** Ends the call as its timeout would. A transaction that may still commit fails with `OutcomeUnknownError`. */
   signal?: AbortSignal;
 }
 
@@ -120,11 +123,6 @@ interface JsonFeedPage {
   resolved_time_us: number | null;
 }
 
-/** A misspelled `idempotencyKey` would otherwise let a resend commit twice. */
-function rejectUnknownOptions(options: object): void {
-  for (const name in options) throw new TypeError(`unknown option ${JSON.stringify(name)}`);
-}
-
 function rejectAbortedSignal(signal?: AbortSignal): void {
   if (!signal?.aborted) return;
   const error = new RetryableError("timeout", "signal was aborted before the request was sent");
@@ -132,23 +130,24 @@ function rejectAbortedSignal(signal?: AbortSignal): void {
 }
 
 function encodeDuration(name: string, durationMs?: number): number | undefined {
-  if (durationMs === undefined) return undefined;
-  if (!(durationMs >= 0)) throw new RangeError(`${name} is ${durationMs}: at least 0 is required`);
-  return Math.ceil(Math.min(durationMs, Number.MAX_SAFE_INTEGER));
+  const number = readNumber(name, durationMs);
+  return number && Math.ceil(Math.min(number, Number.MAX_SAFE_INTEGER));
 }
 
 function encodeKey(key?: string | IdempotencyKey): object | undefined {
   if (key === undefined) return undefined;
   if (typeof key === "string") return { name: key };
-  const { name, scope, retentionMs, ...unknownOptions } = key;
+  const { name, scope, retentionMs, ...unknownOptions } = readOptions(key);
   rejectUnknownOptions(unknownOptions);
   return { name, scope, retention_ms: encodeDuration("retentionMs", retentionMs) };
 }
 
 function createHeader(method: string, options: CallOptions): Header {
-  const { idempotencyKey, timeoutMs, untilSettled, signal, ...unknownOptions } = options;
+  const { idempotencyKey, timeoutMs, untilSettled, signal, ...unknownOptions } =
+    readOptions(options);
   rejectUnknownOptions(unknownOptions);
-  rejectAbortedSignal(signal);
+  // An aborted query would be read as an aborted transaction.
+  if (method !== "get_status") rejectAbortedSignal(signal);
   return {
     method,
     idempotency_key: encodeKey(idempotencyKey),
@@ -157,12 +156,31 @@ function createHeader(method: string, options: CallOptions): Header {
   };
 }
 
-function createFeedHeader(
-  method: string,
-  feed: string,
-  { segment, segmentCount, ...options }: FeedOptions,
-): Header {
-  return { ...createHeader(method, options), feed, segment, segment_count: segmentCount };
+function createFeedHeader(method: string, feed: string, allOptions: FeedOptions): Header {
+  const { segment, segmentCount, ...options } = readOptions(allOptions);
+  return {
+    ...createHeader(method, options),
+    feed,
+    segment: readNumber("segment", segment),
+    segment_count: readNumber("segmentCount", segmentCount),
+  };
+}
+
+/** Returns text that is valid in a request, whatever `error` is. */
+function describeError(error: unknown): string {
+  try {
+    // The round trip through UTF-8 replaces unpaired surrogates.
+    return Buffer.from(error instanceof Error ? String(error) : typeof error).toString();
+  } catch {
+    return typeof error;
+  }
+}
+
+/** The body of a generator function has not run when that returns, so its writes would be missing. */
+function rejectGenerator(attempt: InteractiveTransaction, value: unknown): void {
+  if (!types.isGeneratorObject(value)) return;
+  attempt.keepKeyOpen();
+  throw new TypeError("logic returned a generator: pass a function or an async function");
 }
 
 /**
@@ -203,7 +221,7 @@ export class InteractiveTransaction extends WriteBuffer {
     key: Key,
     allOptions: GetOptions & Cancellable = {},
   ): Promise<Row | null> {
-    const { signal, ...options } = requireObject(allOptions);
+    const { signal, ...options } = readOptions(allOptions);
     return (await this.read(new Transaction().get(table, key, options), { signal })).getRow(0);
   }
 
@@ -211,8 +229,9 @@ export class InteractiveTransaction extends WriteBuffer {
   async scan(
     table: string,
     key: Key,
-    { signal, ...options }: ScanOptions & Cancellable = {},
+    allOptions: ScanOptions & Cancellable = {},
   ): Promise<ScanResult> {
+    const { signal, ...options } = readOptions(allOptions);
     return (await this.read(new Transaction().scan(table, key, options), { signal })).getPage(0);
   }
 
@@ -225,7 +244,14 @@ export class InteractiveTransaction extends WriteBuffer {
     this.#keepsKeyOpen = true;
   }
 
-  protected addOperation(json: string): this {
+  protected addOperation(name: string, table: string, key: Key, options: object): this {
+    let json: string;
+    try {
+      json = encodeOperation(name, table, key, options);
+    } catch (error) {
+      this.#session.rejectWrite(this.#id, describeError(error));
+      throw error;
+    }
     this.#session.bufferWrite(this.#id, json);
     return this;
   }
@@ -237,8 +263,7 @@ export class InteractiveTransaction extends WriteBuffer {
       parent_id: this.#id,
       is_transient: this.#keepsKeyOpen || wrapsTransientError(error),
       error_code: error instanceof StampedeError ? error.code : undefined,
-      // The round trip through UTF-8 replaces unpaired surrogates, which would make the request invalid.
-      error_message: Buffer.from(error instanceof Error ? String(error) : typeof error).toString(),
+      error_message: describeError(error),
     };
   }
 }
@@ -257,7 +282,7 @@ export class Client {
       timeoutMs,
       keyRetentionMs,
       ...unknownOptions
-    }: ClientOptions = typeof options === "string" ? { cluster: options } : options;
+    }: ClientOptions = typeof options === "string" ? { cluster: options } : readOptions(options);
     rejectUnknownOptions(unknownOptions);
     this.#session = new Session({
       cluster,
@@ -280,10 +305,8 @@ export class Client {
   }
 
   /** Runs a one-shot transaction. It is retried until its timeout, and applies at most once. */
-  async execute(
-    transaction: Transaction,
-    { retainResults, ...options }: ExecuteOptions = {},
-  ): Promise<Commit> {
+  async execute(transaction: Transaction, allOptions: ExecuteOptions = {}): Promise<Commit> {
+    const { retainResults, ...options } = readOptions(allOptions);
     const { commit } = await this.#session.sendRequest<{ commit: JsonCommit }>(
       createHeader("execute", options),
       transaction.encodeBody(retainResults),
@@ -299,7 +322,7 @@ export class Client {
 
   /** Reads a row, or null if it is absent. */
   async get(table: string, key: Key, options: GetOptions & ReadOptions = {}): Promise<Row | null> {
-    const { consistency, signal, timeoutMs, ...getOptions } = requireObject(options);
+    const { consistency, signal, timeoutMs, ...getOptions } = readOptions(options);
     const read = new Transaction({ consistency }).get(table, key, getOptions);
     return (await this.execute(read, { signal, timeoutMs })).getRow(0);
   }
@@ -310,7 +333,7 @@ export class Client {
     key: Key,
     options: ScanOptions & ReadOptions = {},
   ): Promise<ScanResult> {
-    const { consistency, signal, timeoutMs, ...scanOptions } = options;
+    const { consistency, signal, timeoutMs, ...scanOptions } = readOptions(options);
     const read = new Transaction({ consistency }).scan(table, key, scanOptions);
     return (await this.execute(read, { signal, timeoutMs })).getPage(0);
   }
@@ -348,11 +371,13 @@ export class Client {
         const attempt = new InteractiveTransaction(this.#session, id, step.attempt_count, signal);
         try {
           value = await logic(attempt);
+          rejectGenerator(attempt, value);
           rejectAbortedSignal(signal);
           header = { method: "commit", parent_id: id };
         } catch (error) {
           logicError = error;
           header = attempt.createAbortHeader(error);
+          if (signal?.aborted) this.#session.cancelRequest(id);
         }
       }
     } finally {
@@ -370,7 +395,8 @@ export class Client {
   }
 
   /** Returns the definite outcome of a transaction. One that has none yet is cancelled. */
-  async getStatus({ transactionId, ageMs, ...options }: StatusQuery): Promise<Status> {
+  async getStatus(query: StatusQuery): Promise<Status> {
+    const { transactionId, ageMs, ...options } = readOptions(query);
     const header = {
       ...createHeader("get_status", options),
       transaction_id: transactionId,
@@ -394,12 +420,13 @@ export class Client {
    */
   async *scanTable(
     table: string,
-    { conditions, concurrency, maxRowsPerSecond, ...options }: TableScanOptions = {},
+    allOptions: TableScanOptions = {},
   ): AsyncGenerator<TableRow, void> {
+    const { conditions, concurrency, maxRowsPerSecond, ...options } = readOptions(allOptions);
     let header: Header = {
       ...createHeader("scan_table", options),
-      concurrency,
-      max_rows_per_s: maxRowsPerSecond,
+      concurrency: readNumber("concurrency", concurrency),
+      max_rows_per_s: readNumber("maxRowsPerSecond", maxRowsPerSecond),
     };
     let body = `{"table":${JSON.stringify(table)}${encodeOptions({ conditions })}}`;
     let id = 0;
@@ -425,8 +452,9 @@ export class Client {
   /** Acknowledges the page that returned `cursor`, if any, and reads the next one of the feed `name`. */
   async readFeed(
     name: string,
-    { cursor, ...options }: FeedOptions & { cursor?: string } = {},
+    allOptions: FeedOptions & { cursor?: string } = {},
   ): Promise<FeedPage> {
+    const { cursor, ...options } = readOptions(allOptions);
     const header = { ...createFeedHeader("read_feed", name, options), cursor };
     const page = await this.#session.sendRequest<JsonFeedPage>(header, "", options.signal);
     return {

@@ -108,11 +108,21 @@ export function decodeFailure(json: JsonFailure): StampedeError {
 
 const TRANSIENT_NAMES = new Set(["AbortError", "TimeoutError"]);
 const TRANSIENT_CODES = new Set<unknown>([
+  "EAI_AGAIN",
   "ECONNABORTED",
   "ECONNREFUSED",
   "ECONNRESET",
+  "EHOSTUNREACH",
+  "ENETDOWN",
+  "ENETUNREACH",
+  "ENOTFOUND",
   "EPIPE",
   "ETIMEDOUT",
+  // Those of `fetch`.
+  "UND_ERR_BODY_TIMEOUT",
+  "UND_ERR_CONNECT_TIMEOUT",
+  "UND_ERR_HEADERS_TIMEOUT",
+  "UND_ERR_SOCKET",
 ]);
 
 /**

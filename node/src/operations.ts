@@ -1,5 +1,6 @@
 /** The operations of a transaction. */
 
+import { readOptions, rejectUnknownOptions } from "./options.js";
 import {
   type Key,
   type Placeholder,
@@ -77,14 +78,22 @@ export interface UpdateOptions extends WriteOptions {
   append?: Readonly<Record<string, readonly WrittenValue[]>>;
 }
 
+function encodeList<T>(name: string, items: unknown, encodeItem: (item: T) => string): string {
+  if (!Array.isArray(items)) throw new TypeError(`${name} is not an array`);
+  // Unlike `map`, it visits the holes of a sparse array.
+  return `[${Array.from(items, encodeItem).join()}]`;
+}
+
 function encodeConditions(conditions: unknown): string {
-  return `[${(conditions as Condition[]).map(encodeRow).join()}]`;
+  const encodeCondition = (condition: Condition) => encodeRow(readOptions(condition));
+  return encodeList("conditions", conditions, encodeCondition);
 }
 
 function encodeExpiryUpdates(updates: unknown): string {
-  const encodeUpdate = ({ table, key, ...options }: ExpiryUpdate) =>
-    encodeOperation("update", table, key, options);
-  return `[${(updates as ExpiryUpdate[]).map(encodeUpdate).join()}]`;
+  return encodeList("onExpire", updates, (update: ExpiryUpdate) => {
+    const { table, key, ...options } = readOptions(update);
+    return encodeOperation("update", table, key, options);
+  });
 }
 
 const OPTION_FORMATS = new Map<string, [string, (value: unknown) => string]>([
@@ -106,7 +115,7 @@ const OPTION_FORMATS = new Map<string, [string, (value: unknown) => string]>([
  */
 export function encodeOptions(options: object): string {
   let members = "";
-  for (const [name, value] of Object.entries(options)) {
+  for (const [name, value] of Object.entries(readOptions(options))) {
     if (value === undefined) continue;
     const [jsonName, encodeOption] = OPTION_FORMATS.get(name) ?? [
       JSON.stringify(name),
@@ -118,42 +127,37 @@ export function encodeOptions(options: object): string {
 }
 
 /** @internal */
-export function requireObject<T extends object>(options: T): T {
-  if (typeof options === "object") return options;
-  throw new TypeError(`options is a ${typeof options}: expected an object, such as { sortKey }`);
-}
-
-function encodeOperation(name: string, table: string, key: Key, options: object): string {
-  return `{"op":"${name}","table":${encodeValue(table)},"key":${encodeValue(key)}${encodeOptions(requireObject(options))}}`;
+export function encodeOperation(name: string, table: string, key: Key, options: object): string {
+  return `{"op":"${name}","table":${encodeValue(table)},"key":${encodeValue(key)}${encodeOptions(options)}}`;
 }
 
 /** The operations without a result. Each method copies its arguments, and returns `this`. */
 export abstract class WriteBuffer {
-  protected abstract addOperation(json: string): this;
+  protected abstract addOperation(name: string, table: string, key: Key, options: object): this;
 
   /** Requires that `conditions` hold for a row. */
   check(table: string, key: Key, options: CheckOptions): this {
-    return this.addOperation(encodeOperation("check", table, key, options));
+    return this.addOperation("check", table, key, options);
   }
 
   /** Creates or replaces a row. */
   put(table: string, key: Key, options: PutOptions): this {
-    return this.addOperation(encodeOperation("put", table, key, options));
+    return this.addOperation("put", table, key, options);
   }
 
   /** Creates a row, which must be absent. */
   insert(table: string, key: Key, options: Omit<PutOptions, "conditions">): this {
-    return this.addOperation(encodeOperation("insert", table, key, options));
+    return this.addOperation("insert", table, key, options);
   }
 
   /** Changes fields, and creates the row if it is absent. */
   update(table: string, key: Key, options: UpdateOptions): this {
-    return this.addOperation(encodeOperation("update", table, key, options));
+    return this.addOperation("update", table, key, options);
   }
 
   /** Deletes a row if it exists. */
   delete(table: string, key: Key, options: CheckOptions = {}): this {
-    return this.addOperation(encodeOperation("delete", table, key, options));
+    return this.addOperation("delete", table, key, options);
   }
 }
 
@@ -165,7 +169,9 @@ export class Transaction extends WriteBuffer {
   /** A `consistency` other than "strict" requires that the transaction only reads. */
   constructor(options: { consistency?: Consistency } = {}) {
     super();
-    this.#options = encodeOptions(options);
+    const { consistency, ...unknownOptions } = readOptions(options);
+    rejectUnknownOptions(unknownOptions);
+    this.#options = encodeOptions({ consistency });
   }
 
   /** The number of operations, which is the index of the next one. */
@@ -175,16 +181,16 @@ export class Transaction extends WriteBuffer {
 
   /** Reads a row and its version. */
   get(table: string, key: Key, options: GetOptions = {}): this {
-    return this.addOperation(encodeOperation("get", table, key, options));
+    return this.addOperation("get", table, key, options);
   }
 
   /** Reads one page of the rows of `table` with the partition key `key`. */
   scan(table: string, key: Key, options: ScanOptions = {}): this {
-    return this.addOperation(encodeOperation("scan", table, key, options));
+    return this.addOperation("scan", table, key, options);
   }
 
-  protected addOperation(json: string): this {
-    this.#operations.push(json);
+  protected addOperation(name: string, table: string, key: Key, options: object): this {
+    this.#operations.push(encodeOperation(name, table, key, options));
     return this;
   }
 

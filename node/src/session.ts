@@ -62,6 +62,12 @@ export class Session {
     );
   }
 
+  /** Makes the attempt `attemptId` fail, because the package could not encode one of its writes. */
+  rejectWrite(attemptId: number, message: string): void {
+    const header = { method: "write", parent_id: attemptId, error_message: message };
+    this.#native.submitRequest(0, JSON.stringify(header));
+  }
+
   /** Submits the request before it returns. If `signal` cancels it, its error has the reason as `cause`. */
   async sendRequest<T>(
     header: Header,
@@ -69,11 +75,13 @@ export class Session {
     signal?: AbortSignal,
     id = this.allocateId(),
   ): Promise<T> {
+    // An invalid signal must throw before the request is sent.
+    const signalIds = signal && this.#watchSignal(signal);
     const immediateResponse = this.#native.submitRequest(id, `${JSON.stringify(header)}\n${body}`);
     if (immediateResponse !== null) return parseResponse(immediateResponse) as T;
     if (this.#resolvers.size === 0) this.#timer = setInterval(() => undefined, MAX_TIMER_DELAY_MS);
-    if (signal?.aborted) this.releaseRequest(id);
-    const signalIds = signal && this.#watchSignal(signal).add(id);
+    if (signal?.aborted) this.cancelRequest(id);
+    signalIds?.add(id);
     try {
       return parseResponse(await new Promise((resolve) => this.#resolvers.set(id, resolve))) as T;
     } catch (error) {
@@ -84,7 +92,12 @@ export class Session {
     }
   }
 
-  /** Cancels the request `id`, or discards its attempt or scan. */
+  /** Makes the request `id`, or the call of its attempt, end as at its timeout. */
+  cancelRequest(id: number): void {
+    this.#native.submitRequest(0, `{"method":"cancel","parent_id":${id}}`);
+  }
+
+  /** Discards the attempt or the scan of the request `id`. */
   releaseRequest(id: number): void {
     this.#native.releaseRequest(id);
   }
@@ -98,10 +111,10 @@ export class Session {
     const knownIds = this.#idsBySignal.get(signal);
     if (knownIds) return knownIds;
     const ids = new Set<number>();
-    this.#idsBySignal.set(signal, ids);
-    signal.addEventListener("abort", () => ids.forEach((id) => this.releaseRequest(id)), {
+    signal.addEventListener("abort", () => ids.forEach((id) => this.cancelRequest(id)), {
       once: true,
     });
+    this.#idsBySignal.set(signal, ids);
     return ids;
   }
 

@@ -73,6 +73,14 @@ export function encodeRow(row: unknown): string {
   const type = Object.prototype.toString.call(row);
   if (type !== "[object Object]")
     throw new TypeError(`cannot store a value of type ${type.slice(8, -1)} here`);
+  const prototype: object | null = Object.getPrototypeOf(row);
+  // The test of a member also accepts the `Object.prototype` of another realm.
+  if (prototype && prototype !== Object.prototype && !Object.hasOwn(prototype, "isPrototypeOf")) {
+    const name = prototype.constructor?.name;
+    throw new TypeError(
+      `cannot store an instance of ${name}, whose private or inherited fields would be lost: pass a plain object`,
+    );
+  }
   let members = "";
   for (const name of Object.keys(row as Row)) {
     members += `${members && ","}${JSON.stringify(name)}:${encodeValue((row as Row)[name])}`;

@@ -11,8 +11,9 @@ use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyString;
 use stampede_client::{
-    Attempt, CallStep, ClientOptions, Commit, ErrorCode, Failure, FunctionError, OperationResult,
-    PreparedTransaction, ScanPace, Segment, StatusQuery, TableQuery, Transaction,
+    Attempt, CallStep, Cancellation, ClientOptions, Commit, Error, ErrorCode, Failure,
+    FunctionError, OperationResult, PreparedTransaction, ScanPace, Segment, StatusQuery,
+    TableQuery, Transaction,
 };
 
 use crate::feed::export_feed_page;
@@ -98,7 +99,7 @@ impl Client {
         let (mut call, mut transaction) =
             (options.start_call(&self.client), operations.copy_transaction()?);
         transaction.set_retain_results(retain_results);
-        Ok(create_commit_request(&self.runtime, async move {
+        Ok(create_commit_request(&self.runtime, call.get_cancellation().clone(), async move {
             decode_commit(call.execute(&transaction).await?, &transaction)
         }))
     }
@@ -192,8 +193,9 @@ impl Client {
     fn begin<'py>(&self, py: Python<'py>, options: &Options) -> PyResult<Bound<'py, PyAny>> {
         let call = options.start_call(&self.client);
         if call.needs_key() {
+            let cancellation = call.get_cancellation().clone();
             let future = call.begin_attempt().map(|attempt| attempt.map(CallStep::Run));
-            return create_step_request(&self.runtime, future).into_bound_py_any(py);
+            return create_step_request(&self.runtime, cancellation, future).into_bound_py_any(py);
         }
         let attempt = call.begin_attempt().now_or_never().expect("only a new key needs a request");
         Handle::new(py, self.runtime.clone(), attempt.map_err(create_exception)?)?
@@ -226,7 +228,7 @@ impl Prepared {
         let (prepared, transaction) = lock_mutex(&self.unsent).take().ok_or_else(|| {
             PyRuntimeError::new_err(format!("transaction {} was already sent", self.transaction_id))
         })?;
-        Ok(create_commit_request(&self.runtime, async move {
+        Ok(create_commit_request(&self.runtime, prepared.get_cancellation().clone(), async move {
             decode_commit(prepared.execute(timeout).await?, &transaction)
         }))
     }
@@ -260,6 +262,15 @@ impl Handle {
         };
         let future = future.map_err(create_exception)?;
         Ok(self.runtime.create_request(future, |py, results| export_results(py, &results)))
+    }
+
+    /// Makes the attempt fail, because the package could not encode one of its writes.
+    fn reject_write(&self, message: &Bound<PyString>) {
+        let error = Error::new(ErrorCode::InvalidRequest, message.to_string_lossy());
+        if let Some(attempt) = lock_mutex(&self.attempt).as_mut() {
+            drop(attempt.buffer_writes(Ok(self.writes.get().take_transaction())));
+            drop(attempt.buffer_writes(Err(error.with_operation_index(0))));
+        }
     }
 
     /// The result is a `Commit`, or the `Handle` of the next attempt.
@@ -306,13 +317,16 @@ impl Handle {
         let attempt = lock_mutex(&self.attempt).take();
         let attempt = attempt.ok_or_else(|| create_exception(create_ended_error()))?;
         let closed_failure = attempt.find_unsettled_failure(create_closed_failure);
+        let cancellation = attempt.get_cancellation().clone();
         let future = start_step(attempt, self.writes.get().close_transaction());
-        Ok(create_step_request(&self.runtime, future).with_closed_failure(closed_failure))
+        Ok(create_step_request(&self.runtime, cancellation, future)
+            .with_closed_failure(closed_failure))
     }
 }
 
 fn create_step_request(
     runtime: &Arc<Runtime>,
+    cancellation: Cancellation,
     future: impl Future<Output = Result<CallStep, Failure>> + Send + 'static,
 ) -> Request {
     let weak_runtime = Arc::downgrade(runtime);
@@ -323,7 +337,7 @@ fn create_step_request(
         }
         CallStep::FunctionFailed => Ok(py.None().into_bound(py)),
     });
-    request.into_transaction_request()
+    request.into_transaction_request(cancellation)
 }
 
 fn upgrade_runtime(runtime: &Weak<Runtime>) -> PyResult<Arc<Runtime>> {
@@ -340,9 +354,10 @@ fn decode_commit(commit: Commit, transaction: &Transaction) -> DecodedCommit {
 
 fn create_commit_request(
     runtime: &Arc<Runtime>,
+    cancellation: Cancellation,
     future: impl Future<Output = DecodedCommit> + Send + 'static,
 ) -> Request {
     runtime
         .create_request(future, |py, (results, commit)| export_commit(py, &commit, &results))
-        .into_transaction_request()
+        .into_transaction_request(cancellation)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use stampede_client::{Error, ErrorCode, Failure};
+use stampede_client::{Cancellation, Error, ErrorCode, Failure};
 use tokio::runtime::Builder;
 use tokio::task::AbortHandle;
 
@@ -96,7 +96,7 @@ impl Runtime {
             runtime: self.clone(),
             future: Mutex::new(Some(Box::pin(future))),
             task: OnceLock::new(),
-            is_transaction: false,
+            cancellation: None,
             closed_failure: None,
         }
     }
@@ -160,15 +160,16 @@ pub struct Request {
     runtime: Arc<Runtime>,
     future: Mutex<Option<PendingOutcome>>,
     task: OnceLock<AbortHandle>,
-    is_transaction: bool,
+    /// Only the request of a transaction has one.
+    cancellation: Option<Cancellation>,
     /// Replaces the error of a closed client, if an earlier request of the call may have committed.
     closed_failure: Option<Failure>,
 }
 
 impl Request {
     /// Lets the request outlast [`Runtime::close`], so that its failure has the transaction id.
-    pub fn into_transaction_request(self) -> Self {
-        Self { is_transaction: true, ..self }
+    pub fn into_transaction_request(self, cancellation: Cancellation) -> Self {
+        Self { cancellation: Some(cancellation), ..self }
     }
 
     pub fn with_closed_failure(self, closed_failure: Option<Failure>) -> Self {
@@ -188,7 +189,8 @@ impl Request {
     fn start(&self, deliver: impl FnOnce(Outcome) + Send + 'static) -> PyResult<()> {
         let (future, mut delivery) = (self.take_future()?, Delivery(Some(deliver)));
         let runtime = self.get_open_runtime()?;
-        let retained_runtime = self.is_transaction.then(|| RetainedRuntime(Some(runtime.clone())));
+        let retained_runtime =
+            self.cancellation.is_some().then(|| RetainedRuntime(Some(runtime.clone())));
         let task = runtime.spawn(async move {
             delivery.deliver_outcome(future.await);
             drop(retained_runtime);
@@ -202,6 +204,8 @@ impl Request {
 impl Request {
     /// Drops the future of a request that an event loop has started.
     fn abort_task(&self) {
+        // Another thread drops the future, possibly after the caller's next write has started.
+        self.cancellation.iter().for_each(Cancellation::cancel_call);
         self.task.get().into_iter().for_each(AbortHandle::abort);
     }
 
@@ -215,7 +219,7 @@ impl Request {
                 return outcome.map_err(create_exception)?(py);
             }
             py.check_signals()?;
-            if !self.is_transaction && self.runtime.get_open_runtime().is_err() {
+            if self.cancellation.is_none() && self.runtime.get_open_runtime().is_err() {
                 return Err(create_exception(create_closed_failure()));
             }
         }

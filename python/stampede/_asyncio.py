@@ -1,6 +1,7 @@
 """The asyncio interface."""
 
 import asyncio
+import inspect
 import itertools
 import weakref
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -105,7 +106,8 @@ class AsyncInteractiveTransaction(BaseInteractiveTransaction):
 class AsyncClient(BaseClient):
     """An asyncio client with the methods of `Client`.
 
-    Cancelling a task does not cancel its request: the transaction may still commit.
+    Cancelling a task ends the resends of its transaction. That may still commit, but not after a
+    later write of its rows by this client.
     """
 
     _needs_thread = True
@@ -251,7 +253,12 @@ class AsyncClient(BaseClient):
         while True:
             attempt, value = AsyncInteractiveTransaction(handle), None
             try:
-                value = await logic(attempt)
+                attempt._reject_deferred_body(awaitable := logic(attempt))
+                value = await awaitable
+                attempt._reject_deferred_body(value)
+                if inspect.iscoroutine(value):
+                    attempt.keep_key_open()
+                    raise TypeError("logic returned a coroutine, whose body has not run: await it")
             except Exception as error:
                 if (step := await _run_request(attempt._abort_attempt(error))) is None:
                     raise

@@ -1,16 +1,27 @@
 """What the blocking and the asyncio interface share."""
 
+import errno
 import functools
+import inspect
 import os
-from collections.abc import Iterable
+import socket
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 from stampede import _native
 from stampede._errors import OutcomeUnknownError, RetryableError, StampedeError
 from stampede._operations import WriteBuffer
 from stampede._results import Commit
 
-_TRANSIENT_ERRORS = (RetryableError, OutcomeUnknownError, ConnectionError, TimeoutError)
+_TRANSIENT_ERRORS = (
+    RetryableError,
+    OutcomeUnknownError,
+    ConnectionError,
+    TimeoutError,
+    socket.gaierror,
+)
+_TRANSIENT_ERROR_NUMBERS = (errno.EHOSTUNREACH, errno.ENETDOWN, errno.ENETUNREACH)
 
 
 class BaseClient:
@@ -94,8 +105,24 @@ def _resolve_file(path: str | os.PathLike[str] | None) -> Path | None:
     return Path(path).absolute()
 
 
+def _guard_write(write: Callable[..., object]) -> Callable[..., object]:
+    """Make an exception of `write` fail the attempt, even if the function suppresses it."""
+
+    @functools.wraps(write)
+    def run_write(self: "BaseInteractiveTransaction", *arguments: Any, **options: Any) -> object:
+        try:
+            return write(self, *arguments, **options)
+        except Exception as error:
+            self._handle.reject_write(_describe_error(error))
+            raise
+
+    return run_write
+
+
 class BaseInteractiveTransaction(WriteBuffer):
     """One attempt of an interactive transaction. Writes are buffered, and reads see them.
+
+    After an invalid write, the attempt cannot commit.
 
     Attributes:
         attempt_count: The number of this attempt, from 1.
@@ -107,6 +134,13 @@ class BaseInteractiveTransaction(WriteBuffer):
         self.attempt_count = handle.attempt_count
         self._keeps_key_open = False
 
+    if not TYPE_CHECKING:
+        check = _guard_write(WriteBuffer.check)
+        put = _guard_write(WriteBuffer.put)
+        insert = _guard_write(WriteBuffer.insert)
+        update = _guard_write(WriteBuffer.update)
+        delete = _guard_write(WriteBuffer.delete)
+
     def keep_key_open(self) -> None:
         """Declare the exception with which this attempt is about to fail transient.
 
@@ -116,22 +150,40 @@ class BaseInteractiveTransaction(WriteBuffer):
         """
         self._keeps_key_open = True
 
+    def _reject_deferred_body(self, value: object) -> None:
+        """Raise if the function returned `value` in place of running its body and its writes."""
+        is_generator = inspect.isgenerator(value) and value.gi_code.co_name != "<genexpr>"
+        if is_generator or inspect.isasyncgen(value):
+            self.keep_key_open()
+            raise TypeError("logic returned a generator, whose body has not run: remove its yield")
+
     def _abort_attempt(self, error: Exception) -> "_native.Request[Commit | _native.Handle | None]":
         is_transient = self._keeps_key_open or _wraps_transient_error(error)
-        if isinstance(error, StampedeError):
-            return self._handle.abort(is_transient, error.code, error.message)
-        return self._handle.abort(is_transient, None, repr(error))
+        code = error.code if isinstance(error, StampedeError) else None
+        return self._handle.abort(is_transient, code, _describe_error(error))
+
+
+def _describe_error(error: Exception) -> str:
+    """Return the representation of `error`, whose `__repr__` may raise."""
+    try:
+        return error.message if isinstance(error, StampedeError) else repr(error)
+    except Exception:
+        return type(error).__name__
 
 
 def _wraps_transient_error(error: BaseException) -> bool:
-    """Return whether `error`, one of its causes, or a member of such a group is transient."""
+    """Return whether `error` or any of its causes, arguments and group members is transient."""
     pending_errors, visited_ids = [error], set()
     while pending_errors:
         error = pending_errors.pop()
         if isinstance(error, _TRANSIENT_ERRORS):
             return True
+        if isinstance(error, OSError) and error.errno in _TRANSIENT_ERROR_NUMBERS:
+            return True
         if id(error) not in visited_ids:
             visited_ids.add(id(error))
+            # `urllib` and `requests` pass the failure of a connection as an argument.
+            pending_errors += [item for item in error.args if isinstance(item, BaseException)]
             if isinstance(error, BaseExceptionGroup):
                 pending_errors += error.exceptions
             if error.__cause__ is not None:

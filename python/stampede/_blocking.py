@@ -221,6 +221,7 @@ class Client(BaseClient):
             attempt, value = InteractiveTransaction(handle), None
             try:
                 value = logic(attempt)
+                attempt._reject_deferred_body(value)
             except Exception as error:
                 if (step := attempt._abort_attempt(error).wait()) is None:
                     raise

@@ -4,13 +4,16 @@ package main
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"stampede"
@@ -39,6 +42,14 @@ func main() {
 		"cancel_read":          cancelRead,
 		"fail_function":        failFunction,
 		"ignore_invalid_write": ignoreInvalidWrite,
+		"cancel_write":         cancelWrite,
+		"cancel_function":      cancelFunction,
+		"read_stale_reference": readStaleReference,
+		"read_under_lock":      readUnderLock,
+		"clear_expiry_updates": clearExpiryUpdates,
+		"query_without_age":    queryWithoutAge,
+		"put_object":           putObject,
+		"put_json_numbers":     putJSONNumbers,
 		"outlast_timeout":      outlastTimeout,
 		"pay_until_settled":    payUntilSettled,
 		"run_checkouts":        runCheckouts,
@@ -243,8 +254,13 @@ func cancelRead() {
 func failFunction() {
 	runAttempt := func(transaction *stampede.Transaction) error {
 		requireSuccess(bufferDebit(transaction))
-		if argument == "transient" {
-			return fmt.Errorf("wrapped: %w", stampede.ErrRetryable)
+		causes := map[string]error{
+			"transient":  stampede.ErrRetryable,
+			"timeout":    context.DeadlineExceeded,
+			"connection": &net.OpError{Err: syscall.EHOSTUNREACH},
+		}
+		if cause := causes[argument]; cause != nil {
+			return fmt.Errorf("wrapped: %w", cause)
 		}
 		return errors.New("invalid \xff")
 	}
@@ -256,9 +272,112 @@ func failFunction() {
 
 func ignoreInvalidWrite() {
 	printOutcome(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
-		_ = transaction.Write(createDebit("account"), stampede.Put{Table: table, Row: stampede.Row{"time": time.Now()}})
+		write := stampede.Put{Table: "$reserved", Key: "key"}
+		if argument == "value" {
+			write = stampede.Put{Table: table, Row: stampede.Row{"time": time.Now()}}
+		}
+		_ = transaction.Write(createDebit("account"), write)
 		return nil
 	}))
+}
+
+func cancelWrite() {
+	putCart := func(quantity int) stampede.Operation {
+		return stampede.Put{Table: table, Key: "cart", Row: stampede.Row{"quantity": quantity}}
+	}
+	order := []stampede.Operation{putCart(1), stampede.Put{Table: table, Key: "cancelled_order"}}
+	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
+	scanTable()
+	synchronizeWithSuite("ready")
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var err error
+	runTasks(2, func(index int) {
+		if index == 0 && argument == "one_shot" {
+			_, err = client.Execute(callContext, nil, order...)
+		} else if index == 0 {
+			_, err = client.Transact(callContext, nil, func(transaction *stampede.Transaction) error {
+				return transaction.Write(order...)
+			})
+		} else {
+			synchronizeWithSuite("started")
+			cancel()
+		}
+	})
+	key := stampede.IdempotencyKey{Name: "key-" + table}
+	_, queryError := client.GetStatus(callContext, stampede.StatusQuery{IdempotencyKey: key})
+	synchronizeWithSuite("cancelled")
+	failure := printOutcome(nil, err)
+	requireValue(client.Execute(ctx, nil, putCart(2)))
+	printOutcome(nil, queryError)
+	fmt.Println(failure.TransactionID)
+}
+
+func cancelFunction() {
+	callContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options := &stampede.Options{IdempotencyKey: requireValue(client.GenerateKey(ctx, ""))}
+	printOutcome(client.Transact(callContext, options, func(*stampede.Transaction) error {
+		cancel()
+		return errors.New("shutting down")
+	}))
+	printOutcome(client.Transact(ctx, options, bufferDebit))
+}
+
+func readStaleReference() {
+	printOutcome(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
+		order := requireValue(transaction.Get(ctx, table, "cart", ""))["order"].(int64)
+		if order == 1 {
+			requireValue(client.Execute(ctx, nil,
+				stampede.Put{Table: table, Key: "cart", Row: stampede.Row{"order": 2}},
+				stampede.Delete{Table: table, Key: "1"},
+				stampede.Put{Table: table, Key: "2"},
+			))
+		}
+		if requireValue(transaction.Get(ctx, table, fmt.Sprint(order), "")) == nil {
+			panic("the order of the cart is absent")
+		}
+		return bufferDebit(transaction)
+	}))
+}
+
+func readUnderLock() {
+	var mutex sync.Mutex
+	runTasks(requireValue(strconv.Atoi(argument)), func(int) {
+		requireValue(client.Transact(ctx, nil, func(transaction *stampede.Transaction) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			requireValue(transaction.Get(ctx, table, "price", ""))
+			return bufferDebit(transaction)
+		}))
+	})
+}
+
+func clearExpiryUpdates() {
+	requireValue(client.Execute(ctx, nil, stampede.Update{
+		Table: table, Key: "lamp", SortKey: "hold", Set: stampede.Row{"quantity": 0},
+		TTL: 10 * time.Minute, OnExpire: []stampede.ExpiryUpdate{},
+	}))
+}
+
+func queryWithoutAge() {
+	printStatus(stampede.StatusQuery{IdempotencyKey: stampede.IdempotencyKey{Name: "key-" + table, HasNoScope: true}})
+}
+
+func putObject() {
+	row := stampede.Row{"total": struct{ cents int }{999}}
+	_, err := client.Execute(ctx, nil, stampede.Put{Table: table, Key: "order", Row: row})
+	if errors.Is(err, stampede.ErrInvalidRequest) {
+		fmt.Println("rejected")
+	}
+}
+
+// putJSONNumbers writes the numbers of a decoder with UseNumber, and then one that exceeds 64 bits.
+func putJSONNumbers() {
+	for _, count := range []json.Number{"9007199254740993", "18446744073709551616"} {
+		row := stampede.Row{"count": count, "price": json.Number("2.0")}
+		printOutcome(client.Execute(ctx, nil, stampede.Put{Table: table, Key: "order", Row: row}))
+	}
 }
 
 func outlastTimeout() {
@@ -277,6 +396,9 @@ func payUntilSettled() {
 			transaction.KeepKeyOpen()
 			return errors.New("the price service is unavailable")
 		}
+		if runCount > 1 && argument == "unprintable" {
+			return (*stampede.Error)(nil)
+		}
 		return bufferDebit(transaction)
 	}
 	requireValue(client.Execute(ctx, untilSettled, stampede.Delete{Table: table, Key: "absent"}))
@@ -293,6 +415,9 @@ func payUntilSettled() {
 		} else if command := synchronizeWithSuite("started"); command == "close" {
 			client.Close()
 		} else if command == "cancel" {
+			cancel()
+		} else if command == "block_and_cancel" {
+			time.Sleep(parseMilliseconds(os.Args[4]) * 3 / 2)
 			cancel()
 		}
 	})

@@ -1,46 +1,37 @@
 //! How a request ends whose caller no longer waits for it.
 
-use stampede_client::{Attempt, Error, ErrorCode, Failure, IdempotencyKey};
+use stampede_client::{Cancellation, Error, ErrorCode, Failure};
 use tokio::sync::oneshot;
 
-/// Takes effect when its sender is dropped.
-pub(crate) struct Cancellation(pub oneshot::Receiver<()>);
+/// Cancels a running request.
+pub(crate) enum Canceller {
+    /// The call decides the outcome of its step.
+    Call(Cancellation),
+    /// The request commits no transaction, and its future ends when the sender is dropped.
+    Query(Option<oneshot::Sender<()>>),
+}
 
-impl Cancellation {
-    /// Returns the value of `future`, or `None` once the request is cancelled.
-    pub async fn await_future<V>(self, future: impl Future<Output = V>) -> Option<V> {
-        tokio::select! {
-            biased;
-            value = future => Some(value),
-            _ = self.0 => None,
-        }
+impl Canceller {
+    /// Returns a future that runs `query`, or fails with `code` once it is cancelled.
+    pub fn wrap_query<V>(
+        code: ErrorCode,
+        query: impl Future<Output = Result<V, Failure>>,
+    ) -> (Self, impl Future<Output = Result<V, Failure>>) {
+        let (sender, receiver) = oneshot::channel();
+        let future = async move {
+            tokio::select! {
+                biased;
+                result = query => result,
+                _ = receiver => Err(Error::new(code, "the caller cancelled the request").into()),
+            }
+        };
+        (Self::Query(Some(sender)), future)
     }
 
-    /// Runs a request that commits no transaction. Its cancellation is retryable.
-    pub async fn run_read<V>(
-        self,
-        future: impl Future<Output = Result<V, Failure>>,
-    ) -> Result<V, Failure> {
-        self.await_future(future).await.ok_or_else(Self::create_read_failure)?
-    }
-
-    pub fn create_read_failure() -> Failure {
-        Error::new(ErrorCode::Timeout, "the caller cancelled the request").into()
-    }
-
-    /// Returns the failure of a call that is cancelled before `attempt` has sent its commit.
-    pub fn create_attempt_failure(attempt: &Attempt) -> Failure {
-        attempt
-            .find_unsettled_failure(Self::create_read_failure)
-            .unwrap_or_else(Self::create_read_failure)
-    }
-
-    /// Returns the failure of a cancelled transaction under `key`.
-    pub fn create_failure(key: Option<IdempotencyKey>) -> Failure {
-        let message = "the caller cancelled the call, whose transaction may still commit";
-        Failure {
-            idempotency_key: key.map(Box::new),
-            ..Error::new(ErrorCode::OutcomeUnknown, message).into()
+    pub fn cancel_request(&mut self) {
+        match self {
+            Self::Call(cancellation) => cancellation.cancel_call(),
+            Self::Query(sender) => *sender = None,
         }
     }
 }

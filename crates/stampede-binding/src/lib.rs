@@ -7,10 +7,11 @@
 //! |---|---|---|
 //! | `connect` | | `{}` |
 //! | `execute` | A transaction | `{"commit": ...}` |
-//! | `begin` | | `{"attempt_count": N}` |
+//! | `begin` | | `{"attempt_count": N, "timeout_ms": N}` |
+//! | `cancel` | | `{}`, always at once. The request `parent_id`, or the call of that attempt, ends as at its timeout |
 //! | `write` | One operation | `{}`, always at once |
 //! | `read` | A transaction | `{"results": [...]}` |
-//! | `commit`, `abort` | | `{"commit": ...}`, `{"attempt_count": N}`, or `{}` to report the function's error |
+//! | `commit`, `abort` | | `{"commit": ...}`, that of `begin`, or `{}` to report the function's error |
 //! | `scan_table`, `read_rows` | A table scan; none | `{"rows": [...]}`, which is empty at the end |
 //! | `read_feed`, `resume_feed` | | A page; `{}` |
 //! | `generate_key` | | `{"key": NAME}` |

@@ -7,11 +7,12 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use rustc_hash::FxHashMap;
 use stampede_client::{
-    Attempt, CallStep, Client, Error, Failure, TablePage, TableScan, Transaction,
+    Attempt, CallStep, Cancellation, Client, Error, ErrorCode, Failure, TablePage, TableScan,
+    Transaction,
 };
 use stampede_json::{JsonOperation, TableScanRequest, TransactionRequest, decode_cursor};
 
-use crate::cancellation::Cancellation;
+use crate::cancellation::Canceller;
 use crate::request::{Header, Method};
 use crate::response::Response;
 use crate::session::RunningSession;
@@ -19,14 +20,8 @@ use crate::{RequestId, create_invalid_error, lock_mutex, parse_json};
 
 /// What a request id stands for.
 pub(crate) enum Resource {
-    /// Dropping it cancels the request.
-    RunningRequest {
-        _guard: tokio::sync::oneshot::Sender<()>,
-    },
-    Attempt {
-        attempt: Box<Attempt>,
-        _session: Option<Arc<RunningSession>>,
-    },
+    RunningRequest(Canceller),
+    Attempt { attempt: Box<Attempt>, _session: Option<Arc<RunningSession>> },
     Scan(Box<TableScan>),
 }
 
@@ -41,11 +36,13 @@ impl Resource {
         }
     }
 
-    /// Returns the failure of a request that was cancelled just before it returned this resource.
-    pub fn create_cancelled_failure(&self) -> Failure {
+    /// Cancels a running request, or the call of an attempt. The attempt remains, because only its end can report
+    /// that an earlier request of the call may have committed.
+    pub fn cancel_request(&mut self) {
         match self {
-            Self::Attempt { attempt, .. } => Cancellation::create_attempt_failure(attempt),
-            _ => Cancellation::create_read_failure(),
+            Self::RunningRequest(canceller) => canceller.cancel_request(),
+            Self::Attempt { attempt, .. } => attempt.get_cancellation().cancel_call(),
+            Self::Scan(_) => {}
         }
     }
 }
@@ -53,39 +50,40 @@ impl Resource {
 pub(crate) type Resources = std::sync::Mutex<FxHashMap<RequestId, Resource>>;
 /// A response, and what remains under the id of its request.
 pub(crate) type Outcome = Result<(Response, Option<Resource>), Failure>;
-type Task = BoxFuture<'static, Outcome>;
+type Task = (Canceller, BoxFuture<'static, Outcome>);
 
-/// Returns the task of `message`, or `None` for a write. A read or a write takes its position in the order of
-/// its attempt before this returns.
+/// Returns the task of `message`, or `None` for a write or a cancellation. A read or a write takes its position
+/// in the order of its attempt before this returns.
 pub(crate) fn start_request(
     client: &Client,
     resources: &Resources,
     message: &[u8],
-    cancellation: Cancellation,
 ) -> Result<Option<Task>, Failure> {
     let (header, body) =
         message.split_at(message.iter().position(|&byte| byte == b'\n').unwrap_or(message.len()));
     let header: Header = parse_json(header)?;
-    let parse_transaction = || parse_json::<TransactionRequest>(body)?.into_transaction();
     Ok(Some(match header.method {
         Method::Execute => {
-            let (mut call, transaction) = (header.start_call(client), parse_transaction()?);
-            Box::pin(async move {
-                let result = cancellation.await_future(call.execute(&transaction)).await;
-                let commit = result
-                    .ok_or_else(|| Cancellation::create_failure(call.get_key().cloned()))??;
+            let (mut call, transaction) = (header.start_call(client), parse_transaction(body)?);
+            let canceller = Canceller::Call(call.get_cancellation().clone());
+            let task = async move {
+                let commit = call.execute(&transaction).await?;
                 let results = (commit.decode_results(&transaction)).map_err(|error| Failure {
                     transaction_id: commit.transaction_id,
                     ..error.into()
                 })?;
                 Ok((Response::Commit(commit, results), None))
-            })
+            };
+            (canceller, task.boxed())
         }
         Method::Begin => {
-            let attempt = header.start_call(client).begin_attempt();
-            cancellation
-                .run_read(attempt.map(|attempt| convert_step(CallStep::Run(attempt?))))
-                .boxed()
+            let call = header.start_call(client);
+            let cancellation = call.get_cancellation().clone();
+            start_step(cancellation, call.begin_attempt().map(|attempt| attempt.map(CallStep::Run)))
+        }
+        Method::Cancel => {
+            lock_mutex(resources).entry(header.parent_id).and_modify(Resource::cancel_request);
+            return Ok(None);
         }
         Method::Write => {
             let write = header
@@ -98,50 +96,38 @@ pub(crate) fn start_request(
             .map(|()| None);
         }
         Method::Read => {
-            let reads = parse_transaction()?;
+            let reads = parse_transaction(body)?;
             let results =
                 access_attempt(resources, header.parent_id, |attempt| attempt.start_read(reads))?;
-            cancellation.run_read(async { Ok((Response::Results(results.await?), None)) }).boxed()
+            start_read(async { Ok((Response::Results(results.await?), None)) })
         }
         Method::Commit => {
             let attempt = take_attempt(resources, header.parent_id)?;
-            let (key, step) =
-                (attempt.get_key().cloned(), cancellation.await_future(attempt.commit()));
-            step.map(|step| convert_step(step.ok_or_else(|| Cancellation::create_failure(key))??))
-                .boxed()
+            start_step(attempt.get_cancellation().clone(), attempt.commit())
         }
         Method::Abort => {
             let attempt = take_attempt(resources, header.parent_id)?;
-            let failure = Cancellation::create_attempt_failure(&attempt);
-            let step = cancellation.await_future(attempt.abort(header.into_function_error()));
-            step.map(|step| convert_step(step.ok_or(failure)??)).boxed()
+            let cancellation = attempt.get_cancellation().clone();
+            start_step(cancellation, attempt.abort(header.into_function_error()))
         }
         Method::ScanTable => {
             let query = parse_json::<TableScanRequest>(body)?.build_query()?;
-            cancellation
-                .run_read(read_rows(Box::new(client.scan_table(query, header.build_pace()))))
-                .boxed()
+            start_read(read_rows(Box::new(client.scan_table(query, header.build_pace()))))
         }
         Method::ReadRows => match lock_mutex(resources).remove(&header.parent_id) {
-            Some(Resource::Scan(scan)) => cancellation.run_read(read_rows(scan)).boxed(),
+            Some(Resource::Scan(scan)) => start_read(read_rows(scan)),
             _ => return Err(create_invalid_error("the scan has ended").into()),
         },
         // An aborted query would be read as an aborted transaction.
         Method::GetStatus => {
-            let status = cancellation.await_future(run_stateless_method(
-                client.clone(),
-                header,
-                Instant::now(),
-            ));
-            status
-                .map(|status| {
-                    Ok((status.ok_or_else(|| Cancellation::create_failure(None))??, None))
-                })
-                .boxed()
+            let status = run_stateless_method(client.clone(), header, Instant::now());
+            let query = async { Ok((status.await?, None)) };
+            let (canceller, task) = Canceller::wrap_query(ErrorCode::OutcomeUnknown, query);
+            (canceller, task.boxed())
         }
         Method::Connect | Method::GenerateKey | Method::ReadFeed | Method::ResumeFeed => {
             let response = run_stateless_method(client.clone(), header, Instant::now());
-            cancellation.run_read(async { Ok((response.await?, None)) }).boxed()
+            start_read(async { Ok((response.await?, None)) })
         }
     }))
 }
@@ -175,6 +161,35 @@ async fn run_stateless_method(
     }
 }
 
+/// The cancellation of a request that commits no transaction is retryable.
+fn start_read(read: impl Future<Output = Outcome> + Send + 'static) -> Task {
+    let (canceller, task) = Canceller::wrap_query(ErrorCode::Timeout, read);
+    (canceller, task.boxed())
+}
+
+fn start_step(
+    cancellation: Cancellation,
+    step: impl Future<Output = Result<CallStep, Failure>> + Send + 'static,
+) -> Task {
+    (Canceller::Call(cancellation), step.map(|step| convert_step(step?)).boxed())
+}
+
+/// The options of a call are in the header, so those of the HTTP API would be ignored in `body`.
+fn parse_transaction(body: &[u8]) -> Result<Transaction, Error> {
+    let request = parse_json::<TransactionRequest>(body)?;
+    if request.idempotency_key.is_some()
+        || request.key_scope.is_some()
+        || request.key_retention_ms.is_some()
+        || request.timeout_ms.is_some()
+        || request.deadline_unix_ms.is_some()
+    {
+        let message =
+            "an idempotency key or a timeout is an option of the call, not of its transaction";
+        return Err(create_invalid_error(message));
+    }
+    request.into_transaction()
+}
+
 fn parse_write(body: &[u8]) -> Result<Transaction, Error> {
     let mut write = Transaction::new();
     parse_json::<JsonOperation>(body)?.append_to(&mut write).map(|()| write)
@@ -205,7 +220,10 @@ fn create_ended_failure() -> Failure {
 fn convert_step(step: CallStep) -> Outcome {
     Ok(match step {
         CallStep::Run(attempt) => (
-            Response::AttemptCount(attempt.get_attempt_count()),
+            Response::Attempt {
+                count: attempt.get_attempt_count(),
+                timeout: attempt.get_remaining_time(),
+            },
             Some(Resource::Attempt { attempt, _session: None }),
         ),
         CallStep::Committed(commit) => (Response::Commit(commit, Vec::new()), None),

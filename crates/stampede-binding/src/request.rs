@@ -1,7 +1,7 @@
 //! The first line of a request.
 
 use std::num::{NonZeroU16, NonZeroU32};
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use stampede_client::{
@@ -17,6 +17,7 @@ pub(crate) enum Method {
     Connect,
     Execute,
     Begin,
+    Cancel,
     Write,
     Read,
     Commit,
@@ -65,8 +66,9 @@ pub(crate) struct Header {
     pub parent_id: RequestId,
     idempotency_key: Option<JsonKey>,
     timeout_ms: Option<u64>,
-    /// The time until the caller's own deadline, which also shortens a default timeout.
-    max_timeout_ms: Option<i64>,
+    /// The caller's own deadline, which also shortens a default timeout. Unlike a duration, it stays valid
+    /// while the package encodes the request.
+    deadline_unix_us: Option<i64>,
     #[serde(default)]
     until_settled: bool,
     /// For `abort`, the error of the function. For `write`, why the package could not encode the operation.
@@ -94,14 +96,19 @@ impl Header {
     }
 
     pub fn start_call(self, client: &Client) -> Call {
-        let default_timeout =
-            if self.until_settled { Duration::MAX } else { client.get_settings().timeout };
-        let max_timeout = self
-            .max_timeout_ms
-            .map_or(Duration::MAX, |limit| Duration::from_millis(limit.max(0) as u64));
-        let timeout = Some(self.get_timeout().unwrap_or(default_timeout).min(max_timeout));
-        let idempotency_key = self.idempotency_key.map(Into::into);
-        client.start_call(TransactionOptions { timeout, idempotency_key }, self.until_settled)
+        let options = TransactionOptions {
+            timeout: self.get_timeout(),
+            idempotency_key: self.idempotency_key.map(Into::into),
+        };
+        let mut call = client.start_call(options, self.until_settled);
+        if let Some(deadline_us) = self.deadline_unix_us {
+            // A pause between these two readings must shorten the timeout.
+            let now = Instant::now();
+            let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            let deadline = Duration::from_micros(deadline_us.max(0) as u64);
+            call.limit_deadline(now + deadline.saturating_sub(unix_time));
+        }
+        call
     }
 
     pub fn into_function_error(self) -> FunctionError {

@@ -1,6 +1,7 @@
 //! The encoding of responses.
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::ser::{CompactFormatter, Formatter};
@@ -53,7 +54,11 @@ impl Formatter for IntegerFormat {
 pub(crate) enum Response {
     Empty,
     Commit(Commit, Vec<OperationResult>),
-    AttemptCount(u32),
+    /// The number of a new attempt, and the time within which it must commit.
+    Attempt {
+        count: u32,
+        timeout: Duration,
+    },
     Results(Vec<OperationResult>),
     Rows(TablePage),
     Changes(FeedPage),
@@ -66,12 +71,12 @@ pub(crate) enum Response {
 #[serde(rename_all = "snake_case")]
 enum JsonResponse<'a> {
     Commit {
-        results: Vec<JsonResult<'a>>,
         is_replay: bool,
         attempt_count: u32,
         transaction_id: Option<String>,
+        /// It comes last, so that a package without the memory for it can read the rest.
+        results: Vec<JsonResult<'a>>,
     },
-    AttemptCount(u32),
     Results(Vec<JsonResult<'a>>),
     Key(String),
     Status {
@@ -80,6 +85,11 @@ enum JsonResponse<'a> {
         covered_period_ms: Option<u64>,
     },
     Failure(JsonFailure<'a>),
+    #[serde(untagged)]
+    Attempt {
+        attempt_count: u32,
+        timeout_ms: u32,
+    },
 }
 
 impl Response {
@@ -94,7 +104,10 @@ impl Response {
                 attempt_count: commit.attempt_count,
                 transaction_id: commit.transaction_id.map(|id| id.to_string()),
             },
-            Self::AttemptCount(count) => JsonResponse::AttemptCount(*count),
+            Self::Attempt { count, timeout } => JsonResponse::Attempt {
+                attempt_count: *count,
+                timeout_ms: timeout.as_millis().try_into().unwrap_or(u32::MAX),
+            },
             Self::Results(results) => {
                 JsonResponse::Results(results.iter().map(Into::into).collect())
             }
@@ -128,10 +141,11 @@ struct JsonFailure<'a> {
     message: &'a str,
     operation_index: Option<u32>,
     label: Option<&'a str>,
-    rows: Vec<Option<RowView<'a>>>,
     attempt_count: u32,
     transaction_id: Option<String>,
     idempotency_key: Option<JsonKey>,
+    /// It comes last, like the results of a commit.
+    rows: Vec<Option<RowView<'a>>>,
 }
 
 impl<'a> From<&'a Failure> for JsonFailure<'a> {

@@ -6,7 +6,6 @@ use stampede_client::{Client, Error, ErrorCode};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
-use crate::cancellation::Cancellation;
 use crate::methods::{Outcome, Resource, Resources, start_request};
 use crate::options::JsonOptions;
 use crate::response::{IntegerFormat, Response};
@@ -34,8 +33,10 @@ impl RunningSession {
         let mut resources = lock_mutex(&self.resources);
         match (resources.remove(&id), resource) {
             (Some(_), Some(resource)) => drop(resources.insert(id, resource.with_session(&self))),
-            (None, Some(resource)) => {
-                response = Response::Failure(resource.create_cancelled_failure())
+            // The package has released the request, and ignores its response.
+            (None, Some(_)) => {
+                response =
+                    Response::Failure(create_invalid_error("the request was released").into());
             }
             (_, None) => {}
         }
@@ -86,18 +87,12 @@ impl Session {
         let Some(running) = self.running.upgrade() else {
             return Some(Self::create_closed_response());
         };
-        let (_guard, receiver) = oneshot::channel();
-        let task = match start_request(
-            &running.client,
-            &running.resources,
-            message,
-            Cancellation(receiver),
-        ) {
+        let (canceller, task) = match start_request(&running.client, &running.resources, message) {
             Ok(Some(task)) => task,
             Ok(None) => return Some(Response::Empty.encode(running.format)),
             Err(failure) => return Some(Response::Failure(failure).encode(running.format)),
         };
-        lock_mutex(&running.resources).insert(id, Resource::RunningRequest { _guard });
+        lock_mutex(&running.resources).insert(id, Resource::RunningRequest(canceller));
         running.runtime.clone().spawn(async move { running.finish_request(id, task.await) });
         None
     }
@@ -108,10 +103,13 @@ impl Session {
             .encode(IntegerFormat::Number)
     }
 
-    /// Cancels the request `id`, which still gets a response, or discards its attempt or scan.
+    /// Cancels the request `id`, or discards its attempt or scan, once the package no longer needs the outcome.
+    /// The request still gets a response.
     pub fn release_request(&self, id: RequestId) {
-        if let Some(running) = self.running.upgrade() {
-            lock_mutex(&running.resources).remove(&id);
+        if let Some(running) = self.running.upgrade()
+            && let Some(mut resource) = lock_mutex(&running.resources).remove(&id)
+        {
+            resource.cancel_request();
         }
     }
 
@@ -141,4 +139,55 @@ fn spawn_runtime() -> std::io::Result<(Handle, oneshot::Sender<()>)> {
         .name("stampede".into())
         .spawn(move || runtime.block_on(receiver))?;
     Ok((handle, sender))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use crate::QueuedSession;
+
+    /// No request of these tests needs a server.
+    fn open_session() -> QueuedSession {
+        QueuedSession::open(br#"{"cluster":"127.0.0.1:1"}"#).unwrap()
+    }
+
+    fn send_request(queued: &QueuedSession, id: u64, message: &str) -> Value {
+        let response = queued.session.submit_request(id, message.as_bytes());
+        serde_json::from_slice(
+            &response.unwrap_or_else(|| queued.wait_for_responses().split_off(12)),
+        )
+        .unwrap()
+    }
+
+    const DELETION: &str = r#"{"op":"delete","table":"carts","key":"ada"}"#;
+
+    #[test]
+    fn attempt_outlasts_a_cancellation_that_follows_its_response() {
+        let queued = open_session();
+        assert_eq!(send_request(&queued, 1, r#"{"method":"begin"}"#)["attempt_count"], 1);
+        send_request(&queued, 0, r#"{"method":"cancel","parent_id":1}"#);
+        send_request(&queued, 0, &format!("{{\"method\":\"write\",\"parent_id\":1}}\n{DELETION}"));
+        let response = send_request(&queued, 2, r#"{"method":"commit","parent_id":1}"#);
+        assert_eq!(response["failure"]["message"], "the caller cancelled the call");
+    }
+
+    #[test]
+    fn write_is_not_sent_after_the_deadline_of_its_caller() {
+        let header = r#"{"method":"execute","deadline_unix_us":1}"#;
+        let response =
+            send_request(&open_session(), 1, &format!("{header}\n{{\"operations\":[{DELETION}]}}"));
+        assert_eq!(
+            response["failure"]["message"],
+            "the timeout passed before the transaction was sent"
+        );
+    }
+
+    #[test]
+    fn key_in_the_body_of_a_transaction_is_rejected() {
+        let body = format!(r#"{{"operations":[{DELETION}],"idempotency_key":"order"}}"#);
+        let response =
+            send_request(&open_session(), 1, &format!("{{\"method\":\"execute\"}}\n{body}"));
+        assert_eq!(response["failure"]["code"], "invalid_request");
+    }
 }

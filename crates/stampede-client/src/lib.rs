@@ -54,7 +54,7 @@ pub mod embedding {
 }
 
 pub use asynchronous::{
-    Attempt, AttemptEnd, Call, CallStep, Client, FunctionError, InteractiveCommit,
+    Attempt, AttemptEnd, Call, CallStep, Cancellation, Client, FunctionError, InteractiveCommit,
     PreparedTransaction, ResendPolicy, TransactionHandle,
 };
 pub use connection::Connection;

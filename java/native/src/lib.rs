@@ -6,7 +6,7 @@
 #![allow(unsafe_code, reason = "JNI finds the methods by their names")]
 
 use jni::JNIEnv;
-use jni::objects::{JByteArray, JClass, JLongArray};
+use jni::objects::{JByteArray, JByteBuffer, JClass, JLongArray};
 use stampede_binding::QueuedSession;
 
 const _: () = assert!(size_of::<&QueuedSession>() == size_of::<i64>());
@@ -45,14 +45,40 @@ pub extern "system" fn Java_stampede_Session_submitRequest<'a>(
         .unwrap_or_default()
 }
 
-/// See [`QueuedSession::wait_for_responses`].
+/// Responses outside the Java heap, so that an `OutOfMemoryError` loses none.
+pub struct Batch(Vec<u8>);
+
+/// See [`QueuedSession::wait_for_responses`]. Returns null in place of an empty batch.
 #[unsafe(no_mangle)]
-pub extern "system" fn Java_stampede_Session_waitForResponses<'a>(
-    environment: JNIEnv<'a>,
+pub extern "system" fn Java_stampede_Session_waitForResponses(
+    _environment: JNIEnv,
     _class: JClass,
     queued: &QueuedSession,
-) -> JByteArray<'a> {
-    environment.byte_array_from_slice(&queued.wait_for_responses()).unwrap_or_default()
+) -> Option<Box<Batch>> {
+    let responses = queued.wait_for_responses();
+    (!responses.is_empty()).then(|| Box::new(Batch(responses)))
+}
+
+/// Returns a view of `batch`.
+#[unsafe(no_mangle)]
+pub extern "system" fn Java_stampede_Session_wrapBatch<'a>(
+    mut environment: JNIEnv<'a>,
+    _class: JClass,
+    batch: &mut Batch,
+) -> JByteBuffer<'a> {
+    // SAFETY: Java uses the buffer only until it frees the batch.
+    unsafe { environment.new_direct_byte_buffer(batch.0.as_mut_ptr(), batch.0.len()) }
+        .unwrap_or_default()
+}
+
+/// Frees the batch.
+#[unsafe(no_mangle)]
+pub extern "system" fn Java_stampede_Session_freeBatch(
+    _environment: JNIEnv,
+    _class: JClass,
+    batch: Box<Batch>,
+) {
+    drop(batch);
 }
 
 /// See [`stampede_binding::Session::release_request`].

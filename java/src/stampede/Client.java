@@ -8,20 +8,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 
 /**
  * A connection to a cluster. Threads share it, and their requests are pipelined.
  *
  * <p>A future fails with a {@link CompletionException} whose cause is a {@link StampedeException}.
- * Cancelling it ends the resends, but its transaction may still commit.
+ * Cancelling it ends the resends. Its transaction may still commit, but not after a later write of
+ * its rows by this client.
  */
 public final class Client implements AutoCloseable {
-  /** The common pool would fail once 256 functions wait for their reads. */
-  private static final Executor DEFAULT_EXECUTOR = Executors.newWorkStealingPool();
-
   private final Session session;
+  /** Runs the functions of interactive transactions. */
+  private final Executor executor;
 
   /** Creates a client for a connection string, {@code NAME@HOST:PORT,HOST:PORT}. */
   public Client(String cluster) {
@@ -30,8 +29,8 @@ public final class Client implements AutoCloseable {
 
   /** Creates a client, which connects at its first request. */
   public Client(ClientOptions options) {
-    Executor executor = Objects.requireNonNullElse(options.executor(), DEFAULT_EXECUTOR);
-    session = new Session(options.encodeJson(), executor);
+    executor = Objects.requireNonNullElse(options.executor(), ElasticExecutor.INSTANCE);
+    session = new Session(options.encodeJson());
   }
 
   /** Waits until the client has reached the cluster. Other methods do so when they need to. */
@@ -77,7 +76,7 @@ public final class Client implements AutoCloseable {
     if (options.retainResults() || options.consistency() != null) {
       throw new IllegalArgumentException("retainResults and consistency apply only to execute");
     }
-    return new InteractiveCall<T>(session, logic).startCall(options);
+    return new InteractiveCall<T>(session, executor, logic).startCall(options);
   }
 
   /**

@@ -47,7 +47,7 @@ public record ClientOptions(
     return new ClientOptions(cluster, token, tokenFile, caFile, timeout, keyRetention, executor);
   }
 
-  /** Sets what completes the futures and runs the functions. Defaults to a fork-join pool. */
+  /** Sets what runs the functions of interactive transactions. Defaults to the client's pool. */
   public ClientOptions withExecutor(Executor executor) {
     return new ClientOptions(cluster, token, tokenFile, caFile, timeout, keyRetention, executor);
   }

@@ -2,6 +2,7 @@ package stampede;
 
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,11 @@ public final class InteractiveTransaction {
           CancellationException.class,
           TimeoutException.class,
           SocketException.class,
-          SocketTimeoutException.class);
+          SocketTimeoutException.class,
+          UnknownHostException.class);
+  /** They are named, because a runtime may lack their module. */
+  private static final List<String> TRANSIENT_CLASS_NAMES =
+      List.of("java.net.http.HttpTimeoutException", "java.net.http.HttpConnectTimeoutException");
 
   private final Session session;
   private final long id;
@@ -81,7 +86,7 @@ public final class InteractiveTransaction {
       return encodeHeader("commit");
     }
     // The encoding replaces unpaired surrogates, which would make the request invalid.
-    byte[] message = error.toString().getBytes(StandardCharsets.UTF_8);
+    byte[] message = RequestFuture.describeError(error).getBytes(StandardCharsets.UTF_8);
     return Json.encodeObject(
         "method", "abort",
         "parent_id", id,
@@ -97,7 +102,12 @@ public final class InteractiveTransaction {
     while (error != null && errors.add(error)) {
       error = error.getCause();
     }
-    return TRANSIENT_CLASSES.stream().anyMatch(type -> errors.stream().anyMatch(type::isInstance));
+    return errors.stream().anyMatch(InteractiveTransaction::isTransient);
+  }
+
+  private static boolean isTransient(Throwable error) {
+    return TRANSIENT_CLASS_NAMES.contains(error.getClass().getName())
+        || TRANSIENT_CLASSES.stream().anyMatch(type -> type.isInstance(error));
   }
 
   private String encodeHeader(String method) {

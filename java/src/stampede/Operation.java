@@ -116,6 +116,12 @@ public final class Operation {
     return addExpiryItem(table, key, sortKey, additions);
   }
 
+  /** Makes an update remove the row's expiry updates, which it would otherwise keep. */
+  public Operation clearExpiryUpdates() {
+    collections.put("on_expire", new StringBuilder("["));
+    return this;
+  }
+
   /** Limits a scan to the sort keys with this prefix. */
   public Operation setPrefix(Key prefix) {
     return setMember("prefix", prefix);
@@ -175,8 +181,8 @@ public final class Operation {
 
   /** Merges {@code content}, an unfinished array or object, into the member {@code name}. */
   private Operation extendCollection(String name, StringBuilder content) {
-    collections.merge(
-        name, content, (first, second) -> first.append(',').append(second, 1, second.length()));
+    collections.merge(name, content, (first, second) ->
+        first.length() == 1 ? second : first.append(',').append(second, 1, second.length()));
     return this;
   }
 

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
@@ -20,26 +19,27 @@ import java.util.function.LongConsumer;
 
 /** Sends messages to the native library. The crate {@code stampede-binding} defines them. */
 final class Session {
+  /** A response follows its id and its length. */
+  private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
+
   static {
     loadLibrary();
   }
 
-  private final Map<Long, CompletableFuture<byte[]>> pendingResponses = new ConcurrentHashMap<>();
+  private final Map<Long, PendingResponse<?>> pendingResponses = new ConcurrentHashMap<>();
   private final AtomicLong lastId = new AtomicLong();
-  private final Executor executor;
   /** Calls hold the read lock, so that the session is not freed meanwhile. */
   private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
   /** The native session, or 0 once it is freed. */
   private long address;
 
-  Session(String options, Executor executor) {
+  Session(String options) {
     long[] output = new long[1];
     byte[] failure = openSession(options.getBytes(StandardCharsets.UTF_8), output);
     if (failure != null) {
       throw StampedeException.decodeFailure(JsonParser.parseObject(failure).get("failure"));
     }
     this.address = output[0];
-    this.executor = executor;
     var thread = new Thread(this::dispatchResponses, "stampede-responses");
     thread.setDaemon(true);
     thread.start();
@@ -49,27 +49,22 @@ final class Session {
     return lastId.incrementAndGet();
   }
 
-  /** Submits the request before it returns. Any failure of the future cancels the request. */
+  /** Submits the request before it returns. Completing the future cancels the request. */
   <T> CompletableFuture<T> sendRequest(
       long id, String message, Function<Map<String, Object>, T> decodeResponse) {
-    var response = new CompletableFuture<byte[]>();
-    CompletableFuture<T> result =
-        response.thenApplyAsync(json -> decodeResponse.apply(parseResponse(json)), executor);
+    Runnable release = () -> releaseId(id);
+    var response = new PendingResponse<T>(new RequestFuture<>(release), release, decodeResponse);
     pendingResponses.put(id, response);
     byte[] immediateResponse = submitMessage(id, message);
     if (immediateResponse != null) {
-      pendingResponses.remove(id).complete(immediateResponse);
+      pendingResponses.remove(id).completeFuture(immediateResponse, null);
     }
-    result.exceptionally(error -> {
-      releaseId(id);
-      return null;
-    });
-    return result;
+    return response.future();
   }
 
   /** Sends a request whose response is known at once, and throws its failure. */
   void sendImmediateRequest(String message) {
-    parseResponse(submitMessage(0, message));
+    PendingResponse.parseResponse(submitMessage(0, message));
   }
 
   /** Cancels the request {@code id}, or discards its attempt or scan. */
@@ -103,12 +98,9 @@ final class Session {
   }
 
   private void dispatchResponses() {
-    for (byte[] batch; (batch = waitForResponses(address)).length > 0; ) {
-      for (ByteBuffer input = ByteBuffer.wrap(batch); input.hasRemaining(); ) {
-        long id = input.getLong();
-        byte[] response = new byte[input.getInt()];
-        input.get(response);
-        pendingResponses.remove(id).complete(response);
+    for (long batch; (batch = waitForResponses(address)) != 0; freeBatch(batch)) {
+      while (!tryDispatchBatch(batch)) {
+        PendingResponse.waitForMemory();
       }
     }
     lock.writeLock().lock();
@@ -117,12 +109,45 @@ final class Session {
     lock.writeLock().unlock();
   }
 
-  private static Map<String, Object> parseResponse(byte[] json) {
-    Map<String, Object> response = JsonParser.parseObject(json);
-    if (response.containsKey("failure")) {
-      throw StampedeException.decodeFailure(response.get("failure"));
+  /** Returns false if the heap is exhausted. A repetition skips the dispatched responses. */
+  private boolean tryDispatchBatch(long batch) {
+    try {
+      ByteBuffer input = wrapBatch(batch);
+      for (int offset = 0; offset < input.limit(); ) {
+        Long id = input.getLong(offset);
+        int length = input.getInt(offset + Long.BYTES);
+        PendingResponse<?> response = pendingResponses.get(id);
+        if (response != null) {
+          dispatchResponse(response, input.slice(offset + HEADER_BYTES, length));
+          pendingResponses.remove(id);
+        }
+        offset += HEADER_BYTES + length;
+      }
+      return true;
+    } catch (OutOfMemoryError error) {
+      return false;
     }
-    return response;
+  }
+
+  private static void dispatchResponse(PendingResponse<?> response, ByteBuffer input) {
+    Runnable task;
+    try {
+      byte[] json = copyBytes(input, input.limit());
+      task = () -> response.completeFuture(json, null);
+    } catch (OutOfMemoryError error) {
+      if (input.limit() <= PendingResponse.MAX_PREFIX_BYTES) {
+        throw error;
+      }
+      byte[] prefix = copyBytes(input, PendingResponse.MAX_PREFIX_BYTES);
+      task = () -> response.completeFuture(prefix, error);
+    }
+    ElasticExecutor.INSTANCE.execute(task);
+  }
+
+  private static byte[] copyBytes(ByteBuffer input, int length) {
+    byte[] bytes = new byte[length];
+    input.get(0, bytes);
+    return bytes;
   }
 
   private static void loadLibrary() {
@@ -145,7 +170,13 @@ final class Session {
   /** The {@code address} 0 stands for a closed session. */
   private static native byte[] submitRequest(long address, long id, byte[] message);
 
-  private static native byte[] waitForResponses(long address);
+  /** Returns the address of a batch, or 0 once the session is closed and has no requests. */
+  private static native long waitForResponses(long address);
+
+  /** The buffer is valid until the batch is freed. */
+  private static native ByteBuffer wrapBatch(long batch);
+
+  private static native void freeBatch(long batch);
 
   private static native void releaseRequest(long address, long id);
 

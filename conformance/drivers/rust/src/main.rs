@@ -1,8 +1,8 @@
 //! The scenarios of the conformance suite in Rust. `driver.py` describes them.
 
-use std::env;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
+use std::{env, io};
 
 use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -14,7 +14,7 @@ type Outcome = Result<(), AnyError>;
 /// The error of a function, with its cause.
 #[derive(Debug, thiserror::Error)]
 #[error("the function failed")]
-struct OwnError(#[source] Option<Failure>);
+struct OwnError(#[source] Option<AnyError>);
 
 fn print_outcome<V>(result: Result<V, impl Into<AnyError>>) -> Option<Failure> {
     let failure = result.err().map(|error| error.into().downcast::<Failure>());
@@ -230,7 +230,16 @@ impl Driver {
     async fn fail_function(&self) -> Outcome {
         let run_attempt = async |transaction| -> Outcome {
             self.buffer_debit(transaction).await?;
-            Err(OwnError((self.argument == "transient").then(create_timeout_failure)).into())
+            let cause = match &*self.argument {
+                "transient" => Some(create_timeout_failure().into()),
+                "timeout" => {
+                    let wait = tokio::time::timeout(Duration::ZERO, std::future::pending::<()>());
+                    wait.await.err().map(Into::into)
+                }
+                "connection" => Some(io::Error::from(io::ErrorKind::HostUnreachable).into()),
+                _ => None,
+            };
+            Err(OwnError(cause).into())
         };
         let options =
             TransactionOptions::default().with_idempotency_key(self.client.generate_key("").await?);
@@ -240,6 +249,87 @@ impl Driver {
         );
         print_outcome(self.client.transact_with(options, &run_attempt).await);
         Ok(())
+    }
+
+    async fn ignore_invalid_write(&self) -> Outcome {
+        let run_attempt = async |transaction: TransactionHandle| {
+            self.buffer_debit(transaction.clone()).await?;
+            drop(transaction.write(|writes| match &*self.argument {
+                "value" => _ = writes.update((self.table, "order")).set_ttl_ms(u64::MAX),
+                _ => _ = writes.delete(("$reserved", "key")),
+            }));
+            Ok::<_, Failure>(())
+        };
+        print_outcome(self.client.transact(&run_attempt).await);
+        Ok(())
+    }
+
+    fn add_cart(&self, transaction: &mut Transaction, quantity: i64) {
+        transaction.put((self.table, "cart"), &Row::new().with("quantity", quantity));
+    }
+
+    async fn cancel_write(&self) -> Outcome {
+        let (client, [mut deletion, mut order, mut cart]) =
+            (&self.client, [(); 3].map(|()| Transaction::new()));
+        deletion.delete((self.table, "absent"));
+        self.add_cart(&mut order, 1);
+        order.put((self.table, "cancelled_order"), &Row::new());
+        self.add_cart(&mut cart, 2);
+        client.execute_until_settled(&deletion, TransactionOptions::default()).await?;
+        self.scan_table().await?;
+        synchronize_with_suite("ready").await;
+        let run_attempt = async |transaction: TransactionHandle| {
+            transaction.write(|writes| writes.append(&order))
+        };
+        tokio::select! {
+            _ = client.execute(&order), if self.argument == "one_shot" => {}
+            _ = client.transact(&run_attempt), if self.argument != "one_shot" => {}
+            _ = synchronize_with_suite("started") => {}
+        }
+        synchronize_with_suite("cancelled").await;
+        Ok(client.execute(&cart).await.map(drop)?)
+    }
+
+    async fn read_stale_reference(&self) -> Outcome {
+        let table = self.table;
+        let run_attempt = async |transaction: TransactionHandle| {
+            let cart = transaction.get((table, "cart")).await?;
+            let order = cart.and_then(|cart| cart.get_integer("order")).unwrap_or_default();
+            if order == 1 {
+                let mut replacement = Transaction::new();
+                replacement.put((table, "cart"), &Row::new().with("order", 2));
+                replacement.delete((table, "1"));
+                replacement.put((table, "2"), &Row::new());
+                self.client.execute(&replacement).await?;
+            }
+            assert!(transaction.get((table, &order.to_string())).await?.is_some());
+            self.buffer_debit(transaction).await
+        };
+        print_outcome(self.client.transact(&run_attempt).await);
+        Ok(())
+    }
+
+    async fn read_under_lock(&self) -> Outcome {
+        let lock = tokio::sync::Mutex::new(());
+        let run_attempt = async |transaction: TransactionHandle| {
+            let _guard = lock.lock().await;
+            transaction.get((self.table, "price")).await?;
+            self.buffer_debit(transaction).await
+        };
+        self.run_tasks(|_| async { Ok(self.client.transact(&run_attempt).await?) }).await
+    }
+
+    async fn clear_expiry_updates(&self) -> Outcome {
+        let mut update = Transaction::new();
+        (update.update((self.table, "lamp", "hold")).set("quantity", 0))
+            .set_ttl_ms(600_000)
+            .set_on_expire(&OnExpire::new());
+        Ok(self.client.execute(&update).await.map(drop)?)
+    }
+
+    async fn query_without_age(&self) -> Outcome {
+        let key = IdempotencyKey::new(format!("key-{}", self.table)).with_scope("");
+        self.print_status(StatusQuery::Key { key, age: None }).await
     }
 
     async fn outlast_timeout(&self) -> Outcome {
@@ -265,6 +355,7 @@ impl Driver {
             if self.counter.fetch_add(1, Ordering::Relaxed) > 0 && self.argument == "failing" {
                 return Err(create_timeout_failure());
             }
+            assert!(self.counter.load(Ordering::Relaxed) == 1 || self.argument != "unprintable");
             self.buffer_debit(transaction).await
         };
         let call = async {
@@ -340,6 +431,12 @@ async fn main() -> Outcome {
         "read_concurrently" => driver.run_tasks(|index| driver.rewrite_account(index)).await,
         "cancel_read" => driver.cancel_read().await,
         "fail_function" => driver.fail_function().await,
+        "ignore_invalid_write" => driver.ignore_invalid_write().await,
+        "cancel_write" => driver.cancel_write().await,
+        "read_stale_reference" => driver.read_stale_reference().await,
+        "read_under_lock" => driver.read_under_lock().await,
+        "clear_expiry_updates" => driver.clear_expiry_updates().await,
+        "query_without_age" => driver.query_without_age().await,
         "outlast_timeout" => driver.outlast_timeout().await,
         "pay_until_settled" => driver.pay_until_settled().await,
         "run_checkouts" => driver.run_checkouts().await,

@@ -2,13 +2,14 @@
 //!
 //! A binding only runs the application's function on each [`Attempt`], and reports how that has ended.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::{OperationResult, Transaction};
 
-use super::{AttemptEnd, Client, ResendPolicy, TransactionHandle};
+use super::{AttemptEnd, Cancellation, Client, ResendPolicy, TransactionHandle};
 use crate::key::IdempotencyKey;
+use crate::machine::create_cancellation_error;
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure, StatusQuery};
 
@@ -21,6 +22,7 @@ pub struct Call {
     started_at: Instant,
     /// `None` if the call ends with its first request.
     policy: Option<Box<ResendPolicy>>,
+    cancellation: Cancellation,
 }
 
 /// What follows an [`Attempt`], unless the call has failed.
@@ -49,16 +51,18 @@ impl Client {
     /// Starts a call. With `until_settled`, it resends like [`Self::run_until_settled`].
     pub fn start_call(&self, options: TransactionOptions, until_settled: bool) -> Call {
         let policy = until_settled.then(|| Box::new(self.create_resend_policy(options.clone())));
-        Call { client: self.clone(), options, started_at: self.get_runtime().read_clock(), policy }
+        let (started_at, cancellation) =
+            (self.get_runtime().read_clock(), self.create_cancellation());
+        Call { client: self.clone(), options, started_at, policy, cancellation }
     }
 }
 
 impl Call {
-    /// Runs a one-shot transaction. Dropping the future ends the resends, but not a request that was sent.
+    /// Runs a one-shot transaction. Dropping the future [cancels](Cancellation::cancel_call) the call.
     pub async fn execute(&mut self, transaction: &Transaction) -> Result<Commit, Failure> {
-        let client = &self.client.clone();
-        self.run_requests(|options, started_at| async move {
-            client.execute_since(transaction, &options, started_at).await
+        let (client, cancellation) = (&self.client.clone(), &self.cancellation.clone());
+        self.run_requests(|options, started_at| {
+            client.execute_in_call(transaction, options, started_at, cancellation)
         })
         .await
     }
@@ -66,8 +70,30 @@ impl Call {
     /// Returns the first attempt of an interactive transaction. It waits only if [`Self::needs_key`].
     pub async fn begin_attempt(mut self) -> Result<Box<Attempt>, Failure> {
         self.prepare_request().await?;
-        let handle = self.client.begin_transaction_at(self.options.clone(), self.started_at);
-        Ok(Box::new(Attempt { call: self, handle, invalid_write: None }))
+        let handle = self.client.begin_transaction_at(
+            self.options.clone(),
+            self.started_at,
+            self.cancellation.clone(),
+        );
+        Ok(Box::new(Attempt { call: self, handle }))
+    }
+
+    /// Returns the handle that cancels this call.
+    pub fn get_cancellation(&self) -> &Cancellation {
+        &self.cancellation
+    }
+
+    /// Shortens the timeout, so that it ends by `deadline`. Call this before the first request.
+    pub fn limit_deadline(&mut self, deadline: Instant) {
+        let max_timeout = deadline.saturating_duration_since(self.started_at);
+        match &mut self.policy {
+            Some(policy) => policy.limit_deadline(deadline),
+            None => self.options.timeout = Some(self.get_request_timeout().min(max_timeout)),
+        }
+    }
+
+    fn get_request_timeout(&self) -> Duration {
+        self.options.timeout.unwrap_or(self.client.get_settings().timeout)
     }
 
     /// Returns whether the call must generate its idempotency key before its next request.
@@ -102,7 +128,8 @@ impl Call {
                 self.options = policy.get_options();
                 break;
             }
-            match self.client.generate_key_with("", policy.get_options().timeout).await {
+            let key = self.client.generate_key_with("", policy.get_options().timeout);
+            match self.cancellation.run_until_cancelled(key).await {
                 Ok(key) => policy.set_key(key),
                 Err(error) => self.await_resend(error.into()).await?,
             }
@@ -113,15 +140,20 @@ impl Call {
     /// Waits until the next request is due, or returns what the call reports in place of `failure`.
     async fn await_resend(&mut self, failure: Failure) -> Result<(), Failure> {
         let Some(policy) = &mut self.policy else { return Err(failure) };
+        let attempt_count = failure.attempt_count;
         let delay = policy.handle_error(failure)?;
-        tokio::select! {
-            biased;
-            error = self.client.shared.rejection.wait() => {
-                let failure = error.clone().into();
-                Err(policy.find_unsettled_failure(&failure).unwrap_or(failure))
+        let wait = async {
+            tokio::select! {
+                biased;
+                error = self.client.shared.rejection.wait() => Err(error.clone()),
+                () = self.client.get_runtime().start_timer(delay) => Ok(()),
             }
-            () = self.client.get_runtime().start_timer(delay) => Ok(()),
-        }
+        };
+        self.cancellation.run_until_cancelled(wait).await.map_err(|error| {
+            let idempotency_key = self.options.idempotency_key.clone().map(Box::new);
+            let failure = Failure { attempt_count, idempotency_key, ..error.into() };
+            policy.find_unsettled_failure(&failure).unwrap_or(failure)
+        })
     }
 
     async fn continue_after(mut self, failure: Failure) -> Result<CallStep, Failure> {
@@ -139,7 +171,8 @@ impl Call {
         while error.is_transient
             && let Some(id) = policy.get_unqueried_id()
             && let timeout = policy.get_options().timeout
-            && let Ok(status) = self.client.get_status_with(StatusQuery::Id(id), timeout).await
+            && let query = self.client.get_status_with(StatusQuery::Id(id), timeout)
+            && let Ok(status) = self.cancellation.run_until_cancelled(query).await
         {
             policy.record_status(&status);
         }
@@ -166,8 +199,6 @@ impl Call {
 pub struct Attempt {
     call: Call,
     pub(super) handle: TransactionHandle,
-    /// An invalid write fails the attempt, so that the others cannot commit without it.
-    invalid_write: Option<Failure>,
 }
 
 impl Attempt {
@@ -181,6 +212,17 @@ impl Attempt {
         self.call.get_key()
     }
 
+    /// Returns the handle that cancels the call of this attempt.
+    pub fn get_cancellation(&self) -> &Cancellation {
+        &self.call.cancellation
+    }
+
+    /// Returns the time after which this attempt can no longer commit.
+    pub fn get_remaining_time(&self) -> Duration {
+        let elapsed = self.call.client.get_runtime().measure_elapsed(self.call.started_at);
+        self.call.get_request_timeout().saturating_sub(elapsed)
+    }
+
     /// Returns the failure that must replace `cause` if the call ends here, because an earlier request may
     /// have committed.
     pub fn find_unsettled_failure(&self, cause: impl FnOnce() -> Failure) -> Option<Failure> {
@@ -190,11 +232,10 @@ impl Attempt {
 
     /// Buffers `writes`, or takes the error of building them. After any error the attempt cannot commit.
     pub fn buffer_writes(&mut self, writes: Result<Transaction, Error>) -> Result<(), Failure> {
-        let is_empty = writes.as_ref().is_ok_and(|writes| writes.get_operation_count() == 0);
-        if self.invalid_write.is_none() && !is_empty {
-            self.invalid_write = self.handle.append_writes(writes).err();
+        if writes.as_ref().is_ok_and(|writes| writes.get_operation_count() == 0) {
+            return self.handle.check_writes();
         }
-        self.invalid_write.clone().map_or(Ok(()), Err)
+        self.handle.append_writes(writes)
     }
 
     /// See [`TransactionHandle::start_read`].
@@ -202,47 +243,37 @@ impl Attempt {
         &self,
         reads: Transaction,
     ) -> Result<impl Future<Output = Result<Vec<OperationResult>, Failure>> + use<>, Failure> {
-        self.invalid_write.clone().map_or_else(|| Ok(self.handle.start_read(reads)), Err)
+        self.handle.check_writes().map(|()| self.handle.start_read(reads))
     }
 
     /// Ends the attempt after its function has returned.
     pub async fn commit(self: Box<Self>) -> Result<CallStep, Failure> {
-        let end = match &self.invalid_write {
-            None => self.handle.commit().await,
-            // Like an invalid one-shot transaction, an invalid write leaves its key unused.
-            Some(failure) => self.abort_handle(true).await.and_then(|end| match end {
-                AttemptEnd::Aborted => Err(failure.clone()),
-                end => Ok(end),
-            }),
-        };
+        let end = self.handle.commit().await;
         self.handle_end(end, FunctionError::default()).await
     }
 
-    /// Ends the attempt after its function has failed with `error`.
-    pub async fn abort(self: Box<Self>, error: FunctionError) -> Result<CallStep, Failure> {
-        let end = self.abort_handle(error.is_transient || self.invalid_write.is_some()).await;
+    /// Ends the attempt after its function has failed with `error`, which is transient if the call is cancelled.
+    pub async fn abort(self: Box<Self>, mut error: FunctionError) -> Result<CallStep, Failure> {
+        error.is_transient |= self.call.cancellation.is_cancelled();
+        if error.is_transient {
+            self.handle.keep_key_open().await;
+        }
+        let end = self.handle.abort().await;
         self.handle_end(end, error).await
     }
 
-    async fn abort_handle(&self, keeps_key_open: bool) -> Result<AttemptEnd, Failure> {
-        if keeps_key_open {
-            self.handle.keep_key_open().await;
-        }
-        self.handle.abort().await
-    }
-
     async fn handle_end(
-        mut self: Box<Self>,
+        self: Box<Self>,
         end: Result<AttemptEnd, Failure>,
         error: FunctionError,
     ) -> Result<CallStep, Failure> {
         // The boxes keep the states of the resends out of the future of every commit.
         match end {
             Ok(AttemptEnd::Committed(commit)) => Ok(CallStep::Committed(commit)),
-            Ok(AttemptEnd::Restart) => {
-                self.invalid_write = None;
-                Ok(CallStep::Run(self))
+            Ok(AttemptEnd::Restart) if self.call.cancellation.is_cancelled() => {
+                Box::pin(self.call.continue_after(create_cancellation_error().into())).await
             }
+            Ok(AttemptEnd::Restart) => Ok(CallStep::Run(self)),
             Ok(AttemptEnd::Aborted) => {
                 let is_key_closed = !self.handle.is_key_kept_open();
                 Box::pin(self.call.handle_function_error(error, is_key_closed)).await

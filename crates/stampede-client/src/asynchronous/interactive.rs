@@ -1,6 +1,7 @@
 //! Interactive transactions on the async client.
 
 use std::any::Any;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
@@ -11,7 +12,7 @@ use stampede_protocol::{OperationResult, Transaction};
 use tokio::sync::{mpsc, oneshot};
 
 use super::transient::{record_failure, run_logic};
-use super::{CallStep, Client, FunctionError, create_stopped_error};
+use super::{CallStep, Cancellation, Client, FunctionError, create_stopped_error};
 use crate::machine::{InteractiveEvent, InteractiveTransaction, Reply};
 use crate::options::TransactionOptions;
 use crate::outcome::{Commit, Failure};
@@ -41,7 +42,7 @@ impl Client {
     /// Runs `logic` as an interactive transaction with the default options.
     ///
     /// `logic` runs again whenever a row that it read has changed, so it should have no other side
-    /// effects. Its error is returned only if its reads were consistent.
+    /// effects. Its error or panic reaches the caller only if its reads were consistent.
     pub async fn transact<V, E: From<Failure> + Any, F: Future<Output = Result<V, E>>>(
         &self,
         logic: impl FnMut(TransactionHandle) -> F,
@@ -53,7 +54,8 @@ impl Client {
     /// Like [`Self::transact`], with a timeout or an idempotency key.
     ///
     /// An error of `logic` closes the key, unless it is or wraps a [`Failure`] that is retryable or of
-    /// unknown outcome, or `logic` has called [`TransactionHandle::keep_key_open`].
+    /// unknown outcome, a timeout or a failed connection, or `logic` has called
+    /// [`TransactionHandle::keep_key_open`].
     pub async fn transact_with<V, E: From<Failure> + Any, F: Future<Output = Result<V, E>>>(
         &self,
         options: TransactionOptions,
@@ -65,7 +67,21 @@ impl Client {
         let mut attempt = self.start_call(options, false).begin_attempt().await?;
         loop {
             let handle = attempt.handle.clone();
-            let (result, is_transient) = run_logic(logic(handle.clone())).await;
+            let run = AssertUnwindSafe(async { run_logic(logic(handle.clone())).await });
+            let (result, is_transient) = match run.catch_unwind().await {
+                Ok(outcome) => outcome,
+                Err(payload) => {
+                    let error = FunctionError { is_transient: true, ..Default::default() };
+                    match attempt.abort(error).await.inspect_err(record_failure)? {
+                        CallStep::Run(next_attempt) => attempt = next_attempt,
+                        CallStep::Committed(commit) => {
+                            return Ok(InteractiveCommit { value: None, commit });
+                        }
+                        CallStep::FunctionFailed => resume_unwind(payload),
+                    }
+                    continue;
+                }
+            };
             let step = match result {
                 Ok(_) => attempt.commit().await,
                 Err(_) => attempt.abort(FunctionError { is_transient, ..Default::default() }).await,
@@ -94,7 +110,11 @@ impl Client {
 
     /// Starts an interactive transaction whose attempts the caller runs itself.
     pub fn begin(&self, options: TransactionOptions) -> TransactionHandle {
-        self.begin_transaction_at(options, self.get_runtime().read_clock())
+        self.begin_transaction_at(
+            options,
+            self.get_runtime().read_clock(),
+            self.create_cancellation(),
+        )
     }
 
     /// Like [`Self::begin`], for a call that began at `started_at`.
@@ -102,9 +122,10 @@ impl Client {
         &self,
         options: TransactionOptions,
         started_at: Instant,
+        cancellation: Cancellation,
     ) -> TransactionHandle {
         let (steps, receiver) = mpsc::unbounded_channel();
-        let task = run_steps(self.clone(), options, started_at, receiver);
+        let task = run_steps(self.clone(), options, started_at, cancellation.clone(), receiver);
         self.get_runtime().spawn_task(Box::pin(task.map(drop)));
         let state = SharedState {
             steps,
@@ -112,6 +133,8 @@ impl Client {
             writes: Transaction::new(),
             write_count: 0,
             keeps_key_open: false,
+            invalid_write: None,
+            cancellation,
         };
         TransactionHandle { state: Arc::new(state.into()), attempt: AtomicU32::new(1) }
     }
@@ -145,6 +168,9 @@ struct SharedState {
     /// The number of validated writes in the open attempt.
     write_count: u32,
     keeps_key_open: bool,
+    /// An invalid write fails the attempt, so that the others cannot commit without it.
+    invalid_write: Option<Error>,
+    cancellation: Cancellation,
 }
 
 #[derive(Debug)]
@@ -168,6 +194,7 @@ async fn run_steps(
     client: Client,
     options: TransactionOptions,
     started_at: Instant,
+    cancellation: Cancellation,
     mut steps: mpsc::UnboundedReceiver<QueuedStep>,
 ) -> Result<(), Error> {
     let mut state = InteractiveTransaction::new(options);
@@ -182,7 +209,7 @@ async fn run_steps(
             continue;
         }
         let runtime = client.shared.runtime.clone();
-        let request = client.send_request(move |machine, token| {
+        let request = cancellation.send_request(move |machine, token| {
             state.set_start_delay(runtime.measure_elapsed(started_at));
             match kind {
                 StepKind::Read(reads) => machine.read(state, &reads, token),
@@ -237,7 +264,8 @@ impl TransactionHandle {
         }
     }
 
-    /// Buffers the writes and checks that `build` adds to an empty transaction.
+    /// Buffers the writes and checks that `build` adds to an empty transaction. After an invalid one, the
+    /// attempt cannot commit.
     pub fn write(&self, build: impl FnOnce(&mut Transaction)) -> Result<(), Failure> {
         let mut writes = Transaction::new();
         build(&mut writes);
@@ -252,12 +280,25 @@ impl TransactionHandle {
         self.lock_state().keeps_key_open
     }
 
+    /// Returns the error of the attempt's first invalid write.
+    pub(super) fn check_writes(&self) -> Result<(), Failure> {
+        self.lock_state().invalid_write.clone().map_or(Ok(()), |error| Err(error.into()))
+    }
+
     pub(super) fn append_writes(&self, writes: Result<Transaction, Error>) -> Result<(), Failure> {
         let mut state = self.lock_open_attempt()?;
+        state.invalid_write.clone().map_or(Ok(()), Err)?;
+        // The error of an empty list omits no write.
+        let is_empty = writes.as_ref().is_ok_and(|writes| writes.get_operation_count() == 0);
         let validate = |writes| InteractiveTransaction::validate_writes(&writes).map(|()| writes);
         let writes = writes.and_then(validate).map_err(|error| {
             let operation_index = error.operation_index.map(|index| state.write_count + index);
-            Error { operation_index, ..error }
+            let error = Error { operation_index, ..error };
+            if !is_empty {
+                // Like an invalid one-shot transaction, an invalid write leaves its key unused.
+                (state.invalid_write, state.keeps_key_open) = (Some(error.clone()), true);
+            }
+            error
         })?;
         state.write_count += writes.get_operation_count() as u32;
         state.writes.append(&writes);
@@ -274,7 +315,13 @@ impl TransactionHandle {
 
     /// Validates the reads and applies the writes. Not for use within [`Client::transact`].
     pub async fn commit(&self) -> Result<AttemptEnd, Failure> {
-        self.end_attempt(StepKind::Commit).await
+        let Err(failure) = self.check_writes() else {
+            return self.end_attempt(StepKind::Commit).await;
+        };
+        match self.abort().await? {
+            AttemptEnd::Aborted => Err(failure),
+            end => Ok(end),
+        }
     }
 
     /// Discards the writes, and validates the reads. Not for use within [`Client::transact`].
@@ -283,11 +330,13 @@ impl TransactionHandle {
     }
 
     async fn end_attempt(&self, kind: StepKind) -> Result<AttemptEnd, Failure> {
-        match self.queue_step(kind)?.await.map_err(|_| create_stopped_error())? {
+        let (event, cancellation) =
+            (self.queue_step(kind)?, self.lock_state().cancellation.clone());
+        match cancellation.cancel_on_drop(event).await.map_err(|_| create_stopped_error())? {
             InteractiveEvent::Restart => {
                 let mut state = self.lock_state();
                 state.open_attempt = Some(self.attempt.fetch_add(1, Ordering::Relaxed) + 1);
-                (state.write_count, state.keeps_key_open) = (0, false);
+                (state.write_count, state.keeps_key_open, state.invalid_write) = (0, false, None);
                 Ok(AttemptEnd::Restart)
             }
             InteractiveEvent::Finished(result) => result.map(AttemptEnd::Committed),

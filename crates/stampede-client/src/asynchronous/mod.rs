@@ -1,6 +1,7 @@
 //! The async client.
 
 mod call;
+mod cancellation;
 mod driver;
 mod interactive;
 mod reads;
@@ -8,6 +9,7 @@ mod resend;
 mod transient;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use stampede_protocol::Transaction;
@@ -21,6 +23,7 @@ use stampede_protocol::routing::RoutingTable;
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
 pub use self::call::{Attempt, Call, CallStep, FunctionError};
+pub use self::cancellation::Cancellation;
 pub use self::driver::{Command, ReplySender};
 use self::driver::{Machine, spawn_driver};
 pub use self::interactive::{AttemptEnd, InteractiveCommit, TransactionHandle};
@@ -34,7 +37,8 @@ use crate::runtime::Runtime;
 
 /// A connection to a cluster. Clones share their sockets, and concurrent requests are pipelined.
 ///
-/// Dropping the future of a request does not cancel it: the transaction may still commit.
+/// Dropping the future of a transaction ends its resends. It may still commit, but not after a later write of
+/// its rows by this client.
 #[derive(Clone, Debug)]
 pub struct Client {
     shared: Arc<SharedClient>,
@@ -47,6 +51,7 @@ struct SharedClient {
     runtime: Arc<dyn Runtime>,
     /// The error of [`Client::reject_requests`].
     rejection: SetOnce<Error>,
+    call_count: AtomicU64,
 }
 
 /// Awaits the reply to a request, which is always of the variant that belongs to the request.
@@ -88,6 +93,7 @@ impl Client {
                 settings,
                 runtime,
                 rejection: SetOnce::new(),
+                call_count: AtomicU64::new(0),
             }),
         }
     }
@@ -134,16 +140,23 @@ impl Client {
         options: &TransactionOptions,
         started_at: Instant,
     ) -> Result<Commit, Failure> {
-        let (transaction, options) = (transaction.clone(), options.clone());
-        let runtime = self.shared.runtime.clone();
-        await_reply!(self, Transaction, move |machine, reply| {
-            machine.execute_delayed(
-                &transaction,
-                &options,
-                runtime.measure_elapsed(started_at),
-                reply,
-            );
-        })
+        self.execute_in_call(transaction, options.clone(), started_at, &self.create_cancellation())
+            .await
+    }
+
+    async fn execute_in_call(
+        &self,
+        transaction: &Transaction,
+        options: TransactionOptions,
+        started_at: Instant,
+        cancellation: &Cancellation,
+    ) -> Result<Commit, Failure> {
+        let (transaction, runtime) = (transaction.clone(), self.shared.runtime.clone());
+        let submit = move |machine: &mut Machine, reply| {
+            let queue_delay = runtime.measure_elapsed(started_at);
+            machine.execute_delayed(&transaction, &options, queue_delay, reply);
+        };
+        cancellation.cancel_on_drop(async { await_reply!(cancellation, Transaction, submit) }).await
     }
 
     /// Returns a new idempotency key. It is stored with the rows whose partition key is `scope`, such as the
@@ -190,7 +203,8 @@ impl Client {
             let (client, transaction) = (self.clone(), transaction.clone());
             let prepare = move |machine: &mut Machine| {
                 let id = Some(machine.prepare(&transaction)?);
-                Some(PreparedTransaction { client, transaction, id })
+                let cancellation = client.create_cancellation();
+                Some(PreparedTransaction { client, transaction, id, cancellation })
             };
             match self.access_machine(prepare).await? {
                 Some(prepared) => return Ok(prepared),
@@ -362,6 +376,7 @@ pub struct PreparedTransaction {
     transaction: Transaction,
     /// `None` only while the value is being consumed.
     id: Option<PreparedId>,
+    cancellation: Cancellation,
 }
 
 impl PreparedTransaction {
@@ -370,14 +385,21 @@ impl PreparedTransaction {
         self.id.as_ref().expect("the id is taken only by value").get_id()
     }
 
+    /// Returns the handle that cancels [`Self::execute`].
+    pub fn get_cancellation(&self) -> &Cancellation {
+        &self.cancellation
+    }
+
     /// Runs the transaction under its id. An abort is final, because a retry would need another id.
     pub async fn execute(mut self, timeout: Option<Duration>) -> Result<Commit, Failure> {
         let id = self.id.take().expect("the id is taken only by value");
         let transaction = std::mem::take(&mut self.transaction);
         let operations = transaction.clone();
-        let result = await_reply!(self.client, Transaction, move |machine, reply| {
+        let submit = move |machine: &mut Machine, reply| {
             machine.execute_prepared(id, &operations, timeout, reply);
-        });
+        };
+        let request = async { await_reply!(self.cancellation, Transaction, submit) };
+        let result: Result<_, Failure> = self.cancellation.cancel_on_drop(request).await;
         result.map_err(|failure| failure.with_label_from(&transaction))
     }
 }

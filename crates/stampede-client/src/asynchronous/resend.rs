@@ -158,6 +158,11 @@ impl ResendPolicy {
         }
     }
 
+    pub(super) fn limit_deadline(&mut self, deadline: Instant) {
+        self.total_timeout =
+            self.total_timeout.min(deadline.saturating_duration_since(self.started_at));
+    }
+
     fn get_remaining_time(&self) -> Duration {
         self.total_timeout.saturating_sub(self.runtime.measure_elapsed(self.started_at))
     }

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::cell::Cell;
 use std::error::Error as StdError;
+use std::io::{self, ErrorKind};
 use std::mem::discriminant;
 
 use stampede_protocol::error::{Error, ErrorCode};
@@ -50,10 +51,29 @@ fn is_transient_error<E: From<Failure> + Any>(error: &E, awaited_failure: Option
         let failure = error.downcast_ref::<Failure>().map(|failure| &failure.error);
         // A transparent wrapper has the text of its failure, which is not its source.
         failure.or(error.downcast_ref()).is_some_and(is_transient)
+            || error.is::<tokio::time::error::Elapsed>()
+            || error.downcast_ref().is_some_and(is_transient_io_error)
             || awaited_failure
                 .as_ref()
                 .is_some_and(|failure| failure.to_string() == error.to_string())
     })
+}
+
+/// Returns whether `error` is a timeout or a failed connection.
+fn is_transient_io_error(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    matches!(
+        error.kind(),
+        TimedOut
+            | ConnectionRefused
+            | ConnectionReset
+            | ConnectionAborted
+            | NotConnected
+            | BrokenPipe
+            | HostUnreachable
+            | NetworkUnreachable
+            | NetworkDown
+    )
 }
 
 fn downcast_error(error: &dyn Any) -> Option<&(dyn StdError + 'static)> {

@@ -36,7 +36,8 @@ impl<T> ClientMachine<T> {
     /// Visits every request, and therefore runs once for all the reads that a turn has abandoned.
     #[cold]
     pub(super) fn end_abandoned_reads(&mut self) {
-        let mut transactions = self.remove_abandoned_reservations();
+        let mut transactions =
+            self.remove_abandoned_reservations(|_, state| state.has_abandoned_read());
         for continuation in self.executor.iterate_continuations() {
             *continuation = match std::mem::replace(continuation, Continuation::Release) {
                 Continuation::Interactive(token, transaction)

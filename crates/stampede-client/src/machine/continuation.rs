@@ -7,7 +7,7 @@ use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::id::PartitionId;
 use stampede_protocol::transaction::KEPT_RESERVATION;
 
-use super::executor::{Answer, Completion, Submission};
+use super::executor::{Answer, Completion, Submission, create_cancellation_error};
 use super::idempotency::{KeyClaim, create_unsettled_error};
 use super::interactive::{InteractiveEvent, InteractiveState, InteractiveTransaction, Step};
 use super::keys::KeyQuery;
@@ -147,6 +147,11 @@ impl<T> ClientMachine<T> {
                 let message =
                     "the timeout passed while the function ran, so its commit was not sent";
                 let step = state.handle_result(Err(Error::new(ErrorCode::Timeout, message).into()));
+                return self.run_step(token, transaction, step);
+            }
+            // The end of the transaction then releases the whole reservation.
+            Step::Validate(_) if self.executor.is_cancelled(&session) => {
+                let step = state.handle_result(Err(create_cancellation_error().into()));
                 return self.run_step(token, transaction, step);
             }
             Step::Validate(operations) => {

@@ -8,6 +8,7 @@
 
 mod abandoned_reads;
 mod backoff;
+mod cancellation;
 mod cluster_change;
 mod contended_rows;
 mod continuation;
@@ -52,6 +53,7 @@ pub use self::abandoned_reads::ReadHandle;
 use self::cluster_change::ClusterChange;
 use self::contended_rows::ContendedRows;
 use self::continuation::Continuation;
+pub(crate) use self::executor::create_cancellation_error;
 use self::executor::{Executor, Submission};
 use self::idempotency::KeyClaim;
 use self::interactive::InteractiveState;
@@ -59,6 +61,7 @@ pub use self::interactive::{InteractiveEvent, InteractiveTransaction};
 pub use self::known_cluster::ClusterBinding;
 pub use self::links::{ConnectionId, Output};
 use self::one_shot::OneShot;
+pub(crate) use self::requests::CallId;
 use self::requests::{Kind, Session};
 use self::reservation::PendingReservation;
 use crate::key::IdempotencyKey;
@@ -117,6 +120,8 @@ pub struct ClientMachine<T> {
     abandoned_reservations: BTreeMap<u64, (Session, usize)>,
     /// Whether [`Self::abandon_read`] was called in this turn.
     has_abandoned_reads: bool,
+    /// Set during [`Self::submit_in_call`].
+    current_call: Option<CallId>,
     contended_rows: ContendedRows,
     cluster_change: ClusterChange,
     /// Whether the last accepted server is of a release before 0.2.0, which reports no versions.
@@ -140,6 +145,7 @@ impl<T> ClientMachine<T> {
             reservations: BTreeMap::new(),
             abandoned_reservations: BTreeMap::new(),
             has_abandoned_reads: false,
+            current_call: None,
             contended_rows: ContendedRows::default(),
             cluster_change: ClusterChange::default(),
             has_unversioned_server: false,
@@ -354,6 +360,9 @@ impl<T> ClientMachine<T> {
         self.check_new_cluster();
         self.executor.handle_timeouts();
         self.process_completions();
+        if self.executor.has_cancelled_calls() {
+            self.finish_cancellations();
+        }
         if std::mem::take(&mut self.has_abandoned_reads) {
             self.end_abandoned_reads();
         }
@@ -430,6 +439,7 @@ impl<T> ClientMachine<T> {
             is_interactive: false,
             is_download: false,
             consistency: Consistency::Strict,
+            call: self.current_call,
         }
     }
 

@@ -32,6 +32,10 @@ pub(super) type Slot = usize;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(super) struct RequestId(pub u64);
 
+/// Identifies the requests that one cancellation ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(pub u64);
+
 /// What a request asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -89,6 +93,8 @@ pub(super) struct Session {
     /// Whether the deadline moves while the request's link is in the middle of a response.
     pub is_download: bool,
     pub consistency: Consistency,
+    /// `None` if the transaction cannot be cancelled.
+    pub call: Option<CallId>,
 }
 
 impl Session {

@@ -12,7 +12,7 @@ use stampede_protocol::time::Timestamp;
 
 use super::ClientMachine;
 use super::continuation::Continuation;
-use super::executor::{Answer, Submission};
+use super::executor::{Answer, Executor, Submission};
 use super::interactive::{InteractiveEvent, InteractiveState, InteractiveTransaction, Step};
 use super::requests::{Kind, Session};
 
@@ -47,16 +47,21 @@ impl<T> ClientMachine<T> {
         self.release_reservation(&mut transaction.0, &Transaction::new());
     }
 
-    /// Ends the waits of abandoned reads. Their transactions still release the reservations.
-    pub(super) fn remove_abandoned_reservations(&mut self) -> Vec<(T, InteractiveTransaction)> {
-        (self.reservations.extract_if(.., |_, pending| pending.transaction.0.has_abandoned_read()))
-            .map(|(reservation, pending)| {
-                // `remaining_count` omits a `Schedule`.
-                let request_count = pending.remaining_count.max(1);
-                self.abandoned_reservations.insert(reservation, (pending.session, request_count));
-                (pending.token, pending.transaction)
-            })
-            .collect()
+    /// Ends the waits for which `is_abandoned` holds. Their transactions still release the reservations.
+    pub(super) fn remove_abandoned_reservations(
+        &mut self,
+        is_abandoned: impl Fn(&Executor<Continuation<T>>, &InteractiveState) -> bool,
+    ) -> Vec<(T, InteractiveTransaction)> {
+        (self
+            .reservations
+            .extract_if(.., |_, pending| is_abandoned(&self.executor, &pending.transaction.0)))
+        .map(|(reservation, pending)| {
+            // `remaining_count` omits a `Schedule`.
+            let request_count = pending.remaining_count.max(1);
+            self.abandoned_reservations.insert(reservation, (pending.session, request_count));
+            (pending.token, pending.transaction)
+        })
+        .collect()
     }
 
     /// Handles an answer for an abandoned read. The release of its transaction may have preceded the

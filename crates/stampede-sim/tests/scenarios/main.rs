@@ -2,6 +2,7 @@
 mod backups;
 mod balancing;
 mod calls;
+mod cancellation;
 mod catch_up;
 mod checkpoints;
 mod clocks;

@@ -5,6 +5,7 @@
 
 mod abandoned;
 mod backlog;
+mod cancellation;
 mod dispatch;
 mod response;
 
@@ -20,6 +21,8 @@ use stampede_protocol::time::{CommitTimestamp, Timestamp};
 
 use self::abandoned::AbandonedWrites;
 use self::backlog::Backlog;
+use self::cancellation::CancelledCalls;
+pub(crate) use self::cancellation::create_cancellation_error;
 use self::dispatch::WaitKey;
 use super::backoff::RetryPolicy;
 use super::direct::DirectAttempts;
@@ -102,6 +105,7 @@ pub(super) struct Executor<C> {
     /// Separate, because a prepared id that is held for long blocks the confirmation of later ones.
     prepared_ids: IdAllocator,
     abandoned_writes: AbandonedWrites,
+    cancelled_calls: CancelledCalls,
     homes: HomeSelector,
     direct_attempts: DirectAttempts,
     retry_policy: RetryPolicy,
@@ -143,6 +147,7 @@ impl<C> Executor<C> {
             ids: IdAllocator::new(ClientId(rng.random())),
             prepared_ids: IdAllocator::new(ClientId(rng.random())),
             abandoned_writes: AbandonedWrites::default(),
+            cancelled_calls: CancelledCalls::default(),
             homes: HomeSelector::new(),
             retry_policy: RetryPolicy::new(rng.random(), now),
             direct_attempts: DirectAttempts::new(rng.random(), settings.uses_direct_attempts),
@@ -172,16 +177,24 @@ impl<C> Executor<C> {
     #[inline]
     pub fn submit_request(&mut self, submission: Submission, continuation: C) {
         let Submission { kind, session, body, partition, id } = submission;
+        let is_write = matches!(kind, Kind::Write | Kind::PreparedWrite);
+        // A cancelled write must be among the abandoned ones before a later write looks for those.
+        if is_write && self.has_cancelled_calls() {
+            self.end_cancelled_transactions();
+        }
         let slot = self.requests.insert(kind, session, body, Some(continuation));
         let request = &mut self.requests[slot];
         (request.partition, request.id) = (partition, id);
+        if self.has_cancelled_calls() && self.is_cancelled_transaction(slot) {
+            return self.abandon_request(slot, create_cancellation_error());
+        }
         if self.requests.get_request_count() > self.max_request_count && kind != Kind::RestoreCheck
         {
             let limit = self.max_request_count;
             let message = format!("the client is at its limit of {limit} pending requests");
             return self.fail_request(slot, ErrorCode::Overloaded, message);
         }
-        if !self.abandoned_writes.is_empty() && matches!(kind, Kind::Write | Kind::PreparedWrite) {
+        if !self.abandoned_writes.is_empty() && is_write {
             return self.dispatch_ordered_write(slot);
         }
         self.dispatch_request(slot);
@@ -270,6 +283,9 @@ impl<C> Executor<C> {
 
     /// Runs the timers and the passes that are due.
     pub fn handle_timeouts(&mut self) {
+        if self.has_cancelled_calls() {
+            self.end_cancelled_transactions();
+        }
         if let Some(has_stalled_requests) = self.router.links.check_silence(self.now) {
             self.has_stalled_requests = has_stalled_requests;
             self.needs_resend_pass |= has_stalled_requests;
@@ -309,6 +325,7 @@ impl<C> Executor<C> {
     pub fn get_deadline(&self) -> Timestamp {
         if self.needs_resend_pass
             || !self.completions.is_empty()
+            || self.has_cancelled_calls()
             || self.abandoned_writes.has_resumed_waiters()
         {
             return self.now;

@@ -21,6 +21,7 @@ use stampede_client::{
     Client, ErrorCode, Failure, IdempotencyKey, RowKey, Transaction, TransactionOptions,
 };
 use stampede_json::{Outcome, RowView, TransactionResponse};
+use stampede_server::ShutdownSignals;
 
 use crate::cluster_arguments::ClusterArguments;
 use crate::json_error::JsonErrorForm;
@@ -106,7 +107,13 @@ impl RequestArguments {
             options.idempotency_key = Some(key.map_err(|error| self.report_failure(error, None))?);
         }
         let key = options.idempotency_key.as_ref().filter(|_| transaction.can_write());
-        let outcome = execute_transaction(&client, transaction, &options, started_at).await;
+        let outcome = if key.is_some() {
+            let signals =
+                self.report_setup_error(ShutdownSignals::register().map_err(Into::into))?;
+            execute_write(&client, transaction, &options, started_at, signals).await
+        } else {
+            execute_transaction(&client, transaction, &options, started_at).await
+        };
         let outcome = outcome.map_err(|error| self.report_failure(error, key))?;
         let key_name = key.map(IdempotencyKey::to_string);
         let idempotency_key = key_name.as_deref();
@@ -160,6 +167,29 @@ async fn execute_transaction(
     transaction.validate()?;
     let commit = client.execute_since(transaction, options, started_at).await?;
     Ok(Outcome::decode(&commit, transaction)?)
+}
+
+/// Like [`execute_transaction`], but one of `signals` ends the call as its timeout would.
+async fn execute_write(
+    client: &Client,
+    transaction: &Transaction,
+    options: &TransactionOptions,
+    started_at: Instant,
+    mut signals: ShutdownSignals,
+) -> Result<Outcome, Failure> {
+    transaction.validate()?;
+    let mut call = client.start_call(options.clone(), false);
+    call.limit_deadline(started_at + options.timeout.unwrap_or(client.get_settings().timeout));
+    let cancellation = call.get_cancellation().clone();
+    let mut request = std::pin::pin!(call.execute(transaction));
+    let commit = tokio::select! {
+        result = &mut request => result,
+        () = signals.wait_for_signal() => {
+            cancellation.cancel_call();
+            request.await
+        }
+    };
+    Ok(Outcome::decode(&commit?, transaction)?)
 }
 
 /// Opens a file, or standard input for `-`.

@@ -1,0 +1,13 @@
+# An attempt committed without one of its writes
+
+**Found by** a model tester of the clients. A Node function suppressed the `TypeError` of one order line, and the debit and the other line committed. A Python generator function committed its key without any write.
+
+**Cause.** Node and Python encode a write before the attempt sees it, so the attempt never learned of the error. Rust's handle did not remember an error at all. The call of a generator function runs none of its body.
+
+**Fix.** The handle that all languages share remembers the first invalid write, and Node and Python report their encoding errors to it. A function that returns a generator, or in Python a coroutine that it has not awaited, fails with a `TypeError`. Each leaves the key open.
+
+**Cost.** A function can no longer try a write and continue after its error.
+
+**Limit.** Java builds an `Operation` without its transaction. A function that suppresses the exception of that step has never passed the write to the attempt.
+
+**Tests.** `test_attempt_with_an_invalid_write_commits_nothing`, `test_generator_function_is_rejected_and_leaves_the_key_open`.

@@ -1,0 +1,24 @@
+# A cancelled write kept retrying, and overwrote a later write
+
+**Found by** a model tester of the clients. With one frozen server, a write that a Node signal or a Go context had ended with `outcome_unknown`
+overwrote the same client's next acknowledged write in 65 to 73 of 86 rows. Without a key, its error also had no transaction id.
+
+**Cause.** The binding answered a cancellation by dropping the future, and told the machine nothing. The request stayed in the executor, which
+resent it and retried it under new ids. Only a request that the executor itself ends joins the abandoned writes, and only the executor has the id.
+A cancelled Python task, a cancelled Java future and a dropped Rust future had the same fault.
+
+**Fix.** Each call has a `Cancellation`, whose id is in the session of its requests. The machine fails those as at their deadline, and does so before it
+admits the next write. The `Call` then reports what the machine has answered. The packages only forward the event, and dropping a future cancels its call.
+Python and Java cancel before the application's next statement runs: a task is dropped by another thread, and a future runs its newest dependent action first.
+
+| Option | Result |
+|---|---|
+| Cancel by the token of the request | Tokens are reused, and an interactive call has a new one for each step. Not built |
+| Keep a set of all cancelled calls in the machine | Nothing tells the machine when a call is over. It keeps them for one turn, and each later request of the call repeats the cancellation |
+
+**Cost.** One allocation for each call, and one pass over the request table for each batch of cancellations. The next write of the same rows waits for a status query, as after a timeout.
+
+**Limit.** Python's, Java's and Rust's own cancellations discard the result, so only a key of the caller can settle such a call.
+
+**Tests.** `cancelled_write_has_its_id_and_cannot_overwrite_a_later_write` and `random_cancellations_hide_no_commit_and_overwrite_no_write_through_faults` in the simulator,
+and `test_cancelled_write_cannot_follow_a_later_write` in all five languages.
