@@ -4,7 +4,7 @@
 //! then fail with `cluster_changed` until every partition of the new cluster has been restored from a
 //! backup of the own one. Before that, reads would find nothing, and a write would make the restore fail.
 //!
-//! A client with a cluster name sends no request to a cluster with another name, restored or not.
+//! A client sends no request to a cluster with another name than its first one, restored or not.
 
 mod seed_check;
 
@@ -240,7 +240,9 @@ impl<T> ClientMachine<T> {
     fn continue_seed_check(&mut self) {
         let Self { cluster_change: change, executor, settings, .. } = self;
         let Phase::Choosing(check) = &mut change.phase else { return };
-        let Some(result) = check.poll_result(&mut executor.router, settings, executor.now) else {
+        let Some(result) =
+            check.poll_result(&mut executor.router, change.name, settings, executor.now)
+        else {
             return;
         };
         change.phase = Phase::Unchanged;
@@ -281,8 +283,8 @@ impl<T> ClientMachine<T> {
     }
 
     fn start_restore_check(&mut self, own: ClusterId, successor: ClusterId) {
-        let actual_name = successor.get_name();
-        if let Some(name) = self.cluster_change.name.filter(|&name| name != actual_name) {
+        let (name, actual_name) = (own.get_name(), successor.get_name());
+        if name != actual_name {
             let message = format!(
                 "the addresses lead to cluster {actual_name}, not to cluster {name}; this client only \
                  continues on a replacement that was created with its name"

@@ -39,6 +39,8 @@ fn failed_seeds_delay_the_first_request_briefly() {
     for (seeds, max_delay_ms) in [([5, 1, 2], 70), ([1, 2, 5], 40), ([5, 6, 1], 200)] {
         for is_silent in [false, true] {
             let mut harness = create_harness(&seeds);
+            // A minority of the seeds suffices only with a name.
+            harness.machine.set_cluster_name(seeds.contains(&6).then_some(ClusterName(0)));
             if is_silent {
                 harness.silent_servers.extend([5, 6]);
             } else {
@@ -49,6 +51,23 @@ fn failed_seeds_delay_the_first_request_briefly() {
             let delay = harness.now - start;
             assert!(delay <= Duration::from_millis(max_delay_ms), "seeds {seeds:?}: {delay:?}");
         }
+    }
+}
+
+#[test]
+fn unnamed_client_does_not_use_a_cluster_at_a_minority_of_its_seeds() {
+    for is_silent in [false, true] {
+        let mut harness = create_harness(&[5, 6, 1]);
+        if is_silent {
+            harness.silent_servers.extend([5, 6]);
+        } else {
+            [5, 6].into_iter().for_each(|server| harness.kill_server(server));
+        }
+        harness.machine.execute(&create_write(), &Default::default(), ());
+        let error = harness.take_outcome().unwrap_err().error;
+        assert!(harness.requests.is_empty(), "the write was sent");
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.message.contains("only 1 of 3 addresses"), "{error}");
     }
 }
 

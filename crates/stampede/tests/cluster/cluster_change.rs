@@ -27,6 +27,11 @@ impl OtherCluster {
         Self::start_with_seeds(templates, addresses).await
     }
 
+    /// Starts a cluster with the name and the addresses of `cluster`, whose string is `connection_string`.
+    async fn start_replacement(cluster: &TestCluster, connection_string: &str) -> Self {
+        Self::start_with_seeds(cluster.get_servers(), vec![connection_string.to_owned()]).await
+    }
+
     async fn start_with_seeds(templates: &[LocalServer], addresses: Vec<String>) -> Self {
         let spawn_server = |template| {
             let directory = tempfile::tempdir().unwrap();
@@ -124,8 +129,9 @@ async fn replacement_is_used_only_with_a_backup_of_the_own_cluster() {
         let binding = ClusterBinding::default();
         let client = create_client(&cluster.get_addresses(), &binding);
         wait_for_result(&client, Ok(1)).await;
+        let named = cluster.fetch_connection_string().await.to_string();
         cluster.kill_all();
-        let replacement = OtherCluster::start(cluster.get_servers()).await;
+        let replacement = OtherCluster::start_replacement(&cluster, &named).await;
         let forked_client = create_client(&cluster.get_addresses(), &binding);
         wait_for_result(&forked_client, Err(ErrorCode::ClusterChanged)).await;
         replacement.run_command(&["restore", "--input", &path]).await;
@@ -183,8 +189,9 @@ async fn client_of_a_recovery_does_not_follow_a_restore() {
     let options = ClientOptions::new(cluster.get_addresses());
     let plan = plan_recovery(&options, &|_, _, _| {}).await.unwrap();
     let client = plan.prepare_recovery(options).await.unwrap();
+    let named = cluster.fetch_connection_string().await.to_string();
     cluster.kill_all();
-    let replacement = OtherCluster::start(cluster.get_servers()).await;
+    let replacement = OtherCluster::start_replacement(&cluster, &named).await;
     replacement.run_command(&["restore", "--input", &path]).await;
     // The second result is that of a new check.
     wait_for_result(&client, Err(ErrorCode::ClusterChanged)).await;
@@ -230,11 +237,13 @@ async fn named_client_refuses_a_restored_copy_with_another_name_at_all_of_its_ad
     let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let path = create_backup(&cluster, &directory).await;
     let client = connect_client(&cluster.fetch_connection_string().await.to_string()).await;
+    // This one knows the name only from its cluster.
+    let unnamed_client = connect_client(&cluster.get_addresses().join(",")).await;
     cluster.kill_all();
     let staging = OtherCluster::start(cluster.get_servers()).await;
     staging.run_command(&["restore", "--input", &path]).await;
-    for _ in 0..2 {
-        let error = read_counter(&client, "key").await.unwrap_err().error;
+    for client in [&client, &unnamed_client].repeat(2) {
+        let error = read_counter(client, "key").await.unwrap_err().error;
         assert_eq!(error.code, ErrorCode::ClusterChanged, "{error}");
     }
 }
@@ -245,11 +254,12 @@ async fn client_never_returns_to_a_cluster_that_it_has_left() {
     let path = create_backup(&cluster, &directory).await;
     let client = create_client(&cluster.get_addresses(), &Default::default());
     wait_for_result(&client, Ok(1)).await;
+    let named = cluster.fetch_connection_string().await.to_string();
     cluster.shut_down().await;
     let mut directories = Vec::new();
     // Both replacements descend from the first cluster, which the client still knows.
     for _ in 0..2 {
-        let replacement = OtherCluster::start(cluster.get_servers()).await;
+        let replacement = OtherCluster::start_replacement(&cluster, &named).await;
         replacement.run_command(&["restore", "--input", &path]).await;
         wait_for_result(&client, Ok(1)).await;
         directories.extend(replacement.servers.into_iter().map(|(_, directory)| directory));

@@ -7,7 +7,8 @@ use stampede_credentials::generate_credentials;
 use stampede_protocol::handshake::AccessLevel;
 
 use crate::harness::{
-    TEST_TIMEOUT, TestCluster, create_increment, read_counter, run_on_cluster, wait_until,
+    TEST_TIMEOUT, TestCluster, create_increment, read_counter, run_command, run_on_cluster,
+    wait_until,
 };
 
 async fn connect_and_write(mut options: ClientOptions) -> Client {
@@ -61,6 +62,7 @@ async fn new_cluster_at_the_same_addresses_is_used_only_after_its_restore() {
     let client = connect_and_write(cluster.create_client_options(AccessLevel::ReadWrite)).await;
     let path = directory.path().join("backup").display().to_string();
     run_on_cluster(&cluster, &["backup", "--output", &path]).await;
+    let named = cluster.fetch_connection_string().await.to_string();
     cluster.kill_all();
     for index in 0..cluster.get_servers().len() {
         fs::remove_dir_all(&cluster.get_servers()[index].data_dir).unwrap();
@@ -68,10 +70,9 @@ async fn new_cluster_at_the_same_addresses_is_used_only_after_its_restore() {
     }
     // The first write waits through `init`, and so meets servers without a cluster.
     let increment = create_increment("key");
-    let (first_result, _) = tokio::join!(
-        client.execute(&increment),
-        run_on_cluster(&cluster, &["init", "--partitions", "16"])
-    );
+    let arguments = ["init", "--partitions", "16", "--cluster", &named];
+    let (first_result, output) = tokio::join!(client.execute(&increment), run_command(&arguments));
+    assert!(output.status.success(), "{output:?}");
     for result in [first_result, client.execute(&increment).await] {
         let error = result.unwrap_err().error;
         assert!(error.message.contains("found cluster"), "{error}");

@@ -1,9 +1,12 @@
 //! Asks the other seeds for their cluster, before a new client uses the first that has answered.
 //! It skips the seeds that the routing table of that cluster lists, which are usually all.
+//!
+//! Without a name, a cluster at a minority of the seeds may have taken over a retired address, and is refused.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use stampede_protocol::connection_string::ClusterName;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::time::Timestamp;
 
@@ -69,6 +72,7 @@ impl SeedCheck {
     pub fn poll_result(
         &mut self,
         router: &mut Router,
+        cluster_name: Option<ClusterName>,
         settings: &Settings,
         now: Timestamp,
     ) -> Option<Result<(), Error>> {
@@ -94,6 +98,9 @@ impl SeedCheck {
         self.elapsed_time +=
             (now - std::mem::replace(&mut self.polled_at, now)).min(MAX_TURN_INTERVAL);
         self.response_time = self.response_time.max(links.get_response_time(self.first_link));
+        if cluster_name.is_none() && 2 * self.confirmation_count < self.seed_count {
+            return self.pending_links.is_empty().then(|| Err(self.create_minority_error(router)));
+        }
         let timeout = if 2 * self.confirmation_count > self.seed_count {
             MINORITY_TIMEOUT
         } else {
@@ -101,5 +108,16 @@ impl SeedCheck {
         };
         (self.pending_links.is_empty() || self.elapsed_time >= timeout + 2 * self.response_time)
             .then_some(Ok(()))
+    }
+
+    fn create_minority_error(&self, router: &Router) -> Error {
+        let message = format!(
+            "only {} of {} addresses belong to the cluster at {}, and the others do not answer; add the \
+             name of the expected cluster to the connection string (NAME@HOST:PORT,...)",
+            self.confirmation_count,
+            self.seed_count,
+            router.links.get_address(self.first_link)
+        );
+        Error::new(ErrorCode::Unavailable, message)
     }
 }
