@@ -109,7 +109,8 @@ fn format_rows<'a>(
             sort_key: key.sort_key.into(),
             row: RowView(RowRef::from_trusted_bytes(row)),
             ttl_ms,
-            on_expire: OnExpireView::new(partition_key, on_expire),
+            on_expire: OnExpireView::new(partition_key, on_expire)
+                .and_then(|view| view.omit_own_row(table, key.sort_key)),
             version: None,
         };
         serde_json::to_writer(&mut buffer.lines, &line)

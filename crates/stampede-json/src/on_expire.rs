@@ -77,12 +77,27 @@ impl JsonOnExpire<'_> {
 pub struct OnExpireView<'a> {
     key: &'a [u8],
     updates: &'a [u8],
+    /// The table and the sort key of the update to leave out.
+    own_row: Option<[&'a [u8]; 2]>,
 }
 
 impl<'a> OnExpireView<'a> {
     /// Wraps the encoded `updates` of a row with the partition key `key`, unless there are none.
     pub fn new(key: &'a [u8], updates: &'a [u8]) -> Option<Self> {
-        (!updates.is_empty()).then_some(Self { key, updates })
+        (!updates.is_empty()).then_some(Self { key, updates, own_row: None })
+    }
+
+    /// Leaves out the updates of the row itself, which has `table` and `sort_key`. A `$chosen` can store such
+    /// an update. The expiry drops it, and an import would refuse it. Returns `None` if no other is left.
+    pub fn omit_own_row(self, table: &'a [u8], sort_key: &'a [u8]) -> Option<Self> {
+        let view = Self { own_row: Some([table, sort_key]), ..self };
+        view.iterate_updates().next().map(|_| view)
+    }
+
+    fn iterate_updates(self) -> impl Iterator<Item = ExpiryUpdate<'a>> {
+        ExpiryUpdate::iterate(self.updates).filter(move |update| {
+            self.own_row != Some([update.table, update.get_sort_key().unwrap_or_default()])
+        })
     }
 }
 
@@ -97,7 +112,7 @@ struct ExpiryUpdateView<'a> {
 
 impl Serialize for OnExpireView<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(ExpiryUpdate::iterate(self.updates).map(|update| ExpiryUpdateView {
+        serializer.collect_seq(self.iterate_updates().map(|update| ExpiryUpdateView {
             op: UPDATE_NAME,
             table: String::from_utf8_lossy(update.table),
             key: self.key.into(),

@@ -109,7 +109,8 @@ pub fn write_row_lines(output: &mut Vec<u8>, table: &str, rows: &[TableRow]) {
             sort_key: row.sort_key[..].into(),
             row: RowView(row.row.to_ref()),
             ttl_ms: row.ttl_ms,
-            on_expire: OnExpireView::new(&row.key, row.on_expire.as_bytes()),
+            on_expire: OnExpireView::new(&row.key, row.on_expire.as_bytes())
+                .and_then(|view| view.omit_own_row(table.as_bytes(), &row.sort_key)),
             version: Some(row.version),
         };
         serde_json::to_writer(&mut *output, &line).expect("every row has a JSON form");

@@ -3,8 +3,12 @@
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use stampede_json::{JsonRow, RowLine, RowView, TransactionRequest, encode_cursor, parse_json};
+use stampede_client::TableRow;
+use stampede_json::{
+    JsonRow, RowLine, RowView, TransactionRequest, encode_cursor, parse_json, write_row_lines,
+};
 use stampede_protocol::error::{Error, ErrorCode};
+use stampede_protocol::operation::OnExpire;
 use stampede_protocol::{Comparison, Row, Scan, Transaction, Value};
 
 fn parse_operations(operations: &str) -> Result<Transaction, Error> {
@@ -162,4 +166,21 @@ proptest! {
         let parsed: RowLine<JsonRow> = parse_json(&text).unwrap();
         prop_assert_eq!((&*parsed.key.0, &parsed.row.0), (&key[..], &row));
     }
+}
+
+#[test]
+fn row_line_omits_an_expiry_update_of_its_own_row() {
+    let format_line = |sort_keys: &[&str]| {
+        let on_expire = (sort_keys.iter()).fold(OnExpire::new(), |on_expire, &sort_key| {
+            on_expire.with_update("stock", sort_key, [("available", 1)])
+        });
+        let (key, sort_key, mut line) = (b"sku".into(), b"east".into(), Vec::new());
+        let row =
+            TableRow { key, sort_key, row: Row::new(), version: 1, ttl_ms: Some(5), on_expire };
+        write_row_lines(&mut line, "stock", &[row]);
+        String::from_utf8(line).unwrap()
+    };
+    assert_eq!(format_line(&["east"]), format_line(&[]));
+    assert_eq!(format_line(&["east", "north"]), format_line(&["north"]));
+    assert!(format_line(&["north"]).contains("north"));
 }
