@@ -70,8 +70,8 @@ impl PageChanges {
     ) -> bool {
         let byte_count = count_change_bytes(change.key, change.row.map_or(0, <[u8]>::len));
         let max_length = match max_bytes {
+            None | Some(MAX_CHANGE_PAGE_BYTES..) if self.count == 0 => usize::MAX,
             Some(bytes) => bytes.min(MAX_CHANGE_PAGE_BYTES) as usize,
-            None if self.count == 0 => usize::MAX,
             None => PAGE_BYTES,
         };
         if self.bytes.len() + byte_count > max_length || self.count == MAX_PAGE_CHANGE_COUNT {
@@ -267,5 +267,25 @@ impl FeedCursor {
         let (index, payload) = (state.get_intents().iterate())
             .find(|(_, payload)| Intent::iterate_written_keys(payload).any(&mut may_be_queued))?;
         Some((index, Intent::decode(payload)?.header.vote))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn largest_page_takes_one_row_above_the_limit() {
+        let row = vec![0; 2 * MAX_CHANGE_PAGE_BYTES as usize];
+        let add_change = |page: &mut PageChanges, max_bytes| {
+            let (key, kind) = (Key { group: b"group", sort_key: &[] }, ChangeKind::Write);
+            let change =
+                PageChange { key, kind, version: 1, transaction_id: &[0], row: Some(&row) };
+            page.add_change(ChangePosition::default(), change, Some(max_bytes))
+        };
+        let mut page = PageChanges::default();
+        let results = [MAX_CHANGE_PAGE_BYTES - 1, MAX_CHANGE_PAGE_BYTES, MAX_CHANGE_PAGE_BYTES]
+            .map(|max_bytes| add_change(&mut page, max_bytes));
+        assert_eq!(results, [false, true, false]);
     }
 }

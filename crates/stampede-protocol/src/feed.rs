@@ -15,7 +15,8 @@ use crate::time::CommitTimestamp;
 pub const MAX_FEED_COUNT: usize = 16;
 /// Starts the group of each metadata record that holds queued changes.
 pub const CHANGE_GROUP_PREFIX: &[u8; 8] = b"changes/";
-/// The highest effective [`ReadOptions::max_bytes`], which every change fits.
+/// The highest effective [`ReadOptions::max_bytes`], which every change fits. The first change of such a page
+/// may be longer, because release 0.2.0 could store rows above [`MAX_ROW_BYTES`].
 pub const MAX_CHANGE_PAGE_BYTES: u32 = MAX_ROW_BYTES as u32 + (64 << 10);
 
 /// A restore or a lossy recovery skips at least this many log indexes, so that each [`ChangePosition`]
