@@ -153,9 +153,10 @@ impl Feeds {
         let mut results = Vec::new();
         match request {
             FeedRequest::IssueToken => encode(&mut results, &issue_token(primary)),
-            FeedRequest::Create(definition, options) => {
-                encode(&mut results, &self.create_feed(primary, definition, options)?)
-            }
+            FeedRequest::Create(definition, options) => encode(
+                &mut results,
+                &self.create_feed(primary, context.data_loss_index, definition, options)?,
+            ),
             FeedRequest::Delete(name, token) => {
                 encode(&mut results, &self.delete_feed(primary, &name, token)?)
             }

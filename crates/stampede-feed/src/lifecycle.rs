@@ -3,11 +3,15 @@
 use stampede_metadata::{delete_record, read_metadata, write_metadata};
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::feed::{
-    CreateOptions, FeedDefinition, FeedId, FencingToken, MAX_FEED_COUNT,
+    ChangePosition, CreateOptions, FeedDefinition, FeedId, FencingToken, MAX_FEED_COUNT,
 };
 use stampede_protocol::frame::RELEASE_MISMATCH_HINT;
+use stampede_protocol::id::LogIndex;
 use stampede_protocol::mutation::Space;
+use stampede_protocol::operation::split_group;
 use stampede_replication::PrimaryHandle;
+use stampede_state::{Intent, PartitionState};
+use stampede_store::Key;
 
 use crate::Feeds;
 use crate::cursor::{FeedCursor, Incarnation};
@@ -22,6 +26,7 @@ impl Feeds {
     pub(super) fn create_feed(
         &mut self,
         primary: &mut PrimaryHandle,
+        data_loss_index: LogIndex,
         definition: FeedDefinition,
         CreateOptions { token, id, replaces_other_id }: CreateOptions,
     ) -> Result<Option<FeedId>, Error> {
@@ -54,6 +59,13 @@ impl Feeds {
         let points = definition.tables.iter().map(open_queue).collect();
         let mut cursor =
             FeedCursor::new(definition, points, Incarnation { id, token, is_deleted: false });
+        // The row of a passed addition follows from changes that the queue lacks (R26). So the feed starts
+        // above all applied commits, which pending ones with lower timestamps precede in the serial order.
+        let state = primary.get_state();
+        if has_passed_intent(state, &cursor.definition.tables) {
+            cursor.acknowledged_position =
+                ChangePosition::find_last(data_loss_index, state.get_max_timestamp());
+        }
         cursor.log_state(primary);
         self.cursors.push(cursor);
         Ok(Some(id))
@@ -98,6 +110,18 @@ impl Feeds {
         }
         is_trimmed
     }
+}
+
+/// Returns whether a row of `tables` has changed since a pending intent that may write it.
+fn has_passed_intent(state: &PartitionState, tables: &[String]) -> bool {
+    let is_in_tables = |key: &Key| {
+        split_group(key.group)
+            .is_some_and(|(table, _)| tables.iter().any(|name| name.as_bytes() == table))
+    };
+    state.get_intents().iterate().any(|(index, payload)| {
+        (Intent::iterate_written_keys(payload).filter(is_in_tables))
+            .any(|key| state.get_store(Space::Rows).get(key).is_some_and(|row| row.version > index))
+    })
 }
 
 /// Returns the index of an entry that it opens, which no other call returns.

@@ -1,14 +1,14 @@
 //! A logged intent on its primary: its locks, and the inquiries about it (R9, R10).
 
 use arrayvec::ArrayVec;
-use stampede_execution::{Access, Execution, Source};
+use stampede_execution::{Access, Execution, Mode, Source};
 use stampede_history::CommitStamp;
 use stampede_protocol::commit::Prepare;
 use stampede_protocol::id::{LogIndex, ServerId, TransactionId};
 use stampede_protocol::mutation::Space;
 use stampede_protocol::placeholder::Bindings;
 use stampede_protocol::time::CommitTimestamp;
-use stampede_state::{Intent, IntentBody, IntentHeader};
+use stampede_state::{AccessKind, AccessRecord, Intent, IntentBody, IntentHeader};
 use stampede_store::GroupHash;
 
 use super::staged_writes::StagedWrites;
@@ -103,16 +103,7 @@ impl InstalledIntent {
     ) -> Self {
         let mut results = Vec::new();
         let mut execution = Execution::new(&mut results);
-        match body {
-            IntentBody::Accesses(accesses) => {
-                execution
-                    .load_accesses(context.primary.get_state().get_store(Space::Rows), accesses);
-                execution.add_work(accesses.len());
-            }
-            IntentBody::Operations(operations) => {
-                repeat_operations(context, &mut execution, operations, index)
-            }
-        }
+        load_body(context, &mut execution, body, index);
         context.charge_execution(&execution);
         let has_operations = matches!(body, IntentBody::Operations(_));
         Self::new(
@@ -147,7 +138,29 @@ impl InstalledIntent {
         // An intent that only reads may belong to a commit, and later writers must sort after it (R25).
         let timestamp = context.messenger.turn.commit_clock.get_latest();
         context.primary.open_entry().write_timestamp(timestamp);
+        if self.index < context.service.feeds.recovery_index {
+            self.renew_passed_versions(context);
+        }
         self.remove_intent(context);
+    }
+
+    /// Gives a new version to each row in which another addition has passed that of the intent. Copies that a
+    /// recovery has lost may have committed the intent, and shown that version with another row (R26).
+    #[cold]
+    fn renew_passed_versions(&self, context: &mut Context) {
+        let payload = context.primary.get_state().get_intents().get_payload(self.index);
+        let (payload, mut results) = (payload.expect("the intent is pending").to_vec(), Vec::new());
+        let mut execution = Execution::new(&mut results);
+        let Intent { body, .. } = Intent::decode(&payload).expect("a primary logs valid intents");
+        load_body(context, &mut execution, body, self.index);
+        context.charge_execution(&execution);
+        let (rows, mut records) = (context.primary.get_state().get_store(Space::Rows), Vec::new());
+        for &Access { key, mode, .. } in execution.get_accesses() {
+            if mode == Mode::Add && rows.get(key).is_some_and(|row| row.version > self.index) {
+                AccessRecord { kind: AccessKind::Add, key, body: &[] }.write(&mut records);
+            }
+        }
+        context.primary.open_entry().write_accesses(|output| output.extend(records), |_, _, _| ());
     }
 
     fn remove_intent(&mut self, context: &mut Context) {
@@ -327,6 +340,24 @@ pub(super) fn log_intent(
     context.finish_entry();
     context.statistics.counters.intent_count += 1;
     LoggedIntent { index, has_operations }
+}
+
+/// Recreates the accesses of the intent of the entry `index` from its `body`.
+fn load_body<'a>(
+    context: &Context,
+    execution: &mut Execution<'a>,
+    body: IntentBody<'a>,
+    index: LogIndex,
+) {
+    match body {
+        IntentBody::Accesses(accesses) => {
+            execution.load_accesses(context.primary.get_state().get_store(Space::Rows), accesses);
+            execution.add_work(accesses.len());
+        }
+        IntentBody::Operations(operations) => {
+            repeat_operations(context, execution, operations, index)
+        }
+    }
 }
 
 /// Runs the `operations` of the intent of the entry `index` again.

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use stampede_backup::recovery::Remedy;
 use stampede_protocol::commit::CommitBody;
+use stampede_protocol::error::ErrorCode;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::{Row, Transaction};
 use stampede_sim::operator::{create_feed, drain_feed};
-use stampede_sim::{Options, Simulation, Verdict};
+use stampede_sim::{DiskDamage, Options, Simulation, Verdict};
 
+use super::force_recovery;
 use super::table_scans::try_read_page;
 use crate::support::*;
 
@@ -254,6 +257,58 @@ fn feed_waits_for_an_addition_that_later_ones_have_passed() {
             check.check((TABLE, &key)).if_version(version);
             assert_eq!(simulation.execute(1, &check).is_ok(), index == 3, "change {index}");
         }
+    }
+}
+
+#[test]
+fn new_feed_starts_after_the_additions_that_have_passed_a_pending_one() {
+    for has_earlier_feed in [false, true] {
+        let mut simulation = create_accounts();
+        if has_earlier_feed {
+            create_feed(&mut simulation, "earlier", &[TABLE], u64::MAX);
+        }
+        intercept_commits(&mut simulation, Verdict::Drop);
+        simulation.execute(1, &create_transfer(&simulation)).unwrap();
+        simulation.execute(1, &add_credit(&simulation, Transaction::new(), 100)).unwrap();
+        create_feed(&mut simulation, "deposits", &[TABLE], u64::MAX);
+        simulation.clear_filter();
+        simulation.execute(1, &add_credit(&simulation, Transaction::new(), 1000)).unwrap();
+        assert_eq!(drain_balances(&mut simulation), (vec![1102], 0));
+    }
+}
+
+#[test]
+fn lossy_recovery_gives_a_new_version_to_a_row_whose_passed_addition_aborts() {
+    // The intent of the longer row holds its operations.
+    for note_bytes in [0, 5000] {
+        let mut simulation = create_cluster(Options::new(1, 3));
+        let (key, mut put) = (simulation.find_key(PARTICIPANT), Transaction::new());
+        put.put((TABLE, &key), &Row::new().with(FIELD, 0).with("note", &*"x".repeat(note_bytes)));
+        simulation.execute(0, &put).unwrap();
+        // The survivor cannot know that the lost copies have not committed this intent before the credit.
+        let vote_count = intercept(&mut simulation, Verdict::Drop, |message| {
+            matches!(get_commit_body(message), Some(CommitBody::Prepared { .. }))
+        });
+        simulation.start_transaction(1, &create_transfer(&simulation));
+        wait_for_count(&mut simulation, &vote_count, 1);
+        simulation.execute(0, &add_credit(&simulation, Transaction::new(), 100)).unwrap();
+        let servers = simulation.get_members(PARTICIPANT);
+        let (replica, _) = simulation.get_replica(servers[0], PARTICIPANT).unwrap();
+        let version = replica.get_store(Space::Rows).iterate().next().unwrap().version;
+        simulation.run_for(to_millis(2));
+        assert_eq!(simulation.count_records(PARTICIPANT, Space::Intents), 1);
+
+        servers.into_iter().for_each(|server| simulation.cut_power(server));
+        simulation.restart_client(1, 0);
+        simulation.clear_filter();
+        simulation.damage_disk(servers[1], DiskDamage::Erase);
+        servers[..2].iter().for_each(|&server| simulation.start_server(server));
+        force_recovery(&mut simulation, &servers[..2], Remedy::AcceptDataLoss);
+        assert_eq!(read_balances(&mut simulation), [0, 100]);
+        let mut check = Transaction::new();
+        check.check((TABLE, &key)).if_version(version);
+        let error = simulation.execute(1, &check).unwrap_err().error;
+        assert_eq!(error.code, ErrorCode::ConditionFailed);
     }
 }
 
