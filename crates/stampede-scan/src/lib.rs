@@ -22,6 +22,7 @@ use stampede_protocol::RowRef;
 use stampede_protocol::error::{Error, ErrorCode};
 use stampede_protocol::frame::{decode_next, encode};
 use stampede_protocol::id::LogIndex;
+use stampede_protocol::limits::MAX_TTL_MS;
 use stampede_protocol::mutation::Space;
 use stampede_protocol::operation::{Operation, split_group};
 use stampede_protocol::row::VersionedRow;
@@ -365,9 +366,14 @@ impl<'a> PageReader<'a> {
 /// Returns the remaining lifetime of a row, which is 0 if it has expired. A row does not expire while
 /// `is_retained` holds: the holder of a lock may renew it, and an `on_expire` applies with the deletion.
 ///
-/// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write.
+/// The current millisecond does not count, so the result never exceeds the `ttl_ms` of the write. The logged
+/// `clock_ms` of a backup may precede the write, so the result is also limited to what a write accepts.
 pub fn compute_ttl_ms(expiry_ms: u64, clock_ms: u64, is_retained: impl FnOnce() -> bool) -> u64 {
-    if expiry_ms > clock_ms { (expiry_ms - clock_ms - 1).max(1) } else { is_retained().into() }
+    if expiry_ms > clock_ms {
+        (expiry_ms - clock_ms - 1).clamp(1, MAX_TTL_MS)
+    } else {
+        is_retained().into()
+    }
 }
 
 /// Returns a group with `prefix` in the last quarter of the hashes between `start_key` and `end_group`. The

@@ -450,9 +450,28 @@ fn is_valid_log_record(record: LogRecord) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use stampede_protocol::limits::MAX_TTL_MS;
     use stampede_protocol::{Comparison, Row, Transaction};
 
     use super::*;
+
+    /// Returns a snapshot with the one row `stored`, and a clock of 0.
+    fn load_row(stored: StoredRow) -> Result<Snapshot, SnapshotError> {
+        let (mut check, mut value) = (Transaction::new(), Vec::new());
+        check.check(("coupons", "ada"));
+        stored.encode(&mut value);
+        let (space, group) = (Space::Rows, check.iterate().next().unwrap().group);
+        let mutation = Mutation { space, group, sort_key: &[], value: Some(&value) };
+        let mut snapshot = Snapshot::new(PartitionId(0), 2, 0);
+        snapshot.apply_record(VersionedMutation { version: 1, mutation }).map(|()| snapshot)
+    }
+
+    #[test]
+    fn lifetime_stays_within_the_limit_although_the_logged_clock_precedes_the_write() {
+        let stored = StoredRow { expiry_ms: Some(MAX_TTL_MS + 4000), ..StoredRow::default() };
+        let ttl_ms = load_row(stored).unwrap().iterate_rows().next().unwrap().unwrap().ttl_ms;
+        assert_eq!(ttl_ms, Some(MAX_TTL_MS));
+    }
 
     #[test]
     fn committed_intent_applies_although_its_conditions_are_now_false() {
