@@ -1,7 +1,7 @@
-"""Runs the script of each known issue, and of each limit of `recover`, as an expected failure.
+"""Runs the scripts that test on real servers what the simulator cannot.
 
-A script starts real servers, and exits with 1 while its bug exists. Most depend on timing, so one
-that passes, or whose setup fails, is reported but does not fail the run.
+A script exits with 1 while its bug exists. Those that the manual links to are expected failures.
+Many depend on timing, so one of those may pass. Every other result fails the run.
 """
 
 import os
@@ -18,10 +18,11 @@ import pytest
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 PAGES = "".join(path.read_text() for path in (ROOT_DIRECTORY / "docs").glob("*.md"))
 SCRIPTS = sorted(set(re.findall(r"(reproductions/\w+/\w+\.py)\)", PAGES)))
-# These bugs are fixed, but their tests need a full file system, a slow link or the real wall clock.
+# These must pass. They need a full file system, a slow link, the real wall clock or a release.
 FIXED_SCRIPTS = [
     "reproductions/network/slow_server_stalls_other_partitions.py",
     "reproductions/recovery/as_of_omits_acknowledged.py",
+    "reproductions/standby/rolling_upgrade.py",
     "reproductions/storage/full_disk_fetch_starves_under_writes.py",
 ]
 CORES_PER_SCRIPT = 4
@@ -34,19 +35,49 @@ ISOLATION_COMMAND = [
 ]
 
 
-def run_script(script, free_cores):
+def run_script(script, cores):
+    # A background job inherits an ignored SIGINT, which some scripts send.
+    command = ["env", "--default-signal", "taskset", "-c", ",".join(map(str, cores))]
+    command += ["timeout", "-sKILL", str(TIMEOUT_S), *ISOLATION_COMMAND]
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+        return subprocess.run(
+            [*command, sys.executable, "-B", ROOT_DIRECTORY / script],
+            env={**os.environ, "STAMPEDE_CHECKOUT": str(ROOT_DIRECTORY), "TMPDIR": directory},
+            cwd=directory,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            errors="replace",
+        )
+
+
+def has_verdict(result):
+    """Return whether the script has passed or shown its bug, and has neither crashed nor hung."""
+    has_crashed = "Traceback (most recent call last)" in result.stderr
+    return result.returncode == 0 or (result.returncode == 1 and not has_crashed)
+
+
+def describe_result(result):
+    return f"exit code {result.returncode}: {result.stdout[-1000:]}{result.stderr[-1000:]}"
+
+
+def check_fixed_issue(result):
+    assert result.returncode == 0, describe_result(result)
+
+
+def check_known_issue(result):
+    assert has_verdict(result), describe_result(result)
+    if result.returncode == 1:
+        pytest.xfail(result.stdout[-300:])
+
+
+def run_on_free_cores(script, free_cores):
     cores = free_cores.get()
-    command = ["taskset", "-c", ",".join(map(str, cores)), "timeout", "-sKILL", str(TIMEOUT_S)]
     try:
-        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-            return subprocess.run(
-                [*command, *ISOLATION_COMMAND, sys.executable, "-B", ROOT_DIRECTORY / script],
-                env={**os.environ, "STAMPEDE_CHECKOUT": str(ROOT_DIRECTORY), "TMPDIR": directory},
-                cwd=directory,
-                stdin=subprocess.DEVNULL,
-                capture_output=True,
-                errors="replace",
-            )
+        result = run_script(script, cores)
+        # The setup of a known issue can lose the race for its trigger.
+        if script not in FIXED_SCRIPTS and not has_verdict(result):
+            return run_script(script, cores)
+        return result
     finally:
         free_cores.put(cores)
 
@@ -61,7 +92,7 @@ def script_runs(request):
     items = [item for item in request.session.items if "script_runs" in item.fixturenames]
     scripts = [item.callspec.params["script"] for item in items]
     executor = ThreadPoolExecutor(job_count)
-    yield {script: executor.submit(run_script, script, free_cores) for script in scripts}
+    yield {script: executor.submit(run_on_free_cores, script, free_cores) for script in scripts}
     executor.shutdown(cancel_futures=True)
 
 
@@ -69,18 +100,31 @@ def test_linked_scripts_exist():
     assert [script for script in SCRIPTS if not (ROOT_DIRECTORY / script).is_file()] == []
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and network faults need root")
-@pytest.mark.xfail(raises=AssertionError, reason="a known issue")
-@pytest.mark.parametrize("script", SCRIPTS)
-def test_known_issue(script, script_runs):
-    result = script_runs[script].result()
-    has_crashed = "Traceback (most recent call last)" in result.stderr
-    if result.returncode != 0 and (result.returncode != 1 or has_crashed):
-        pytest.skip(f"the setup of {script} failed: {(result.stderr or result.stdout)[-300:]}")
-    assert result.returncode == 0, result.stdout[-1000:]
+def test_every_script_runs():
+    paths = ROOT_DIRECTORY.glob("reproductions/*/*.py")
+    imports = "".join(path.read_text() for path in ROOT_DIRECTORY.glob("reproductions/*/*.py"))
+    scripts = [path for path in paths if f"from {path.stem} import" not in imports]
+    assert sorted(str(path.relative_to(ROOT_DIRECTORY)) for path in scripts) == sorted(
+        SCRIPTS + FIXED_SCRIPTS
+    )
+
+
+@pytest.mark.parametrize("check_result", [check_fixed_issue, check_known_issue])
+@pytest.mark.parametrize(
+    ("exit_code", "stderr"), [(1, "Traceback (most recent call last)"), (2, ""), (-9, "")]
+)
+def test_script_that_crashes_or_hangs_fails(check_result, exit_code, stderr):
+    with pytest.raises(AssertionError):
+        check_result(subprocess.CompletedProcess([], exit_code, "", stderr))
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and mounts need root")
 @pytest.mark.parametrize("script", FIXED_SCRIPTS)
 def test_fixed_issue(script, script_runs):
-    test_known_issue(script, script_runs)
+    check_fixed_issue(script_runs[script].result())
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and network faults need root")
+@pytest.mark.parametrize("script", SCRIPTS)
+def test_known_issue(script, script_runs):
+    check_known_issue(script_runs[script].result())

@@ -1,18 +1,18 @@
 """A UUID key that 0.1.0 has committed ahead of its date is `aborted`, or commits again, after an import.
 
-It needs an export that was converted, or a target that has rows. $STAMPEDE_OLD_BINARY is version 0.1.0.
+It needs an export that was converted, or a target that has rows. $STAMPEDE_4D95198 is version 0.1.0.
 --control imports the unchanged export into two empty clusters.
 """
 
 import collections
 import json
+import os
 import time
 import uuid
 from pathlib import Path
 
 from recovery_support import (
     IS_CONTROL,
-    OLD_BINARY,
     Cluster,
     create_directory,
     get_error_code,
@@ -48,7 +48,7 @@ def check_keys(target: Cluster, keys: list[str]) -> tuple[bool, str]:
 
 
 def main() -> tuple[bool, str]:
-    source = Cluster(binary=OLD_BINARY).create_cluster()
+    source = Cluster(binary=os.environ["STAMPEDE_4D95198"]).create_cluster()
     empty_target, used_target = Cluster().create_cluster(), Cluster().create_cluster()
     key_time = time.time() + CLOCK_SKEW_S
     first_uuid = int(key_time * 1000) << 80 | 7 << 76 | 2 << 62

@@ -1,19 +1,20 @@
 """A graceful upgrade from c14ded4 while copies move leaves partitions without a primary.
 
-$STAMPEDE_OLD_BINARY is the earlier release. --control waits for the moves first.
+$STAMPEDE_C14DED4 is the earlier release. --control waits for the moves first.
 """
 
 import json
+import os
 import random
 import signal
 import time
 
-from recovery_support import BINARY, IS_CONTROL, OLD_BINARY, Cluster, run_reproduction, wait_until
+from recovery_support import BINARY, IS_CONTROL, Cluster, run_reproduction, wait_until
 
 
 def main():
     for attempt_index in range(8):
-        cluster = Cluster(3, 1024, OLD_BINARY, worker_count=2).create_cluster()
+        cluster = Cluster(3, 1024, os.environ["STAMPEDE_C14DED4"], worker_count=2).create_cluster()
         cluster.allocate_addresses(4)
         cluster.server_ids.append(4)
         cluster.start_servers(4)
